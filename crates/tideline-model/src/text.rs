@@ -1,0 +1,116 @@
+//! A document as a plain tree of characters, walked afresh for every question.
+//!
+//! Each character hangs on the left or the right of an earlier one, or on the right of the
+//! document's root. The text is the walk in order, with the siblings on each side ascending by id.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The bytes of an operation's id.
+pub type OperationId = [u8; 32];
+
+/// A character: the operation that inserted it, and its offset there in code points.
+pub type CharacterId = (OperationId, u32);
+
+/// Where an insertion's first character hangs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Anchor {
+    /// On the right of the document's root, which has no left.
+    Root,
+    /// On the left of a character.
+    LeftOf(CharacterId),
+    /// On the right of a character.
+    RightOf(CharacterId),
+}
+
+/// Every insertion and deletion ever made in one document, counted or not.
+#[derive(Clone, Debug, Default)]
+pub struct Text {
+    values: BTreeMap<CharacterId, char>,
+    children: BTreeMap<Anchor, BTreeSet<CharacterId>>,
+    deleters: BTreeMap<CharacterId, Vec<OperationId>>,
+}
+
+impl Text {
+    /// Hangs the first character on the anchor, and each further one on the right of the last.
+    pub fn insert(&mut self, operation: OperationId, mut anchor: Anchor, text: &str) {
+        for (offset, value) in (0..).zip(text.chars()) {
+            let character = (operation, offset);
+            self.values.insert(character, value);
+            self.children.entry(anchor).or_default().insert(character);
+            anchor = Anchor::RightOf(character);
+        }
+    }
+
+    /// Notes that an operation deletes a character.
+    pub fn delete(&mut self, operation: OperationId, character: CharacterId) {
+        self.deleters.entry(character).or_default().push(operation);
+    }
+
+    /// Every character in order, shown or not.
+    pub fn order(&self) -> Vec<CharacterId> {
+        enum Step {
+            Enter(CharacterId),
+            Emit(CharacterId),
+        }
+        let last_first = |anchor| {
+            self.children.get(&anchor).into_iter().flatten().rev().copied().map(Step::Enter)
+        };
+        let mut order = Vec::new();
+        let mut steps: Vec<Step> = last_first(Anchor::Root).collect();
+        while let Some(step) = steps.pop() {
+            match step {
+                Step::Emit(character) => order.push(character),
+                Step::Enter(character) => {
+                    steps.extend(last_first(Anchor::RightOf(character)));
+                    steps.push(Step::Emit(character));
+                    steps.extend(last_first(Anchor::LeftOf(character)));
+                }
+            }
+        }
+        order
+    }
+
+    /// The characters whose insertion counts and that no counted deletion names, in order.
+    pub fn shown(&self, counts: impl Fn(&OperationId) -> bool) -> Vec<CharacterId> {
+        let deleted = |character| self.deleters.get(&character).into_iter().flatten().any(&counts);
+        let mut shown = self.order();
+        shown.retain(|&character| counts(&character.0) && !deleted(character));
+        shown
+    }
+
+    /// What a reader sees.
+    pub fn render(&self, counts: impl Fn(&OperationId) -> bool) -> String {
+        self.shown(counts).iter().map(|character| self.values[character]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: OperationId = [1; 32];
+    const SECOND: OperationId = [2; 32];
+    const THIRD: OperationId = [3; 32];
+
+    #[test]
+    fn siblings_ascend_by_id_on_each_side_and_runs_stay_whole() {
+        let mut text = Text::default();
+        text.insert([9; 32], Anchor::Root, "|");
+        text.insert(SECOND, Anchor::RightOf(([9; 32], 0)), "cd");
+        text.insert(FIRST, Anchor::RightOf(([9; 32], 0)), "ab");
+        text.insert([4; 32], Anchor::LeftOf(([9; 32], 0)), "yz");
+        text.insert(THIRD, Anchor::LeftOf(([9; 32], 0)), "wx");
+        assert_eq!(text.render(|_| true), "wxyz|abcd");
+    }
+
+    #[test]
+    fn an_excluded_insertion_still_anchors_and_an_excluded_deletion_is_undone() {
+        let mut text = Text::default();
+        text.insert(FIRST, Anchor::Root, "ac");
+        text.insert(SECOND, Anchor::LeftOf((FIRST, 1)), "b");
+        text.delete(THIRD, (FIRST, 0));
+        assert_eq!(text.render(|_| true), "bc");
+        assert_eq!(text.render(|id| *id != FIRST), "b");
+        assert_eq!(text.render(|id| *id != THIRD), "abc");
+    }
+}
