@@ -1,0 +1,87 @@
+//! A connection to one peer whose key is proven.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use iroh::TransportAddr;
+use tokio::sync::Notify;
+
+use crate::{Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limits, pinned};
+
+/// A handle to a connection. It closes when every clone and every stream has been dropped.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    quic: iroh::endpoint::Connection,
+    admitted: Arc<Notify>,
+}
+
+/// Bytes of UDP payload, with the handshake, encryption and repeats included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Toward the peer.
+    pub sent_bytes: u64,
+    /// From the peer.
+    pub received_bytes: u64,
+}
+
+impl Connection {
+    pub(crate) fn new(quic: iroh::endpoint::Connection, admitted: Arc<Notify>) -> Self {
+        Self { quic, admitted }
+    }
+
+    /// The key whose secret the peer proved that it holds.
+    pub fn remote_key(&self) -> Key {
+        *self.quic.remote_id().as_bytes()
+    }
+
+    /// Where the peer's packets come from, or `None` while they come through the relay.
+    pub fn remote_address(&self) -> Option<SocketAddr> {
+        self.quic.paths().iter().find_map(|path| socket_address(path.remote_addr()))
+    }
+
+    /// Declares that the peer is no stranger: it leaves the lobby, from which newcomers could have
+    /// pushed it out, and gets full windows. A connection that we dialled is admitted already.
+    pub fn admit(&self) {
+        self.quic.set_receive_window(limits::ADMITTED_WINDOW_BYTES.into());
+        self.quic.set_max_concurrent_bi_streams(limits::ADMITTED_STREAMS.into());
+        self.admitted.notify_one();
+    }
+
+    /// Opens a stream, at no cost in round trips. The peer learns of it with its first frame.
+    pub async fn open_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
+        Ok(framed(self.quic.open_bi().await?))
+    }
+
+    /// Waits for a stream that the peer opened. Cancel-safe.
+    pub async fn accept_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
+        Ok(framed(self.quic.accept_bi().await?))
+    }
+
+    /// The bytes that have travelled so far.
+    pub fn traffic(&self) -> Traffic {
+        let stats = self.quic.stats();
+        Traffic { sent_bytes: stats.udp_tx.bytes, received_bytes: stats.udp_rx.bytes }
+    }
+
+    /// The smoothed round trip of the best route, or `None` if no route is open.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.quic.paths().iter().map(|path| path.rtt()).min()
+    }
+
+    /// Closes at once and tells the peer why. Frames that it has not yet read may be lost.
+    pub fn close(&self, reason: &str) {
+        self.quic.close(0_u32.into(), reason.as_bytes());
+    }
+
+    /// Waits until the connection has ended.
+    pub async fn closed(&self) -> Disconnected {
+        self.quic.closed().await.into()
+    }
+}
+
+pub(crate) fn socket_address(address: &TransportAddr) -> Option<SocketAddr> {
+    match address {
+        TransportAddr::Ip(socket) => Some(*socket),
+        TransportAddr::Custom(custom) => pinned::decode(custom),
+        _ => None,
+    }
+}

@@ -1,0 +1,90 @@
+//! The two halves of a stream. On the wire a frame is a little-endian `u32` length, then its bytes.
+
+use bytes::Bytes;
+use iroh::endpoint::{RecvStream, SendStream};
+
+use crate::StreamError;
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+pub(crate) fn framed((send, receive): (SendStream, RecvStream)) -> (FrameSender, FrameReceiver) {
+    let receiver = FrameReceiver { stream: receive, prefix: Vec::new(), frame: Vec::new() };
+    (FrameSender { stream: send }, receiver)
+}
+
+/// The sending half of a stream. Dropping it ends the stream, after what was sent has arrived.
+#[derive(Debug)]
+pub struct FrameSender {
+    stream: SendStream,
+}
+
+impl FrameSender {
+    /// Queues one frame, waiting while the peer's window is full.
+    ///
+    /// Not cancel-safe: if the future is dropped, part of the frame may have gone, so drop the
+    /// sender too.
+    pub async fn send(&mut self, frame: impl Into<Bytes>) -> Result<(), StreamError> {
+        let frame = frame.into();
+        let length = u32::try_from(frame.len()).map_err(|_| StreamError::TooLarge {
+            length_bytes: frame.len(),
+            limit_bytes: u32::MAX as usize,
+        })?;
+        let prefix = Bytes::copy_from_slice(&length.to_le_bytes());
+        Ok(self.stream.write_all_chunks(&mut [prefix, frame]).await?)
+    }
+
+    /// Streams of a higher priority send first, and equal ones take turns. The default is 0.
+    pub fn set_priority(&self, priority: i32) {
+        // This fails only on a stream that has nothing left to send.
+        self.stream.set_priority(priority).ok();
+    }
+
+    /// Ends the stream, and waits until the peer's transport holds all of it.
+    pub async fn finish(mut self) -> Result<(), StreamError> {
+        self.stream.finish().map_err(|_| StreamError::Abandoned)?;
+        match self.stream.stopped().await.map_err(iroh::endpoint::WriteError::from)? {
+            None => Ok(()),
+            Some(_) => Err(StreamError::Abandoned),
+        }
+    }
+}
+
+/// The receiving half of a stream. Dropping it tells the peer to stop sending.
+#[derive(Debug)]
+pub struct FrameReceiver {
+    stream: RecvStream,
+    prefix: Vec<u8>,
+    frame: Vec<u8>,
+}
+
+impl FrameReceiver {
+    /// Waits for the next frame, or returns `None` if the peer ended the stream between frames.
+    ///
+    /// Memory grows with the bytes that arrive, not with the length that the peer claims.
+    /// Cancel-safe: a partial frame is kept for the next call.
+    pub async fn receive(&mut self, limit_bytes: usize) -> Result<Option<Vec<u8>>, StreamError> {
+        match fill(&mut self.stream, &mut self.prefix, PREFIX_BYTES).await {
+            Err(StreamError::Truncated) if self.prefix.is_empty() => return Ok(None),
+            outcome => outcome?,
+        }
+        let length_bytes = self.prefix.iter().rfold(0, |sum, &byte| sum << 8 | usize::from(byte));
+        if length_bytes > limit_bytes {
+            return Err(StreamError::TooLarge { length_bytes, limit_bytes });
+        }
+        fill(&mut self.stream, &mut self.frame, length_bytes).await?;
+        self.prefix.clear();
+        Ok(Some(std::mem::take(&mut self.frame)))
+    }
+}
+
+async fn fill(
+    stream: &mut RecvStream,
+    buffer: &mut Vec<u8>,
+    length_bytes: usize,
+) -> Result<(), StreamError> {
+    while buffer.len() < length_bytes {
+        let chunk = stream.read_chunk(length_bytes - buffer.len()).await?;
+        buffer.extend_from_slice(&chunk.ok_or(StreamError::Truncated)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! Tideline's transport: encrypted connections dialled by key, carrying streams of frames.
+//!
+//! An [`Endpoint`] is one UDP socket and one Ed25519 key. It dials and accepts [`Connection`]s, on
+//! which both keys are proven. A connection carries independent two-way streams, each a
+//! [`FrameSender`] and a [`FrameReceiver`]. Underneath is QUIC, from iroh, which no other crate sees.
+//!
+//! ```
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! use tideline_net::{Config, Endpoint};
+//!
+//! let ana = Endpoint::bind(Config::new([1; 32], "127.0.0.1:0".parse()?)).await?;
+//! let ben = Endpoint::bind(Config::new([2; 32], "127.0.0.1:0".parse()?)).await?;
+//!
+//! let to_ben = ana.dial(ben.key(), &ben.addresses()).await?;
+//! let (mut sender, _receiver) = to_ben.open_stream().await?;
+//! sender.send(b"hello".to_vec()).await?;
+//!
+//! let from_ana = ben.accept().await.ok_or("closed")?;
+//! assert_eq!(from_ana.remote_key(), ana.key());
+//! from_ana.admit();
+//! let (_sender, mut receiver) = from_ana.accept_stream().await?;
+//! assert_eq!(receiver.receive(1024).await?, Some(b"hello".to_vec()));
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! # What callers can rely on
+//!
+//! 1. Packets go only to addresses that were dialled or that dialled us, to a configured relay,
+//!    and, with discovery on, to the local network.
+//! 2. Whoever dials us is a stranger until [`Connection::admit`]. Strangers share a bounded lobby
+//!    and get small windows, so that all of them together can pin only a few tens of MiB.
+//! 3. A peer that dies, or restarts, is noticed within seven seconds. A restarted peer may dial
+//!    sooner than that: the newer of two connections from one key is the one to believe.
+
+mod congestion;
+mod connection;
+mod discovery;
+mod endpoint;
+mod error;
+mod frames;
+mod limits;
+mod lobby;
+mod pinned;
+
+pub use connection::{Connection, Traffic};
+pub use discovery::{Neighbour, Neighbours};
+pub use endpoint::{Config, Endpoint};
+pub use error::{BindError, DialError, Disconnected, StreamError};
+pub use frames::{FrameReceiver, FrameSender};
+
+/// An Ed25519 public key, which names a peer.
+pub type Key = [u8; 32];

@@ -1,0 +1,55 @@
+//! Every limit and timer of the transport. `journal/transport.md` has the measurements behind them.
+
+use std::time::Duration;
+
+use iroh::endpoint::{QuicTransportConfig, VarInt};
+
+use crate::congestion;
+
+const KIB: u32 = 1024;
+const MIB: u32 = 1024 * KIB;
+
+/// How many strangers may be shaking hands or waiting to be admitted.
+pub(crate) const LOBBY_PLACES: usize = 256;
+/// With this many in the lobby, a newcomer spends a round trip to prove that its address is its own.
+pub(crate) const LOBBY_CROWDED: usize = 64;
+
+/// Unread bytes that a stranger may have us hold.
+const STRANGER_WINDOW_BYTES: u32 = 128 * KIB;
+const STRANGER_STREAMS: u32 = 32;
+/// Unread bytes that an admitted peer may have us hold, and unconfirmed bytes that we hold for it.
+pub(crate) const ADMITTED_WINDOW_BYTES: u32 = 8 * MIB;
+pub(crate) const ADMITTED_STREAMS: u32 = 256;
+/// Enough to fill the office link while a loss is repaired, yet well under the connection's
+/// window, so that one stalled stream does not stop the others.
+const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
+
+/// Silence is noticed after at most the sum of these two.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+const SILENCE_MS: u32 = 5000;
+
+/// Bounds a dial that is waiting for discovery or for a relay, where QUIC's own timer does not run.
+pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long closing waits for peers to hear of it.
+pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A lost first packet is sent again after three times this.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// The kernel's queue must absorb a burst while this process waits for a core.
+pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
+
+/// The settings with which every connection starts.
+pub(crate) fn transport_config() -> QuicTransportConfig {
+    QuicTransportConfig::builder()
+        .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
+        .max_concurrent_uni_streams(0_u32.into())
+        .datagram_receive_buffer_size(None)
+        .receive_window(STRANGER_WINDOW_BYTES.into())
+        .stream_receive_window(STREAM_WINDOW_BYTES.into())
+        .send_window(ADMITTED_WINDOW_BYTES.into())
+        .keep_alive_interval(KEEP_ALIVE)
+        .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS).into()))
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        .congestion_controller_factory(congestion::factory())
+        .build()
+}

@@ -1,0 +1,173 @@
+//! A UDP socket on which iroh cannot look for a better route.
+//!
+//! On sockets of its own, iroh tells every peer its local addresses and moves to the fastest pair,
+//! and this cannot be switched off. A peer that advertises an address wants to be reached there
+//! and nowhere else. So iroh gets no IP socket at all, but this "custom transport", whose addresses
+//! it treats as opaque. The packets are ordinary QUIC, so pinned and unpinned peers work together.
+
+use std::{
+    io::{self, IoSliceMut},
+    net::{IpAddr, SocketAddr},
+    num::NonZeroUsize,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use iroh::endpoint::transports::{
+    CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit,
+};
+use iroh_base::CustomAddr;
+use n0_watcher::Watchable;
+use noq_udp::{RecvMeta, UdpSocketState};
+use tokio::{io::Interest, net::UdpSocket};
+
+use crate::limits;
+
+/// Tells this transport's addresses from those of others. It never leaves the process.
+const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"tideline");
+/// The most that the kernel hands over in one read, when it joins datagrams together.
+const BATCH_BYTES: usize = 64 * 1024;
+
+pub(crate) fn encode(address: SocketAddr) -> CustomAddr {
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    let mut bytes = [0; 18];
+    bytes[..16].copy_from_slice(&ip.octets());
+    bytes[16..].copy_from_slice(&address.port().to_be_bytes());
+    CustomAddr::from_parts(TRANSPORT_ID, &bytes)
+}
+
+pub(crate) fn decode(address: &CustomAddr) -> Option<SocketAddr> {
+    let (ip, port) = address.data().split_first_chunk::<16>()?;
+    let port = u16::from_be_bytes(port.try_into().ok()?);
+    Some(SocketAddr::new(IpAddr::from(*ip).to_canonical(), port))
+}
+
+/// A bound socket. Clones share it.
+#[derive(Clone, Debug)]
+pub(crate) struct PinnedSocket {
+    socket: Arc<UdpSocket>,
+    offload: Arc<UdpSocketState>,
+}
+
+impl PinnedSocket {
+    pub(crate) async fn open(listen: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(listen).await?;
+        let offload = UdpSocketState::new((&socket).into())?;
+        // A system that refuses larger buffers is slower under load, but works.
+        offload.set_recv_buffer_size((&socket).into(), limits::SOCKET_BUFFER_BYTES).ok();
+        offload.set_send_buffer_size((&socket).into(), limits::SOCKET_BUFFER_BYTES).ok();
+        Ok(Self { socket: Arc::new(socket), offload: Arc::new(offload) })
+    }
+
+    pub(crate) fn local_address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+}
+
+impl CustomTransport for PinnedSocket {
+    fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
+        Ok(Box::new(Reader {
+            addresses: Watchable::new(vec![encode(self.local_address()?)]),
+            pinned: self.clone(),
+            batch: vec![0; BATCH_BYTES],
+            meta: RecvMeta::default(),
+            consumed_bytes: 0,
+        }))
+    }
+}
+
+impl CustomSender for PinnedSocket {
+    fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
+        address.id() == TRANSPORT_ID
+    }
+
+    /// A packet that the kernel will not take is lost, as in any full queue, and QUIC repairs that.
+    fn poll_send(
+        &self,
+        _context: &mut Context,
+        destination: &CustomAddr,
+        _source: Option<&CustomAddr>,
+        transmit: &Transmit<'_>,
+    ) -> Poll<io::Result<()>> {
+        let datagrams = noq_udp::Transmit {
+            destination: decode(destination).ok_or(io::ErrorKind::InvalidInput)?,
+            ecn: None,
+            contents: transmit.contents,
+            segment_size: transmit.segment_size,
+            src_ip: None,
+        };
+        if let Err(error) = self.offload.try_send((&*self.socket).into(), &datagrams) {
+            tracing::trace!(%error, "a packet was not sent");
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Reads batches from the kernel, and hands them to iroh one datagram to a buffer.
+#[derive(Debug)]
+struct Reader {
+    pinned: PinnedSocket,
+    addresses: Watchable<Vec<CustomAddr>>,
+    batch: Vec<u8>,
+    meta: RecvMeta,
+    consumed_bytes: usize,
+}
+
+impl Reader {
+    fn poll_batch(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let PinnedSocket { socket, offload } = &self.pinned;
+        while self.consumed_bytes >= self.meta.len {
+            ready!(socket.poll_recv_ready(context))?;
+            let buffers = &mut [IoSliceMut::new(&mut self.batch)];
+            let metas = std::slice::from_mut(&mut self.meta);
+            let read = || offload.recv((&**socket).into(), buffers, metas);
+            match socket.try_io(Interest::READABLE, read).map_err(|error| (error.kind(), error)) {
+                Ok(_) => self.consumed_bytes = 0,
+                // Some systems report an earlier packet's bounce as a reset, which anyone can forge.
+                Err((io::ErrorKind::WouldBlock | io::ErrorKind::ConnectionReset, _)) => {}
+                Err((_, error)) => return Poll::Ready(Err(error)),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl CustomEndpoint for Reader {
+    fn watch_local_addrs(&self) -> n0_watcher::Direct<Vec<CustomAddr>> {
+        self.addresses.watch()
+    }
+
+    fn create_sender(&self) -> Arc<dyn CustomSender> {
+        Arc::new(self.pinned.clone())
+    }
+
+    fn poll_recv(
+        &mut self,
+        context: &mut Context,
+        buffers: &mut [IoSliceMut<'_>],
+        metas: &mut [RecvMeta],
+        infos: &mut [RecvInfo],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_batch(context))?;
+        let datagrams = self.batch[self.consumed_bytes..self.meta.len].chunks(self.meta.stride);
+        let mut count = 0;
+        for (datagram, buffer) in datagrams.zip(buffers) {
+            // An oversized datagram is cut short, and then fails to decrypt.
+            let length = datagram.len().min(buffer.len());
+            buffer[..length].copy_from_slice(&datagram[..length]);
+            metas[count] = RecvMeta::default();
+            (metas[count].len, metas[count].stride) = (length, length);
+            infos[count] = RecvInfo::new(encode(self.meta.addr), None);
+            self.consumed_bytes += datagram.len();
+            count += 1;
+        }
+        Poll::Ready(Ok(count))
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        self.pinned.offload.max_gso_segments()
+    }
+}
