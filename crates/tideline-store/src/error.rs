@@ -1,0 +1,94 @@
+//! What can go wrong on a disk, told apart by what the user can do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a call failed. What was stored before it is still stored.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Another process has locked the home, or this one already has the log open.
+    #[error("{0} is in use by another tideline process")]
+    InUse(PathBuf),
+    /// There was no room. The same call can be made again once there is.
+    #[error("the disk is full, so nothing could be saved to {0}")]
+    DiskFull(PathBuf),
+    /// Both copies of the key are unreadable. A new one would be another person, so none is made.
+    #[error("both copies of the key in {0} are damaged")]
+    KeyDamaged(PathBuf),
+    /// A write met damage and did not happen. Positions are void until the log is loaded again.
+    #[error("the dossier's file was damaged ({0}) and must be loaded again")]
+    Damaged(#[from] Damage),
+    /// The file is in a format that this version does not know. It is left untouched.
+    #[error("{path} is in format {version}, which needs a newer version of tideline")]
+    NewerFormat {
+        /// The dossier's file.
+        path: PathBuf,
+        /// The version that it declares.
+        version: i32,
+    },
+    /// A block is larger than [`MAX_BLOCK_BYTES`](crate::MAX_BLOCK_BYTES).
+    #[error("a block of {0} bytes is too large to store")]
+    BlockTooLarge(usize),
+    /// The range to be replaced holds no block.
+    #[error("the log has no block in that range")]
+    NoSuchBlock,
+    /// A record's name is not made of lower-case letters, digits, `-` and `_`.
+    #[error("{0:?} cannot name a record")]
+    BadRecordName(String),
+    /// The operating system refused for some other reason.
+    #[error("cannot use {path}")]
+    Io {
+        /// The file or directory concerned.
+        path: PathBuf,
+        /// What the operating system said.
+        source: io::Error,
+    },
+}
+
+/// A log's file did not hold what was written to it. Some blocks may be lost.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{symptom}")]
+pub struct Damage {
+    symptom: String,
+}
+
+impl Damage {
+    pub(crate) fn new(symptom: impl ToString) -> Self {
+        Self { symptom: symptom.to_string() }
+    }
+}
+
+/// Classifies a lower layer's error, and says which file it concerns.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|source| match source.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Error::DiskFull(path.to_owned())
+            }
+            _ => Error::Io { path: path.to_owned(), source },
+        })
+    }
+}
+
+impl<T> At<T> for rusqlite::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        use rusqlite::ErrorCode as Code;
+        self.map_err(|error| match error.sqlite_error_code() {
+            Some(Code::DiskFull) => Error::DiskFull(path.to_owned()),
+            Some(Code::DatabaseBusy | Code::DatabaseLocked) => Error::InUse(path.to_owned()),
+            Some(
+                Code::SystemIoFailure
+                | Code::CannotOpen
+                | Code::OutOfMemory
+                | Code::PermissionDenied,
+            ) => Error::Io { path: path.to_owned(), source: io::Error::other(error) },
+            // Our statements never vary, so any other complaint is about the file: one flipped
+            // byte can show as a missing table, a wrong type or a read-only database.
+            _ => Damage::new(error).into(),
+        })
+    }
+}

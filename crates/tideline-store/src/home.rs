@@ -1,0 +1,126 @@
+//! The directory that holds everything of one peer, and the lock that gives it one writer.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::ops::Deref;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use hex::FromHex;
+
+use crate::error::{At, Error};
+use crate::{DossierId, Log, Records, Seed, files, key};
+
+const DOSSIERS: &str = "dossiers";
+const RECORDS: &str = "records";
+const LOCK_RETRY: Duration = Duration::from_millis(5);
+
+/// What any process may do with a home, even while another has it locked.
+#[derive(Clone, Debug)]
+pub struct Home {
+    path: PathBuf,
+}
+
+impl Home {
+    /// Opens the home at `path`. On first use it is made, and made private to this user.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = std::path::absolute(&path).at(path.as_ref())?;
+        if !path.join(DOSSIERS).is_dir() {
+            files::make_private_directory(&path).at(&path)?;
+            fs::set_permissions(&path, Permissions::from_mode(0o700)).at(&path)?;
+        }
+        for name in [RECORDS, DOSSIERS] {
+            files::make_private_directory(&path.join(name)).at(&path)?;
+        }
+        Ok(Self { path })
+    }
+
+    /// Where the home is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The seed of this peer's key, drawn at random on first use. Processes that race all get the
+    /// same one.
+    pub fn seed(&self) -> Result<Seed, Error> {
+        let mut fresh = Seed::default();
+        getrandom::fill(&mut fresh).map_err(io::Error::other).at(&self.path)?;
+        self.seed_or(fresh)
+    }
+
+    /// As [`Home::seed`], but a home that has no key yet adopts `fresh`.
+    pub fn seed_or(&self, fresh: Seed) -> Result<Seed, Error> {
+        key::read_or_create(&self.path, fresh)
+    }
+
+    /// The records of the home as a whole.
+    pub fn records(&self) -> Records {
+        Records { directory: self.path.join(RECORDS), prefix: String::new() }
+    }
+
+    /// The records of one dossier, which need not have a log.
+    pub fn dossier_records(&self, dossier: &DossierId) -> Records {
+        Records { prefix: format!("{}.", hex::encode(dossier)), ..self.records() }
+    }
+
+    /// The dossiers whose logs have been written to, in order of id.
+    pub fn dossiers(&self) -> Result<Vec<DossierId>, Error> {
+        let directory = self.path.join(DOSSIERS);
+        let mut dossiers = Vec::new();
+        for entry in fs::read_dir(&directory).at(&directory)? {
+            let name = entry.at(&directory)?.file_name();
+            let stem = name.to_str().and_then(|name| name.strip_suffix(".db"));
+            dossiers.extend(stem.and_then(|stem| DossierId::from_hex(stem).ok()));
+        }
+        dossiers.sort_unstable();
+        Ok(dossiers)
+    }
+
+    /// The file of a dossier's log. Once the [`Log`] is dropped, with room on the disk, a copy of
+    /// this file alone is a copy of the log. Until then the rest is in the same path plus `-wal`.
+    pub fn log_path(&self, dossier: &DossierId) -> PathBuf {
+        self.path.join(DOSSIERS).join(format!("{}.db", hex::encode(dossier)))
+    }
+
+    /// Takes the home for this process, waiting up to `patience` before [`Error::InUse`].
+    pub fn lock(&self, patience: Duration) -> Result<LockedHome, Error> {
+        let path = self.path.join("lock");
+        let lock = files::private_file().open(&path).at(&path)?;
+        let started = Instant::now();
+        while let Err(refusal) = lock.try_lock() {
+            match refusal {
+                TryLockError::Error(error) => return Err(error).at(&path),
+                _ if started.elapsed() >= patience => return Err(Error::InUse(self.path.clone())),
+                TryLockError::WouldBlock => thread::sleep(LOCK_RETRY),
+            }
+        }
+        for name in [RECORDS, DOSSIERS] {
+            files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
+        }
+        Ok(LockedHome { home: self.clone(), lock: Arc::new(lock) })
+    }
+}
+
+/// A home that no other process can lock until this one dies, or drops every clone and every log.
+#[derive(Clone, Debug)]
+pub struct LockedHome {
+    home: Home,
+    lock: Arc<File>,
+}
+
+impl LockedHome {
+    /// Opens a dossier's log. A new one is empty, and has no file until its first append.
+    pub fn log(&self, dossier: &DossierId) -> Result<Log, Error> {
+        Log::open(self.log_path(dossier), *dossier, Arc::clone(&self.lock))
+    }
+}
+
+impl Deref for LockedHome {
+    type Target = Home;
+
+    fn deref(&self) -> &Home {
+        &self.home
+    }
+}

@@ -1,0 +1,47 @@
+//! A peer's disk. It knows nothing of operations: it keeps opaque bytes, and never returns others
+//! than it was given.
+//!
+//! ```text
+//! key, key.copy           the identity, twice                          Home::seed
+//! lock                    held by the one process that may open logs   Home::lock
+//! records/NAME.record     small values of the home                     Home::records
+//! records/DOSSIER.*       small values of a dossier                    Home::dossier_records
+//! dossiers/DOSSIER.db     a dossier's blocks, in SQLite                LockedHome::log
+//! ```
+//!
+//! ```
+//! # use std::time::Duration;
+//! # use tideline_store::{Block, Home};
+//! # let directory = tempfile::tempdir()?;
+//! let home = Home::open(directory.path())?.lock(Duration::ZERO)?;
+//! let mut log = home.log(&[7; 32])?;
+//! log.append(&[Block { pack: b"an operation", ids: &[1; 32] }])?;
+//!
+//! let mut packs = Vec::new();
+//! let damage = log.load(|_position, block| packs.push(block.pack.to_vec()))?;
+//! assert_eq!(packs, [b"an operation"]);
+//! assert!(damage.is_none());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! We assume of the disk only that what `fsync` has confirmed stays there, apart from occasional
+//! damage, which checksums catch. Every call blocks, so keep them off an asynchronous runtime.
+
+mod error;
+mod files;
+mod home;
+mod key;
+mod log;
+mod records;
+
+pub use error::{Damage, Error};
+pub use files::Durability;
+pub use home::{Home, LockedHome};
+pub use log::{Block, Log, MAX_BLOCK_BYTES, Position};
+pub use records::Records;
+
+/// The id of a dossier, which names its file and keys its checksums.
+pub type DossierId = [u8; 32];
+
+/// The secret from which a peer's key pair derives.
+pub type Seed = [u8; 32];

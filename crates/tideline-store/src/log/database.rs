@@ -1,0 +1,200 @@
+//! The SQLite file: its schema, its settings and its transactions.
+
+use std::fs;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags, Params, Row, Transaction};
+
+use super::piece::{Header, LAST_POSITION, PAGE_BYTES, Piece, Span, row_key};
+use super::{Block, Position, wal};
+use crate::DossierId;
+use crate::error::{At, Damage, Error};
+
+const FORMAT_VERSION: i32 = 1;
+/// `application_id` is this plus the version, so that a flipped byte cannot pass for a new format.
+const APPLICATION_ID_BASE: i32 = i32::from_be_bytes(*b"TL\0\0");
+/// `tail` has one row. Without it, a log that had lost its last rows would look whole.
+const SCHEMA: &str = "CREATE TABLE pieces (key INTEGER PRIMARY KEY, piece BLOB NOT NULL);\
+                      CREATE TABLE tail (next_position INTEGER NOT NULL)";
+/// A checkpoint runs inside the commit that passes this size, so this bounds how long it takes.
+const WAL_BYTES: usize = 2 << 20;
+const CACHE_BYTES: usize = 256 << 10;
+
+pub(super) struct Database {
+    connection: Connection,
+    path: PathBuf,
+    pub dossier: DossierId,
+}
+
+impl Database {
+    /// Makes an empty log in a draft file. It has no journal, since nobody reads a torn draft.
+    pub fn create(path: &Path, dossier: DossierId) -> Result<Self, Error> {
+        let database = Self::connect(path, dossier)?;
+        // Auto-vacuum leaves no list of free pages, in which one flipped byte would make SQLite
+        // write over a live page.
+        database.execute(&format!(
+            "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = FULL;
+             PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
+             PRAGMA user_version = {FORMAT_VERSION}; PRAGMA application_id = {};
+             {SCHEMA}; INSERT INTO tail VALUES (0)",
+            APPLICATION_ID_BASE + FORMAT_VERSION
+        ))?;
+        Ok(database)
+    }
+
+    /// Closes a draft, leaving it ready for [`Database::open`].
+    pub fn finish_draft(self) -> Result<(), Error> {
+        self.execute("PRAGMA journal_mode = WAL")?;
+        let path = self.path.clone();
+        drop(self);
+        wal::remove(&path)
+    }
+
+    /// Opens a log without writing to it, so that this works on a full disk.
+    pub fn open(path: &Path, dossier: DossierId) -> Result<Self, Error> {
+        // SQLite deletes the WAL of an empty file, and that WAL may be all that is left.
+        if fs::metadata(path).at(path)?.len() < PAGE_BYTES as u64 {
+            return Err(Damage::new("the file was cut short").into());
+        }
+        let database = Self::connect(path, dossier)?;
+        database.check_format()?;
+        wal::adopt(path)?;
+        database.execute(&format!(
+            "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_size = -{};
+             PRAGMA wal_autocheckpoint = {}; PRAGMA journal_size_limit = {}",
+            CACHE_BYTES / 1024,
+            WAL_BYTES / PAGE_BYTES,
+            2 * WAL_BYTES,
+        ))?;
+        Ok(database)
+    }
+
+    fn connect(path: &Path, dossier: DossierId) -> Result<Self, Error> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(path, flags).at(path)?;
+        // Closing a damaged file must leave both it and its WAL as they are, for salvage.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).at(path)?;
+        let database = Self { connection, path: path.to_owned(), dossier };
+        // An exclusive connection needs no shared-memory file, which a full disk would refuse.
+        database.execute(
+            "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON",
+        )?;
+        Ok(database)
+    }
+
+    fn check_format(&self) -> Result<(), Error> {
+        let version: i32 = self.value("PRAGMA user_version")?;
+        let is_confirmed =
+            self.value::<i32>("PRAGMA application_id")?.wrapping_sub(APPLICATION_ID_BASE)
+                == version;
+        if is_confirmed && version > FORMAT_VERSION {
+            return Err(Error::NewerFormat { path: self.path.clone(), version });
+        }
+        let is_ours = is_confirmed
+            && self.value::<String>("SELECT group_concat(sql, ';') FROM sqlite_schema")? == SCHEMA
+            && self.value::<String>("PRAGMA journal_mode")? == "wal";
+        if is_ours { Ok(()) } else { Err(Damage::new("the header or schema has changed").into()) }
+    }
+
+    pub fn next_position(&self) -> Result<Position, Error> {
+        let next = self.value::<i64>("SELECT next_position FROM tail")?.cast_unsigned();
+        if next < LAST_POSITION { Ok(next) } else { Err(Damage::new("an impossible tail").into()) }
+    }
+
+    /// Adds `blocks` in one transaction.
+    pub fn append(&self, blocks: &[Block]) -> Result<Range<Position>, Error> {
+        let transaction = self.begin()?;
+        let start = self.next_position()?;
+        for (position, block) in (start..).zip(blocks) {
+            self.insert(Span { position, generation: 0, first: position }, *block)?;
+        }
+        let end = start + blocks.len() as u64;
+        self.commit_with_tail(transaction, end)?;
+        Ok(start..end)
+    }
+
+    /// Puts `block` in the place of those in `range`, in one transaction.
+    pub fn replace(
+        &self,
+        range: RangeInclusive<Position>,
+        block: Block,
+    ) -> Result<Position, Error> {
+        let transaction = self.begin()?;
+        let mut merged: Option<Span> = None;
+        self.visit_pieces(range.clone(), |Piece { header: Header { span, .. }, .. }| {
+            let earlier = merged.unwrap_or(span);
+            let generation = earlier.generation.max(span.generation.saturating_add(1));
+            merged = Some(Span { position: span.position, generation, first: earlier.first });
+            Ok(())
+        })?;
+        let span = merged.ok_or(Error::NoSuchBlock)?;
+        self.change("DELETE FROM pieces WHERE key >= ?1 AND key < ?2", row_keys(&range))?;
+        self.insert(span, block)?;
+        transaction.commit().at(&self.path)?;
+        Ok(span.position)
+    }
+
+    /// Shows `visit` the pieces of the blocks in `range`, in order, straight from SQLite's pages.
+    pub fn visit_pieces(
+        &self,
+        range: RangeInclusive<Position>,
+        mut visit: impl FnMut(Piece) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let sql = "SELECT key, piece FROM pieces WHERE key >= ?1 AND key < ?2 ORDER BY key";
+        let mut statement = self.connection.prepare_cached(sql).at(&self.path)?;
+        let mut rows = statement.query(row_keys(&range)).at(&self.path)?;
+        while let Some(row) = rows.next().at(&self.path)? {
+            let piece = piece_in(row).filter(|piece| range.contains(&piece.header.span.position));
+            visit(piece.ok_or_else(|| Damage::new("a row is unreadable or misplaced"))?)?;
+        }
+        Ok(())
+    }
+
+    pub fn begin(&self) -> Result<Transaction<'_>, Error> {
+        self.connection.unchecked_transaction().at(&self.path)
+    }
+
+    pub fn insert(&self, span: Span, block: Block) -> Result<(), Error> {
+        let header = Header::of(&self.dossier, span, block)?;
+        let mut row = Vec::new();
+        (0..header.piece_count()).try_for_each(|index| {
+            header.encode_piece(block, index, &mut row);
+            self.change("INSERT INTO pieces VALUES (?1, ?2)", (row_key(span.position, index), &row))
+        })
+    }
+
+    pub fn commit_with_tail(&self, transaction: Transaction, next: Position) -> Result<(), Error> {
+        self.change("UPDATE tail SET next_position = ?1", [next.cast_signed()])?;
+        transaction.commit().at(&self.path)
+    }
+
+    /// Moves the WAL into the main file, and empties it.
+    pub fn checkpoint(&self) -> Result<(), Error> {
+        self.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    }
+
+    fn execute(&self, statements: &str) -> Result<(), Error> {
+        self.connection.execute_batch(statements).at(&self.path)
+    }
+
+    fn change(&self, sql: &str, parameters: impl Params) -> Result<(), Error> {
+        let mut statement = self.connection.prepare_cached(sql).at(&self.path)?;
+        statement.execute(parameters).map(drop).at(&self.path)
+    }
+
+    fn value<T: rusqlite::types::FromSql>(&self, sql: &str) -> Result<T, Error> {
+        let mut statement = self.connection.prepare_cached(sql).at(&self.path)?;
+        statement.query_row([], |row| row.get(0)).at(&self.path)
+    }
+}
+
+fn row_keys(range: &RangeInclusive<Position>) -> [i64; 2] {
+    [row_key(*range.start(), 0), row_key(range.end().saturating_add(1), 0)]
+}
+
+fn piece_in<'a>(row: &'a Row) -> Option<Piece<'a>> {
+    let piece = Piece::parse(row.get_ref(1).ok()?.as_blob().ok()?)?;
+    (row.get(0) == Ok(row_key(piece.header.span.position, piece.index))).then_some(piece)
+}

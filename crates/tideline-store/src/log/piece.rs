@@ -1,0 +1,184 @@
+//! How a block lies on the disk: cut into pieces that each fit in one SQLite page and each say
+//! what they are part of. A piece is therefore one unbroken run of bytes in the file, and can be
+//! found again with no help from SQLite.
+//!
+//! ```text
+//! magic 4 | crc 4 | index 4 | header 60 | up to BODY_BYTES of ids ++ pack, masked
+//! header: first 8 | position 8 | generation 4 | ids_bytes 4 | pack_bytes 4 | checksum 32
+//! ```
+//!
+//! Numbers are little-endian. The checksum decides whether a block is good. The CRC, of all that
+//! follows it, only chooses between two copies of a piece during salvage.
+
+use std::ops::Range;
+
+use super::{Block, MAX_BLOCK_BYTES, Position};
+use crate::{DossierId, Error};
+
+pub(super) const PAGE_BYTES: usize = 16 * 1024;
+pub(super) const MAGIC: [u8; 4] = *b"\x89TL1";
+/// Leaves room in a page for our 72 bytes and SQLite's 40.
+const BODY_BYTES: usize = PAGE_BYTES - 128;
+const INDEX_BITS: u32 = 16;
+/// The last position that leaves room for the index in a row's key.
+pub(super) const LAST_POSITION: Position = i64::MAX as u64 >> INDEX_BITS;
+
+/// Which part of the log a block accounts for. In an undamaged log these follow without a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Span {
+    /// The block's own position, which is the last that it accounts for.
+    pub position: Position,
+    /// Greater than that of every block that this one replaced.
+    pub generation: u32,
+    pub first: Position,
+}
+
+impl Span {
+    /// Whether the block at `self` replaced the one at `other`.
+    pub fn supersedes(&self, other: &Span) -> bool {
+        self.generation > other.generation && (self.first..=self.position).contains(&other.position)
+    }
+}
+
+/// What every piece of a block repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Header {
+    pub span: Span,
+    ids_bytes: u32,
+    pack_bytes: u32,
+    checksum: [u8; 32],
+}
+
+impl Header {
+    pub fn of(dossier: &DossierId, span: Span, block: Block) -> Result<Self, Error> {
+        let bytes = block.ids.len() + block.pack.len();
+        if bytes > MAX_BLOCK_BYTES {
+            return Err(Error::BlockTooLarge(bytes));
+        }
+        let (ids_bytes, pack_bytes) = (block.ids.len() as u32, block.pack.len() as u32);
+        let unsealed = Self { span, ids_bytes, pack_bytes, checksum: [0; 32] };
+        Ok(Self { checksum: unsealed.hash(dossier, &[block.ids, block.pack]), ..unsealed })
+    }
+
+    pub fn content_bytes(&self) -> usize {
+        self.ids_bytes as usize + self.pack_bytes as usize
+    }
+
+    pub fn piece_count(&self) -> u32 {
+        self.content_bytes().div_ceil(BODY_BYTES).max(1) as u32
+    }
+
+    /// Whether `content`, the joined bodies of the pieces, is what was written under this header.
+    pub fn matches(&self, dossier: &DossierId, content: &[u8]) -> bool {
+        self.hash(dossier, &[content]) == self.checksum
+    }
+
+    /// The block in `content`, unless it only marks a removal.
+    pub fn block<'a>(&self, content: &'a [u8]) -> Option<Block<'a>> {
+        let (ids, pack) = content.split_at_checked(self.ids_bytes as usize)?;
+        (!content.is_empty()).then_some(Block { pack, ids })
+    }
+
+    /// Writes piece number `index` of `block` over `row`.
+    pub fn encode_piece(&self, block: Block, index: u32, row: &mut Vec<u8>) {
+        row.clear();
+        row.extend(MAGIC);
+        row.extend([0; 4]);
+        row.extend(index.to_le_bytes());
+        row.extend(self.numbers());
+        row.extend(self.checksum);
+        let body_start = row.len();
+        let Range { start, end } = self.body_range(index);
+        let ids = block.ids.len();
+        row.extend(&block.ids[start.min(ids)..end.min(ids)]);
+        row.extend(&block.pack[start.saturating_sub(ids)..end.saturating_sub(ids)]);
+        self.mask(&mut row[body_start..]);
+        let crc = crc32fast::hash(&row[8..]);
+        row[4..8].copy_from_slice(&crc.to_le_bytes());
+    }
+
+    fn body_range(&self, index: u32) -> Range<usize> {
+        let start = index as usize * BODY_BYTES;
+        start..self.content_bytes().min(start + BODY_BYTES)
+    }
+
+    fn numbers(&self) -> Vec<u8> {
+        let wide = [self.span.first, self.span.position].map(u64::to_le_bytes);
+        let narrow = [self.span.generation, self.ids_bytes, self.pack_bytes].map(u32::to_le_bytes);
+        [wide.as_flattened(), narrow.as_flattened()].concat()
+    }
+
+    fn hash(&self, dossier: &DossierId, content: &[&[u8]]) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_keyed(dossier);
+        for part in content {
+            hasher.update(part);
+        }
+        hasher.update(&self.numbers()).finalize().into()
+    }
+
+    /// Masks or unmasks a body. Salvage trusts whatever looks like a piece, so nobody may be able
+    /// to plant one by pasting it into a document: changing the paste changes this mask.
+    fn mask(&self, body: &mut [u8]) {
+        let apply = |bytes: &mut [u8]| {
+            bytes.iter_mut().zip(self.checksum).for_each(|(byte, mask)| *byte ^= mask);
+        };
+        let (whole, rest) = body.as_chunks_mut::<32>();
+        whole.iter_mut().for_each(|chunk| apply(chunk));
+        apply(rest);
+    }
+}
+
+/// One row, as found on the disk and not yet trusted.
+#[derive(Clone, Copy)]
+pub(super) struct Piece<'a> {
+    pub header: Header,
+    pub index: u32,
+    body: &'a [u8],
+    crc: u32,
+    under_crc: &'a [u8],
+}
+
+impl<'a> Piece<'a> {
+    /// Reads the piece with which `bytes` begin.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let rest = &mut bytes.strip_prefix(&MAGIC)?;
+        let crc = u32::from_le_bytes(take(rest)?);
+        let after_crc = *rest;
+        let index = u32::from_le_bytes(take(rest)?);
+        let header = Header {
+            span: Span {
+                first: u64::from_le_bytes(take(rest)?),
+                position: u64::from_le_bytes(take(rest)?),
+                generation: u32::from_le_bytes(take(rest)?),
+            },
+            ids_bytes: u32::from_le_bytes(take(rest)?),
+            pack_bytes: u32::from_le_bytes(take(rest)?),
+            checksum: take(rest)?,
+        };
+        if index >= header.piece_count() {
+            return None;
+        }
+        let body = rest.split_off(..header.body_range(index).len())?;
+        let under_crc = &after_crc[..after_crc.len() - rest.len()];
+        Some(Self { header, index, body, crc, under_crc })
+    }
+
+    pub fn passes_crc(&self) -> bool {
+        crc32fast::hash(self.under_crc) == self.crc
+    }
+
+    pub fn append_body_to(&self, content: &mut Vec<u8>) {
+        let start = content.len();
+        content.extend_from_slice(self.body);
+        self.header.mask(&mut content[start..]);
+    }
+}
+
+/// The key of a piece's row, which sorts by position and then by index.
+pub(super) fn row_key(position: Position, index: u32) -> i64 {
+    (position.min(LAST_POSITION) << INDEX_BITS | u64::from(index)) as i64
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}

@@ -1,0 +1,104 @@
+//! Reads a log from end to end. A second thread reads and checks, a little ahead of the consumer.
+
+use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
+use std::{mem, panic, thread};
+
+use super::database::Database;
+use super::piece::{Header, Piece};
+use super::{Block, Position};
+use crate::DossierId;
+use crate::error::{Damage, Error};
+
+/// Small blocks cross between the threads together, since waking a thread costs more than they do.
+const BATCH_BYTES: usize = 128 << 10;
+
+/// Checked blocks, whose contents lie end to end.
+#[derive(Default)]
+struct Batch {
+    headers: Vec<Header>,
+    contents: Vec<u8>,
+}
+
+/// Gives `consume` every block up to the first sign of damage, and lists them in `checked`.
+pub(super) fn stream(
+    database: &mut Database,
+    checked: &mut Vec<Header>,
+    consume: &mut impl FnMut(Position, Block),
+) -> Result<(), Error> {
+    thread::scope(|scope| {
+        let (full, batches) = sync_channel(1);
+        // Buffers go back to be filled again: fresh memory costs a page fault every 4 KiB.
+        let (recycle, spare) = channel();
+        let reader = scope.spawn(move || Reader::new(database.dossier, full, spare).read(database));
+        for Batch { headers, mut contents } in batches {
+            let mut rest = contents.as_slice();
+            for header in &headers {
+                let content;
+                (content, rest) = rest.split_at(header.content_bytes());
+                if let Some(block) = header.block(content) {
+                    consume(header.span.position, block);
+                }
+            }
+            checked.extend(headers);
+            contents.clear();
+            // The reader may have finished.
+            let _ = recycle.send(contents);
+        }
+        reader.join().unwrap_or_else(|payload| panic::resume_unwind(payload))
+    })
+}
+
+struct Reader {
+    dossier: DossierId,
+    full: SyncSender<Batch>,
+    spare: Receiver<Vec<u8>>,
+    batch: Batch,
+    /// The position and index at which the next piece must begin.
+    expected: (Position, u32),
+}
+
+impl Reader {
+    fn new(dossier: DossierId, full: SyncSender<Batch>, spare: Receiver<Vec<u8>>) -> Self {
+        Self { dossier, full, spare, batch: Batch::default(), expected: (0, 0) }
+    }
+
+    fn read(mut self, database: &Database) -> Result<(), Error> {
+        let mut current = None;
+        database.visit_pieces(0..=Position::MAX, |piece| Ok(self.accept(&mut current, piece)?))?;
+        if self.expected != (database.next_position()?, 0) {
+            return Err(Damage::new("the log does not end where it should").into());
+        }
+        self.hand_over();
+        Ok(())
+    }
+
+    /// Adds a piece to the `current` block, and checks that block if this completes it.
+    fn accept(&mut self, current: &mut Option<Header>, piece: Piece) -> Result<(), Damage> {
+        let header = *current.get_or_insert(piece.header);
+        if piece.header != header || (header.span.first, piece.index) != self.expected {
+            return Err(Damage::new("a row is missing or altered"));
+        }
+        let contents = &mut self.batch.contents;
+        piece.append_body_to(contents);
+        self.expected.1 += 1;
+        if self.expected.1 < header.piece_count() {
+            return Ok(());
+        }
+        if !header.matches(&self.dossier, &contents[contents.len() - header.content_bytes()..]) {
+            return Err(Damage::new(format!("block {} fails its checksum", header.span.position)));
+        }
+        *current = None;
+        self.expected = (header.span.position + 1, 0);
+        self.batch.headers.push(header);
+        if contents.len() >= BATCH_BYTES {
+            self.hand_over();
+        }
+        Ok(())
+    }
+
+    fn hand_over(&mut self) {
+        // Only a consumer that has panicked is not listening, and that panic is reported.
+        let _ = self.full.send(mem::take(&mut self.batch));
+        self.batch.contents = self.spare.try_recv().unwrap_or_default();
+    }
+}

@@ -1,0 +1,85 @@
+//! The write-ahead log that a crash leaves beside a database.
+//!
+//! SQLite takes the first bad frame for the end of the WAL, so one flipped byte would silently
+//! undo every later commit. We look past that frame before anything is written over it.
+//! The layout is SQLite's: <https://sqlite.org/fileformat2.html#walformat>.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use super::piece::PAGE_BYTES;
+use crate::error::{At, Damage, Error};
+use crate::files;
+
+const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+
+pub(super) fn path_of(database: &Path) -> PathBuf {
+    let mut path = database.as_os_str().to_owned();
+    path.push("-wal");
+    path.into()
+}
+
+/// Checks a WAL that an earlier process left, and makes it durable: that process may have died
+/// between its write and its sync, and what we load may be sent on to other peers.
+pub(super) fn adopt(database: &Path) -> Result<(), Error> {
+    let path = path_of(database);
+    let Some(mut file) = files::if_present(File::open(&path)).at(&path)? else { return Ok(()) };
+    let mut bytes = Vec::new();
+    if file.read_to_end(&mut bytes).at(&path)? == 0 {
+        return Ok(());
+    }
+    if hides_a_commit(&bytes) {
+        return Err(Damage::new("the write-ahead log is broken before its last commit").into());
+    }
+    file.sync_all().and_then(|()| files::sync_parent(&path)).at(&path)
+}
+
+pub(super) fn remove(database: &Path) -> Result<(), Error> {
+    let path = path_of(database);
+    files::if_present(fs::remove_file(&path)).at(&path)?;
+    files::sync_parent(&path).at(&path)
+}
+
+fn hides_a_commit(wal: &[u8]) -> bool {
+    let Some((header, frames)) = wal.split_at_checked(HEADER_BYTES) else { return false };
+    let mut chain = Checksum { is_big_endian: header[3] & 1 == 1, sums: [0; 2] };
+    if !chain.add(&header[..24]).equals(&header[24..]) {
+        return !frames.is_empty();
+    }
+    let salts = &header[16..24];
+    let mut is_broken = false;
+    frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES).any(|frame| {
+        let (head, page) = frame.split_at(FRAME_HEADER_BYTES);
+        is_broken = is_broken
+            || head[8..16] != *salts
+            || !chain.add(&head[..8]).add(page).equals(&head[16..]);
+        // A frame left from before the last checkpoint differs in both salts.
+        let is_current = head[8..12] == salts[..4] || head[12..16] == salts[4..];
+        let is_commit = head[4..8] != [0; 4];
+        is_broken && is_current && is_commit
+    })
+}
+
+/// The running checksum that chains a WAL's frames.
+struct Checksum {
+    is_big_endian: bool,
+    sums: [u32; 2],
+}
+
+impl Checksum {
+    fn add(&mut self, bytes: &[u8]) -> &mut Self {
+        let read = if self.is_big_endian { u32::from_be_bytes } else { u32::from_le_bytes };
+        let [even, odd] = &mut self.sums;
+        for &[left, right] in bytes.as_chunks::<4>().0.as_chunks::<2>().0 {
+            *even = even.wrapping_add(read(left)).wrapping_add(*odd);
+            *odd = odd.wrapping_add(read(right)).wrapping_add(*even);
+        }
+        self
+    }
+
+    fn equals(&self, stored: &[u8]) -> bool {
+        self.sums.map(u32::to_be_bytes).as_flattened() == stored
+    }
+}
