@@ -1,0 +1,83 @@
+//! The switches of one peer's disk.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{fs, io};
+
+use crate::journal::Journal;
+use crate::tampering::{copy_home, remove_if_present};
+
+const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+
+/// The disk under one home. It outlives the processes that use it: what a killed process left
+/// unsynced is still lost in a later power cut.
+#[derive(Debug)]
+pub struct Disk {
+    home: PathBuf,
+    control: PathBuf,
+    journal: Journal,
+}
+
+impl Disk {
+    /// Watches `home`, which is made if need be. What it holds now counts as synced.
+    ///
+    /// `control` is a directory for this disk alone, outside the home but on the same file system.
+    /// Whatever it held is deleted.
+    pub fn new(home: &Path, control: &Path) -> io::Result<Self> {
+        if SHIM.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "disk faults need Linux"));
+        }
+        remove_if_present(control)?;
+        fs::create_dir_all(control)?;
+        fs::create_dir_all(home)?;
+        let (home, control) = (home.canonicalize()?, control.canonicalize()?);
+        fs::write(control.join("shim.so"), SHIM)?;
+        let journal = Journal::new(&control);
+        journal.clear()?;
+        Ok(Self { home, control, journal })
+    }
+
+    /// Makes the process that `command` starts use this disk.
+    pub fn attach<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command
+            .env("LD_PRELOAD", self.control.join("shim.so"))
+            .env("TIDELINE_FAULTS_HOME", &self.home)
+            .env("TIDELINE_FAULTS_CONTROL", &self.control)
+    }
+
+    /// Undoes every change that was not synced. Kill the process, and wait for it, first.
+    ///
+    /// Fails if no process ever loaded the shim, since the cut would then prove nothing.
+    pub fn cut_power(&self) -> io::Result<()> {
+        if !self.control.join("attached").exists() {
+            return Err(io::Error::other("no process has loaded the disk fault shim"));
+        }
+        self.journal.undo(&self.home)?;
+        self.journal.clear()
+    }
+
+    /// From now on, writes that need another block fail with `ENOSPC`, or succeed again. As on a
+    /// real disk, files can still be overwritten, renamed, deleted and created empty.
+    pub fn set_full(&self, is_full: bool) -> io::Result<()> {
+        let flag = self.control.join("full");
+        if is_full { fs::write(flag, []) } else { remove_if_present(&flag) }
+    }
+
+    /// Makes syncs do nothing in processes started from now on, as if the program never asked for
+    /// them. A test of durability that still passes is not testing anything.
+    pub fn ignore_syncs(&self) -> io::Result<()> {
+        fs::write(self.control.join("ignore-syncs"), [])
+    }
+
+    /// Puts back a backup made by [`copy_home`], while no process runs.
+    pub fn restore(&self, backup: &Path) -> io::Result<()> {
+        copy_home(backup, &self.home)?;
+        self.settle()
+    }
+
+    /// Counts all that the home holds as synced. Call this after changing the home from outside,
+    /// while no process runs, or a later power cut would undo old changes in new files.
+    pub fn settle(&self) -> io::Result<()> {
+        self.journal.clear()
+    }
+}
