@@ -99,6 +99,21 @@ pub fn attack(seed: u64, history: &History, attacker: &str) -> History {
     draft.finish(format!("{}, attacked by {attacker} with seed {seed}", history.name))
 }
 
+/// Adds what a thoughtful attacker would sign. Backdated to just after their appointment, they
+/// revoke everyone who revoked them or endorsed anything, keeping nothing, and then edit.
+pub fn revenge(history: &History, attacker: &str) -> History {
+    let mut draft = Draft::new(0, history.operations.clone());
+    let appoints = |x: &&Operation| matches!(&x.act, Act::Grant { who, .. } if who == attacker);
+    let appointment = history.operations.iter().find(appoints).or(history.operations.first());
+    let view = draft.view_from(appointment.map(|grant| grant.id.clone()));
+    let opposes = |x: &&Operation| matches!(x.act, Act::Revoke { .. } | Act::Endorse { .. });
+    for foe in history.operations.iter().filter(opposes) {
+        draft.sign(attacker, &view, Act::Revoke { who: foe.by.clone(), keep: Vec::new() });
+    }
+    draft.sign(attacker, &view, Act::Edit);
+    draft.finish(format!("{}, avenged by {attacker}", history.name))
+}
+
 /// Usually backdated, and often including the attack so far, so that its steps add up.
 fn attackers_view(draft: &mut Draft, honest_length: usize) -> View {
     let mut view =
