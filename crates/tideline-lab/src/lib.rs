@@ -1,0 +1,7 @@
+//! The instruments with which Tideline is tested and measured. None of this is shipped.
+//!
+//! Each subcommand of `tideline-lab` is one module, with its `Arguments` and a `run`. They print
+//! JSON lines on standard output, through [`output`], and progress on standard error.
+
+pub mod histories;
+pub mod output;
