@@ -4,6 +4,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use iroh::{
     EndpointAddr, PublicKey, RelayMode, RelayUrl, SecretKey, TransportAddr,
+    dns::DnsResolver,
     endpoint::{Builder, ConnectError, ConnectingError, ConnectionError, NetReportConfig, presets},
 };
 use iroh_mdns_address_lookup::MdnsAddressLookup;
@@ -174,6 +175,8 @@ fn builder(config: &Config, relay: Option<RelayUrl>) -> Builder {
         .alpns(vec![PROTOCOL.to_vec()])
         .transport_config(limits::transport_config())
         .net_report_config(probes)
+        // By default, a name that the system cannot resolve is sent on to public resolvers.
+        .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
         .relay_mode(relay.map_or(RelayMode::Disabled, |url| RelayMode::custom([url])))
         .clear_ip_transports();
     // A pinned endpoint needs this too: with no address to offer, iroh would try to punch a hole

@@ -32,7 +32,8 @@
 //! 2. Whoever dials us is a stranger until [`Connection::admit`]. Strangers share a bounded lobby
 //!    and get small windows, so that all of them together can pin only a few tens of MiB.
 //! 3. A peer that dies, or restarts, is noticed within seven seconds. A restarted peer may dial
-//!    sooner than that: the newer of two connections from one key is the one to believe.
+//!    sooner than that: the newer of two connections from one key is the one to believe. To dial
+//!    it at a new address, first close the old connection, whose route would be reused.
 
 mod congestion;
 mod connection;

@@ -1,6 +1,6 @@
 //! Every limit and timer of the transport. `journal/transport.md` has the measurements behind them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use iroh::endpoint::{QuicTransportConfig, VarInt};
 
@@ -10,12 +10,12 @@ const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
 
 /// How many strangers may be shaking hands or waiting to be admitted.
-pub(crate) const LOBBY_PLACES: usize = 256;
+pub(crate) const LOBBY_PLACES: usize = 128;
 /// With this many in the lobby, a newcomer spends a round trip to prove that its address is its own.
 pub(crate) const LOBBY_CROWDED: usize = 64;
 
 /// Unread bytes that a stranger may have us hold.
-const STRANGER_WINDOW_BYTES: u32 = 128 * KIB;
+const STRANGER_WINDOW_BYTES: u32 = 256 * KIB;
 const STRANGER_STREAMS: u32 = 32;
 /// Unread bytes that an admitted peer may have us hold, and unconfirmed bytes that we hold for it.
 pub(crate) const ADMITTED_WINDOW_BYTES: u32 = 8 * MIB;
@@ -50,6 +50,6 @@ pub(crate) fn transport_config() -> QuicTransportConfig {
         .keep_alive_interval(KEEP_ALIVE)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS).into()))
         .initial_rtt(INITIAL_ROUND_TRIP)
-        .congestion_controller_factory(congestion::factory())
+        .congestion_controller_factory(Arc::new(congestion::Factory))
         .build()
 }

@@ -1,0 +1,131 @@
+//! Frames, windows and the lobby.
+
+mod support;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use support::{carries_a_frame, connect, loopback};
+use tideline_net::{Connection, Disconnected, Endpoint, FrameSender, StreamError};
+use tokio::time::timeout;
+
+const MIB: usize = 1 << 20;
+const MOMENT: Duration = Duration::from_millis(500);
+
+/// The endpoints are returned only to keep them alive.
+async fn pair() -> Result<(Connection, Connection, [Endpoint; 2])> {
+    let (ana, ben) = (Endpoint::bind(loopback(1)).await?, Endpoint::bind(loopback(2)).await?);
+    let (to_ben, to_ana) = connect(&ana, &ben).await?;
+    Ok((to_ben, to_ana, [ana, ben]))
+}
+
+/// Starts a frame that a stranger's window cannot hold, and gives up partway.
+async fn send_part_of_a_frame(connection: &Connection) -> Result<FrameSender> {
+    let (mut sender, _) = connection.open_stream().await?;
+    assert!(timeout(MOMENT, sender.send(vec![1; MIB])).await.is_err());
+    Ok(sender)
+}
+
+#[tokio::test]
+async fn frames_arrive_whole_and_in_order_even_if_reads_are_cancelled() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    let frame = |length: usize| (0..length).map(|index| (index % 251) as u8).collect::<Vec<_>>();
+    let frames = [0, 1, 70_000, 5 * MIB, 3].map(frame);
+    let (mut sender, _) = to_ben.open_stream().await?;
+    let copies = frames.clone();
+    let sending = tokio::spawn(async move {
+        for frame in copies {
+            sender.send(frame).await?;
+        }
+        sender.finish().await
+    });
+    let (_, mut receiver) = to_ana.accept_stream().await?;
+    let mut received = Vec::new();
+    loop {
+        match timeout(Duration::ZERO, receiver.receive(5 * MIB)).await {
+            Ok(Ok(None)) => break,
+            Ok(frame) => received.extend(frame?),
+            Err(_cancelled) => {}
+        }
+    }
+    assert!(received == frames);
+    Ok(sending.await??)
+}
+
+#[tokio::test]
+async fn a_frame_over_the_limit_is_refused_from_its_length_alone() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    let _sender = send_part_of_a_frame(&to_ben).await?;
+    let outcome = to_ana.accept_stream().await?.1.receive(MIB - 1).await;
+    assert_eq!(outcome, Err(StreamError::TooLarge { length_bytes: MIB, limit_bytes: MIB - 1 }));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stream_that_ends_inside_a_frame_is_an_error() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    drop(send_part_of_a_frame(&to_ben).await?);
+    assert_eq!(to_ana.accept_stream().await?.1.receive(MIB).await, Err(StreamError::Truncated));
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_an_admitted_peer_may_have_us_hold_a_mebibyte() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    let (mut sender, _) = to_ben.open_stream().await?;
+    let mut sending = Box::pin(sender.send(vec![1; MIB]));
+    assert!(timeout(MOMENT, &mut sending).await.is_err());
+    assert!(to_ana.traffic().received_bytes < MIB as u64 / 2);
+    to_ana.admit();
+    Ok(sending.await?)
+}
+
+#[tokio::test]
+async fn a_stream_that_nobody_reads_does_not_stop_the_others() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    to_ana.admit();
+    let (mut stalled, _) = to_ben.open_stream().await?;
+    assert!(timeout(MOMENT, stalled.send(vec![1; 20 * MIB])).await.is_err());
+    let _unread = to_ana.accept_stream().await?;
+    carries_a_frame(&to_ben, &to_ana).await
+}
+
+#[tokio::test]
+async fn a_stream_of_higher_priority_overtakes() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    let ((mut bulk, _), (mut urgent, _)) =
+        (to_ana.open_stream().await?, to_ana.open_stream().await?);
+    carries_a_frame(&to_ben, &to_ana).await?;
+    urgent.set_priority(1);
+    bulk.send(vec![0; MIB]).await?;
+    urgent.send(vec![1; 2 * MIB]).await?;
+    let (_, mut bulk) = to_ben.accept_stream().await?;
+    let (_, mut urgent) = to_ben.accept_stream().await?;
+    let first = tokio::select! {
+        biased;
+        frame = urgent.receive(2 * MIB) => frame?,
+        frame = bulk.receive(2 * MIB) => frame?,
+    };
+    assert_eq!(first.map(|frame| frame[0]), Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_crowd_from_one_socket_pushes_out_only_its_own() -> Result<()> {
+    let (waiting_to_ben, waiting, [_ana, ben]) = pair().await?;
+    let attacker = Endpoint::bind(loopback(3)).await?;
+    let (admitted_to_ben, admitted) = connect(&attacker, &ben).await?;
+    admitted.admit();
+    let mut crowd = Vec::new();
+    for _ in 0..200 {
+        crowd.push(connect(&attacker, &ben).await?);
+    }
+    let (oldest, _) = crowd.first().context("no crowd")?;
+    assert_eq!(oldest.closed().await, Disconnected::ByPeer("too many strangers".into()));
+    carries_a_frame(&waiting_to_ben, &waiting).await?;
+    carries_a_frame(&admitted_to_ben, &admitted).await?;
+
+    let newcomer = Endpoint::bind(loopback(4)).await?;
+    let (to_ben, to_newcomer) = connect(&newcomer, &ben).await?;
+    carries_a_frame(&to_ben, &to_newcomer).await
+}
