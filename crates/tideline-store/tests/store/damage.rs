@@ -1,0 +1,213 @@
+//! Flipped bytes, in a log that was closed and in one that a crash left with its WAL.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::{TempDir, tempdir};
+use tideline_faults::flip_bytes;
+use tideline_store::Error;
+
+use crate::fixture::*;
+
+const PAGE_BYTES: usize = 16_384;
+const FRAME_BYTES: usize = PAGE_BYTES + 24;
+
+/// The files of a log that has been appended to, compacted and removed from.
+struct Specimen {
+    root: TempDir,
+    /// The database and its WAL.
+    files: [(PathBuf, Vec<u8>); 2],
+    loaded: Loaded,
+}
+
+impl Specimen {
+    fn new(has_crashed: bool) -> Self {
+        let root = tempdir().unwrap();
+        let mut log = open_log(root.path());
+        append(&mut log, &(0..90).map(Sample::keystroke).collect::<Vec<_>>());
+        log.replace(0..=79, Sample::new(90, 5_000, 40_000).block()).unwrap();
+        log.remove(82..=83).unwrap();
+        drop(log);
+        let mut log = open_log(root.path());
+        append(&mut log, &[Sample::new(91, 20_000, 32)]);
+        for seed in 92..95 {
+            append(&mut log, &[Sample::keystroke(seed)]);
+        }
+        let loaded = load(&mut log);
+        let _still_open = has_crashed.then_some(log);
+        let files = ["db", "db-wal"].map(|extension| {
+            let path = log_path(root.path()).with_extension(extension);
+            (path.clone(), fs::read(path).unwrap())
+        });
+        Self { root, files, loaded }
+    }
+
+    /// Flips one byte, and checks that at most the block whose own bytes were hit is lost, that
+    /// a loss is reported, and that the log works afterwards. Returns whether it was noticed.
+    fn survives_flip(&self, file: usize, offset: usize, mask: u8) -> bool {
+        let mut files = self.files.clone();
+        files[file].1[offset] ^= mask;
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        let context = format!("file {file}, offset {offset}, mask {mask}");
+
+        let mut log = open_log(self.root.path());
+        let Loaded { mut samples, damage, .. } = load(&mut log);
+        let hit = block_at(&self.files[file].1, offset);
+        let mut was_lost = false;
+        for (position, sample) in self.loaded.positions.iter().zip(&self.loaded.samples) {
+            if !samples.contains(sample) {
+                assert!(hit == Some(*position) && damage.is_some(), "lost {position}: {context}");
+                was_lost = true;
+            }
+        }
+        // Only the loss of a replacement or of a removal's mark may bring back older blocks.
+        let is_exact = samples == self.loaded.samples;
+        assert!(is_exact || was_lost || hit == Some(83), "extra blocks: {context}");
+
+        samples.push(Sample::new(99, 20_000, 32));
+        let added = samples[samples.len() - 1].block();
+        if let Err(error) = log.append(&[added]) {
+            assert!(matches!(error, Error::Damaged(_)), "{error}: {context}");
+            log.append(&[added]).unwrap();
+        }
+        drop(log);
+        assert_eq!(load(&mut open_log(self.root.path())).samples, samples, "{context}");
+        damage.is_some()
+    }
+
+    fn survives_flips(&self, file: usize, offsets: impl Iterator<Item = usize>) {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let noticed = offsets
+            .filter(|&offset| self.survives_flip(file, offset, random.random_range(1..=u8::MAX)));
+        assert!(noticed.count() > 0);
+    }
+
+    fn size(&self, file: usize) -> usize {
+        self.files[file].1.len()
+    }
+}
+
+/// The position of the block whose piece covers `offset`, by the layout in `piece.rs`.
+fn block_at(bytes: &[u8], offset: usize) -> Option<u64> {
+    let start = (0..=offset).rfind(|&start| bytes[start..].starts_with(b"\x89TL1"))?;
+    let number = |at: usize| u32::from_le_bytes(*bytes[start + at..].first_chunk().unwrap());
+    let body = (number(32) + number(36) - number(8) * 16_256).min(16_256);
+    (offset < start + 72 + body as usize).then(|| number(20).into())
+}
+
+/// `within` of each `stride` bytes in `whole`.
+fn each(whole: Range<usize>, stride: usize, within: Range<usize>) -> impl Iterator<Item = usize> {
+    whole.step_by(stride).flat_map(move |start| within.clone().map(move |offset| start + offset))
+}
+
+#[test]
+fn a_flipped_byte_in_the_header_or_schema_loses_nothing() {
+    Specimen::new(false).survives_flips(0, (0..112).chain(PAGE_BYTES - 200..PAGE_BYTES));
+}
+
+#[test]
+fn a_flipped_byte_in_the_structure_of_a_page_loses_nothing() {
+    let specimen = Specimen::new(false);
+    specimen.survives_flips(0, each(0..specimen.size(0), PAGE_BYTES, 0..16));
+    specimen.survives_flips(0, each(0..specimen.size(0), PAGE_BYTES, PAGE_BYTES - 12..PAGE_BYTES));
+}
+
+#[test]
+fn a_flipped_byte_in_the_framing_of_the_wal_loses_no_later_commit() {
+    let specimen = Specimen::new(true);
+    specimen.survives_flips(1, (0..32).chain(each(32..specimen.size(1), FRAME_BYTES, 0..24)));
+}
+
+#[test]
+fn a_flipped_byte_anywhere_loses_at_most_the_block_that_it_hit() {
+    let specimen = Specimen::new(true);
+    for file in [0, 1] {
+        specimen.survives_flips(file, (0..specimen.size(file)).step_by(997));
+    }
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn a_flip_of_every_byte_in_turn_loses_at_most_the_block_that_it_hit() {
+    std::thread::scope(|scope| {
+        for (has_crashed, file) in [(false, 0), (true, 0), (true, 1)] {
+            for share in 0..4 {
+                scope.spawn(move || {
+                    let specimen = Specimen::new(has_crashed);
+                    specimen.survives_flips(file, (share..specimen.size(file)).step_by(4));
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn many_flipped_bytes_lose_at_most_a_block_each() {
+    for seed in 0..20 {
+        let root = tempdir().unwrap();
+        let written: Vec<_> = (0..200).map(|seed| Sample::new(seed, 3_000, 64)).collect();
+        append(&mut open_log(root.path()), &written);
+        flip_bytes(root.path(), 30, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
+        let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
+        assert!(damage.is_some() && samples.len() >= 170);
+        let mut in_order = written.iter();
+        assert!(samples.iter().all(|sample| in_order.any(|written| written == sample)));
+        assert_eq!(load_undamaged(&mut open_log(root.path())), samples);
+    }
+}
+
+#[test]
+fn positions_given_before_and_after_the_damage_stay_valid() {
+    let root = tempdir().unwrap();
+    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    append(&mut open_log(root.path()), &written);
+    overwrite(&log_path(root.path()), |bytes| bytes[1_200_000] ^= 1);
+    let mut log = open_log(root.path());
+    assert_eq!(load(&mut log).positions, [0, 1, 2, 3, 4, 6, 7, 8, 9]);
+    log.remove(3..=7).unwrap();
+    assert_eq!(load_undamaged(&mut log), [&written[..3], &written[8..]].concat());
+}
+
+#[test]
+fn another_dossiers_file_gives_no_block_and_is_set_aside() {
+    let root = tempdir().unwrap();
+    let home = lock(root.path());
+    append(&mut home.log(&[1; 32]).unwrap(), &[Sample::keystroke(0)]);
+    fs::rename(home.log_path(&[1; 32]), home.log_path(&DOSSIER)).unwrap();
+    let Loaded { samples, damage, .. } = load(&mut home.log(&DOSSIER).unwrap());
+    assert!(samples.is_empty() && damage.is_some());
+    fs::rename(home.log_path(&DOSSIER).with_extension("unreadable"), home.log_path(&[1; 32]))
+        .unwrap();
+    assert_eq!(load_undamaged(&mut home.log(&[1; 32]).unwrap()), [Sample::keystroke(0)]);
+}
+
+#[test]
+fn salvage_is_not_fooled_by_a_block_pasted_inside_another() {
+    let (forge, root) = (tempdir().unwrap(), tempdir().unwrap());
+    append(&mut open_log(forge.path()), &[Sample::keystroke(0)]);
+    let paste = Sample { pack: fs::read(log_path(forge.path())).unwrap(), ids: vec![] };
+    let written = [paste.clone(), Sample { ids: vec![0; 1_000], ..paste }];
+    append(&mut open_log(root.path()), &written);
+    overwrite(&log_path(root.path()), |bytes| bytes[0] ^= 1);
+    assert_eq!(load(&mut open_log(root.path())).samples, written);
+}
+
+#[test]
+fn a_file_cut_short_keeps_the_blocks_before_the_cut() {
+    let root = tempdir().unwrap();
+    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    append(&mut open_log(root.path()), &written);
+    overwrite(&log_path(root.path()), |bytes| bytes.truncate(1_200_000));
+    let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
+    assert!(damage.is_some());
+    assert_eq!(samples, written[..5]);
+}
+
+pub fn overwrite(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}

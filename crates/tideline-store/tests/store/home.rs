@@ -1,0 +1,118 @@
+//! The key, the lock and the records.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+use std::{fs, thread};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tempfile::tempdir;
+use tideline_faults::flip_bytes;
+use tideline_store::{Durability, Error, Home};
+
+use crate::fixture::*;
+
+#[test]
+fn everything_in_a_home_is_private() {
+    let root = tempdir().unwrap();
+    let home = lock(&root.path().join("new/home"));
+    home.seed().unwrap();
+    home.records().put("name", b"value", Durability::Cache).unwrap();
+    let mut log = home.log(&DOSSIER).unwrap();
+    append(&mut log, &[Sample::keystroke(0)]);
+    let mut paths = vec![home.path().to_owned()];
+    while let Some(path) = paths.pop() {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        paths.extend(fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path()));
+    }
+}
+
+#[test]
+fn processes_that_race_on_first_use_get_one_key() {
+    if let Some(home) = twin_home() {
+        eprintln!("ready");
+        await_signal();
+        return eprintln!("{:?}", Home::open(home).unwrap().seed().unwrap());
+    }
+    let root = tempdir().unwrap();
+    let path = root.path().join("home");
+    let mut twins: Vec<_> = (0..8).map(|_| Twin::start(&path, |command| command)).collect();
+    twins.iter_mut().for_each(|twin| assert_eq!(twin.next_report(), "ready"));
+    twins.iter_mut().for_each(Twin::signal);
+    let seeds: BTreeSet<_> = twins.iter_mut().map(Twin::next_report).collect();
+    assert_eq!(seeds, [format!("{:?}", Home::open(path).unwrap().seed().unwrap())].into());
+}
+
+#[test]
+fn a_damaged_copy_of_the_key_is_mended_and_two_never_give_a_new_key() {
+    let root = tempdir().unwrap();
+    let home = Home::open(root.path()).unwrap();
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut flip = |name| flip_bytes(&root.path().join(name), 1, &mut random).unwrap();
+    assert_eq!(home.seed_or([3; 32]).unwrap(), [3; 32]);
+    for name in ["key", "key.copy"].repeat(10) {
+        flip(name);
+        assert_eq!(home.seed().unwrap(), [3; 32]);
+    }
+    flip("key");
+    flip("key.copy");
+    assert!(matches!(home.seed(), Err(Error::KeyDamaged(_))));
+}
+
+#[test]
+fn a_home_is_in_use_until_its_holder_dies_and_its_key_is_readable_meanwhile() {
+    if let Some(home) = twin_home() {
+        // The log alone keeps the home locked.
+        let _log = open_log(&home);
+        eprintln!("locked");
+        return await_signal();
+    }
+    let root = tempdir().unwrap();
+    let home = Home::open(root.path()).unwrap();
+    let mut holder = Twin::start(root.path(), |command| command);
+    assert_eq!(holder.next_report(), "locked");
+    assert!(matches!(home.lock(Duration::from_millis(20)), Err(Error::InUse(_))));
+    home.seed().unwrap();
+    let waiter = thread::spawn(move || home.lock(Duration::from_secs(30)));
+    holder.kill();
+    waiter.join().unwrap().unwrap();
+}
+
+#[test]
+fn records_are_kept_apart_by_name_and_dossier() {
+    let root = tempdir().unwrap();
+    let home = Home::open(root.path()).unwrap();
+    let shelves = [home.records(), home.dossier_records(&[1; 32]), home.dossier_records(&[2; 32])];
+    for (value, records) in (0..).zip(&shelves) {
+        records.put("summary", b"older", Durability::Cache).unwrap();
+        records.put("summary", &[value], Durability::Durable).unwrap();
+    }
+    shelves[1].remove("summary").unwrap();
+    let values = shelves.each_ref().map(|records| records.get("summary").unwrap());
+    assert_eq!(values, [Some(vec![0]), None, Some(vec![2])]);
+    assert_eq!(shelves[0].get("other").unwrap(), None);
+    assert!(matches!(shelves[0].get("../key"), Err(Error::BadRecordName(_))));
+}
+
+#[test]
+fn a_damaged_record_reads_as_absent() {
+    let root = tempdir().unwrap();
+    let records = Home::open(root.path()).unwrap().records();
+    for seed in 0..20 {
+        records.put("name", b"value", Durability::Cache).unwrap();
+        flip_bytes(root.path(), 1, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
+        assert_eq!(records.get("name").unwrap(), None);
+    }
+}
+
+#[test]
+fn only_dossiers_that_were_written_to_are_listed() {
+    let root = tempdir().unwrap();
+    let home = lock(root.path());
+    for dossier in [[9; 32], [1; 32]] {
+        append(&mut home.log(&dossier).unwrap(), &[Sample::keystroke(0)]);
+    }
+    assert_eq!(load_undamaged(&mut home.log(&[5; 32]).unwrap()), []);
+    assert_eq!(home.dossiers().unwrap(), [[1; 32], [9; 32]]);
+}

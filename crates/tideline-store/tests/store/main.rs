@@ -1,0 +1,11 @@
+//! The store, tested through its public interface on real files and with real processes.
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
+
+#[cfg(target_os = "linux")]
+mod crashes;
+mod damage;
+mod fixture;
+#[cfg(target_os = "linux")]
+mod full_disk;
+mod home;
+mod log;
