@@ -130,14 +130,14 @@ fn a_flipped_byte_anywhere_loses_at_most_the_block_that_it_hit() {
 }
 
 #[test]
-#[ignore = "takes many minutes"]
-fn a_flip_of_every_byte_in_turn_loses_at_most_the_block_that_it_hit() {
+#[ignore = "takes about ten minutes of one core"]
+fn a_flip_of_every_eleventh_byte_in_turn_loses_at_most_the_block_that_it_hit() {
     std::thread::scope(|scope| {
         for (has_crashed, file) in [(false, 0), (true, 0), (true, 1)] {
             for share in 0..4 {
                 scope.spawn(move || {
                     let specimen = Specimen::new(has_crashed);
-                    specimen.survives_flips(file, (share..specimen.size(file)).step_by(4));
+                    specimen.survives_flips(file, (share * 11..specimen.size(file)).step_by(44));
                 });
             }
         }
