@@ -1,0 +1,129 @@
+//! Bit sets over dense indexes.
+
+use std::ops::Range;
+
+/// A growable set of indexes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Bits(Vec<u64>);
+
+impl Bits {
+    pub fn contains(&self, index: u32) -> bool {
+        self.word(index / 64) >> (index % 64) & 1 == 1
+    }
+
+    /// Adds `index`, and says whether it is new.
+    pub fn insert(&mut self, index: u32) -> bool {
+        let is_new = !self.contains(index);
+        *self.word_mut(index / 64) |= 1 << (index % 64);
+        is_new
+    }
+
+    pub fn fill(&mut self, range: Range<u32>, present: bool) {
+        for (word, mask) in masks(range) {
+            let bits = self.word_mut(word);
+            *bits = if present { *bits | mask } else { *bits & !mask };
+        }
+    }
+
+    /// The `length` bits from `start`, lowest first. `length` is 1 to 64.
+    pub fn window(&self, start: u32, length: u32) -> u64 {
+        let pair = u128::from(self.word(start / 64 + 1)) << 64 | u128::from(self.word(start / 64));
+        (pair >> (start % 64)) as u64 & low_bits(length)
+    }
+
+    pub fn word(&self, word: u32) -> u64 {
+        self.0.get(word as usize).copied().unwrap_or(0)
+    }
+
+    pub fn word_mut(&mut self, word: u32) -> &mut u64 {
+        if self.0.len() <= word as usize {
+            self.0.resize(word as usize + 1, 0);
+        }
+        &mut self.0[word as usize]
+    }
+}
+
+/// A word with its lowest `count` bits set.
+pub(crate) fn low_bits(count: u32) -> u64 {
+    !u64::MAX.unbounded_shl(count)
+}
+
+/// Each word that `range` touches, with the bits that it covers there.
+pub(crate) fn masks(range: Range<u32>) -> impl Iterator<Item = (u32, u64)> {
+    (range.start / 64..range.end.div_ceil(64)).map(move |word| {
+        let below = |index: u32| low_bits(index.saturating_sub(word * 64));
+        (word, below(range.end) & !below(range.start))
+    })
+}
+
+/// The stretches of set bits in `word`, as indexes counted from `base`.
+pub(crate) fn stretches(mut word: u64, base: u32) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let start = (word != 0).then(|| word.trailing_zeros())?;
+        let end = start + (word >> start).trailing_ones();
+        word &= !low_bits(end);
+        Some(base + start..base + end)
+    })
+}
+
+/// Cuts the indexes into consecutive groups, and finds the group of an index in constant time.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Groups {
+    /// For each 64 indexes: those that start a group, and how many groups start before them.
+    words: Vec<(u64, u32)>,
+    count: u32,
+}
+
+impl Groups {
+    /// Starts a group at `index`, which is beyond every earlier start.
+    pub fn start(&mut self, index: u32) {
+        let word = index as usize / 64;
+        self.words.resize(word + 1, (0, self.count));
+        self.words[word].0 |= 1 << (index % 64);
+        self.count += 1;
+    }
+
+    /// The last group that starts at or before `index`.
+    pub fn of(&self, index: u32) -> usize {
+        self.starting_before(index + 1) as usize - 1
+    }
+
+    /// Forgets the groups that start at or after `index`, and says how many are left.
+    pub fn truncate(&mut self, index: u32) -> usize {
+        self.count = self.starting_before(index);
+        self.words.truncate(index as usize / 64 + 1);
+        if let Some((starts, _)) = self.words.get_mut(index as usize / 64) {
+            *starts &= low_bits(index % 64);
+        }
+        self.count as usize
+    }
+
+    fn starting_before(&self, index: u32) -> u32 {
+        self.words.get(index as usize / 64).map_or(self.count, |(starts, before)| {
+            before + (starts & low_bits(index % 64)).count_ones()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_reads_across_words() {
+        let mut bits = Bits::default();
+        bits.fill(60..70, true);
+        bits.fill(63..65, false);
+        assert_eq!(stretches(bits.window(58, 64), 58).collect::<Vec<_>>(), [60..63, 65..70]);
+    }
+
+    #[test]
+    fn groups_can_be_cut_back_and_regrown() {
+        let mut groups = Groups::default();
+        [0, 5, 64, 300].into_iter().for_each(|index| groups.start(index));
+        assert_eq!([4, 5, 63, 64, 299, 9000].map(|index| groups.of(index)), [0, 1, 1, 2, 2, 3]);
+        assert_eq!(groups.truncate(64), 2);
+        groups.start(70);
+        assert_eq!([69, 70, 300].map(|index| groups.of(index)), [1, 2, 2]);
+    }
+}

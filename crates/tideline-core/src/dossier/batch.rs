@@ -1,0 +1,113 @@
+//! Operations that are proven but not yet decided.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{
+    Draft, Load,
+    coverage::{Coverage, Windows},
+};
+use crate::{
+    Block, Key, Log, Op, TextChange,
+    graph::{BranchId, Graph},
+    rule::Roster,
+};
+
+/// A sealed [`Draft`]. The host may weigh it, preview it and store it before it takes effect.
+#[must_use = "dropping a batch takes its operations out again"]
+pub struct Batch<'a>(Draft<'a>);
+
+/// What a batch changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Update {
+    /// The operations that were new.
+    pub added: Range<Op>,
+    /// The steps from the old texts to the new, if they were asked for. They include the text of
+    /// deleted documents.
+    pub text: Vec<TextChange>,
+    /// Whether there was a permission operation.
+    pub permissions: bool,
+    /// Whether the list of documents, a name or a comment may have changed.
+    pub catalogue: bool,
+    /// By author, how many earlier edits no longer count.
+    pub excluded: BTreeMap<Key, u64>,
+    /// By author, how many count again.
+    pub restored: BTreeMap<Key, u64>,
+}
+
+/// What a batch would do to permissions, and to the edits that were here before it.
+#[derive(Clone, Debug)]
+pub struct Preview {
+    /// The new permission state.
+    pub roster: Roster,
+    /// The seqs of the edits that would no longer count.
+    pub excluded: Vec<(BranchId, Range<u32>)>,
+    /// The seqs of those that would count again.
+    pub restored: Vec<(BranchId, Range<u32>)>,
+}
+
+impl<'a> Batch<'a> {
+    pub(super) fn new(draft: Draft<'a>) -> Self {
+        Self(draft)
+    }
+
+    /// The graph, with the batch's operations at its end.
+    pub fn graph(&self) -> &Graph {
+        self.0.graph()
+    }
+
+    /// The operations that are new.
+    pub fn added(&self) -> Range<Op> {
+        self.0.added()
+    }
+
+    /// As [`Dossier::load_of`](super::Dossier::load_of), leaving out the batch.
+    pub fn load_of(&self, branch: BranchId) -> Load {
+        self.0.dossier.load_of(branch)
+    }
+
+    /// What to store, with the operations in each block.
+    pub fn blocks(&self) -> impl Iterator<Item = (Range<Op>, Block)> {
+        let (graph, mut start) = (self.graph(), self.0.start.end);
+        graph.seams[self.0.start.seams..].iter().filter_map(move |&end| {
+            let ops = std::mem::replace(&mut start, end)..end;
+            Some((ops.clone(), graph.block(ops)?))
+        })
+    }
+
+    /// Decides the batch's permission operations, and changes nothing.
+    pub fn preview(&self) -> Preview {
+        let (dossier, graph) = (&*self.0.dossier, self.graph());
+        let roster = Roster::decide(graph.ledger());
+        let (mut excluded, mut restored) = (Vec::new(), Vec::new());
+        let mut pasts = BTreeMap::new();
+        let mut coverage = Coverage::new(graph, &roster, &mut pasts);
+        let affected = std::collections::BTreeSet::from_iter(
+            roster.differences(graph.ledger(), &dossier.roster),
+        );
+        for &branch in affected.into_iter().flat_map(|who| graph.branches_of(who, Log::Edits)) {
+            let old = dossier.verdicts.windows.get(branch.index()).cloned().unwrap_or_default();
+            let end = graph.branch(branch).end_before(self.added().start);
+            for (seqs, counts) in Windows::changes(&old, &coverage.windows(branch), end) {
+                if counts { &mut restored } else { &mut excluded }.push((branch, seqs));
+            }
+        }
+        Preview { roster, excluded, restored }
+    }
+
+    /// Decides and shows the operations.
+    pub fn commit(self) -> Update {
+        self.finish(false)
+    }
+
+    /// As [`Batch::commit`], and lists the changes to text for an editor.
+    pub fn commit_with_changes(self) -> Update {
+        self.finish(true)
+    }
+
+    fn finish(mut self, list_changes: bool) -> Update {
+        let draft = &mut self.0;
+        let since = std::mem::replace(&mut draft.start, draft.dossier.graph.mark());
+        draft.newly_proven.clear();
+        draft.dossier.decide(since, list_changes)
+    }
+}

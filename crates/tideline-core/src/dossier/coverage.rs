@@ -1,0 +1,116 @@
+//! The second sweep, for edits. Along a branch, a seat is held from some edit on and a revocation
+//! keeps up to some edit, so what a seat covers is one range, found without visiting any edit.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use crate::{
+    Role,
+    graph::{BranchId, Cut, Effect, Graph},
+    rule::{Entry, Roster, Seat},
+};
+
+/// The seqs on a branch whose edits count, or will when they arrive: ascending, apart, none empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Windows(Vec<Range<u32>>);
+
+impl Windows {
+    fn union(mut ranges: Vec<Range<u32>>) -> Self {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, last| {
+            let touches = next.start <= last.end;
+            if touches {
+                last.end = last.end.max(next.end);
+            }
+            touches
+        });
+        Self(ranges)
+    }
+
+    pub fn contains(&self, seq: u32) -> bool {
+        self.0
+            .get(self.0.partition_point(|range| range.end <= seq))
+            .is_some_and(|range| range.start <= seq)
+    }
+
+    /// The parts of `seqs` that count.
+    pub fn within(&self, seqs: Range<u32>) -> impl DoubleEndedIterator<Item = Range<u32>> {
+        let from = self.0.partition_point(|range| range.end <= seqs.start);
+        let clip = move |range: &Range<u32>| range.start.max(seqs.start)..range.end.min(seqs.end);
+        self.0[from..].iter().map(clip).filter(|range| !range.is_empty())
+    }
+
+    /// The seqs before `end` whose verdict differs, each with its new verdict.
+    pub fn changes(old: &Self, new: &Self, end: u32) -> Vec<(Range<u32>, bool)> {
+        let edges = old.0.iter().chain(&new.0).flat_map(|range| [range.start, range.end]);
+        let mut edges = Vec::from_iter(edges.map(|edge| edge.min(end)));
+        edges.sort_unstable();
+        edges.dedup();
+        let stretches = edges.windows(2).map(|pair| (pair[0]..pair[1], new.contains(pair[0])));
+        stretches.filter(|(seqs, counts)| old.contains(seqs.start) != *counts).collect()
+    }
+}
+
+/// Works out [`Windows`] under one roster.
+pub(super) struct Coverage<'a> {
+    graph: &'a Graph,
+    roster: &'a Roster,
+    /// For a revocation, the edits that its `keep` reaches.
+    keeps: BTreeMap<Entry, Cut>,
+    /// For a grant, its past. This takes a walk and never changes, so the caller keeps it.
+    pasts: &'a mut BTreeMap<Entry, Cut>,
+}
+
+impl<'a> Coverage<'a> {
+    pub fn new(graph: &'a Graph, roster: &'a Roster, pasts: &'a mut BTreeMap<Entry, Cut>) -> Self {
+        Self { graph, roster, keeps: BTreeMap::new(), pasts }
+    }
+
+    /// "An edit counts if an editor or admin seat covers it."
+    pub fn windows(&mut self, branch: BranchId) -> Windows {
+        let seats = self.graph.ledger().seats_of(self.graph.branch(branch).author);
+        let writing = seats.iter().filter(|seat| seat.role >= Role::Editor);
+        Windows::union(writing.filter_map(|seat| self.covered(seat, branch)).collect())
+    }
+
+    /// "A seat covers x if its grant stands, the author of x held it, and x is kept by every
+    /// standing revocation that closes it."
+    fn covered(&mut self, seat: &Seat, branch: BranchId) -> Option<Range<u32>> {
+        let (graph, roster) = (self.graph, self.roster);
+        let mut seqs =
+            self.held_from(seat, branch).filter(|_| roster.stands(seat.grant))?..u32::MAX;
+        for revocation in roster.closers(graph.ledger(), seat) {
+            seqs.end = seqs.end.min(self.kept_end(revocation, branch));
+            if seqs.is_empty() {
+                break;
+            }
+        }
+        Some(seqs)
+    }
+
+    /// The first seq on a branch whose author held `seat`.
+    pub fn held_from(&self, seat: &Seat, branch: BranchId) -> Option<u32> {
+        let (grant, branch) = (self.graph.op_of(seat.grant), self.graph.branch(branch));
+        let &(_, from) = branch.claims.iter().find(|&&(claimed, _)| claimed == grant)?;
+        Some(from.max(branch.seqs.start))
+    }
+
+    /// The end of the seqs on a branch that a standing revocation keeps.
+    pub fn kept_end(&mut self, revocation: Entry, id: BranchId) -> u32 {
+        let graph = self.graph;
+        let keep = self.keeps.entry(revocation).or_insert_with(|| {
+            match graph.piece(graph.op_of(revocation)).effect() {
+                Effect::Permission { kept_edits, .. } => graph.cut_of(kept_edits.iter().copied()),
+                _ => Cut::default(),
+            }
+        });
+        let end = keep.seqs(graph, id).end;
+        // What arrived after a grant cannot be in its past, so an ordinary removal needs no walk.
+        match self.roster.appointment(revocation) {
+            Some(grant) if end < graph.branch(id).end_before(graph.op_of(grant)) => end.max(
+                self.pasts.entry(grant).or_insert_with(|| graph.past(graph.op_of(grant))).end(id),
+            ),
+            _ => end,
+        }
+    }
+}

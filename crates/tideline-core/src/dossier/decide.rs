@@ -1,0 +1,139 @@
+//! Deciding a batch: one sweep if it holds a permission operation, then only the ranges of edits
+//! whose verdict changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Dossier, Update,
+    coverage::{Coverage, Windows},
+};
+use crate::{
+    Key, Log,
+    bits::Bits,
+    graph::{BranchId, Cut, Effect, Graph, Mark, Piece},
+    rule::{Entry, Roster},
+    text::Visibility,
+};
+
+/// The [weight](Piece::weight) of a branch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// Of all its operations.
+    pub total: u64,
+    /// Of the edits on it that count.
+    pub counted: u64,
+}
+
+/// Which edits count.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Verdicts {
+    /// By branch.
+    pub windows: Vec<Windows>,
+    loads: Vec<Load>,
+    /// Some of what counted edits reach by `after`, which new operations need not link again.
+    pub linked: Cut,
+    pub pasts: BTreeMap<Entry, Cut>,
+}
+
+impl Verdicts {
+    pub fn load_of(&self, branch: BranchId) -> Load {
+        self.loads.get(branch.index()).copied().unwrap_or_default()
+    }
+}
+
+impl Dossier {
+    pub(super) fn decide(&mut self, since: Mark, list_changes: bool) -> Update {
+        let added = since.end..self.graph.end();
+        let permissions = self.graph.ledger().len() > since.entries;
+        let (text, excluded, restored) = Default::default();
+        let mut update = Update { added, text, permissions, catalogue: false, excluded, restored };
+
+        let mut affected = self.take_in(since, &mut update);
+        if permissions {
+            let roster = Roster::decide(self.graph.ledger());
+            affected.extend(roster.differences(self.graph.ledger(), &self.roster));
+            self.roster = roster;
+        }
+        self.revise(affected, &mut update);
+        self.count_new(&update);
+        self.text.refresh(&self.graph, list_changes.then_some(&mut update.text));
+        update
+    }
+
+    /// Does what no verdict affects, and returns the authors who have new branches or new seats.
+    fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeSet<Key> {
+        let Self { graph, verdicts, text, catalogue, pinned, .. } = self;
+        verdicts.windows.resize_with(graph.branches().len(), Windows::default);
+        verdicts.loads.resize_with(graph.branches().len(), Load::default);
+        let mut affected = BTreeSet::from_iter(
+            graph.branches().skip(since.branches).map(|(_, branch)| branch.author),
+        );
+        for piece in graph.pieces(update.added.clone()) {
+            let effect = piece.effect();
+            verdicts.loads[piece.branch().index()].total += piece.weight();
+            text.place(graph, &effect);
+            update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
+            if let Effect::Permission { entry, .. } = effect {
+                let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
+                past.iter().chain([&piece.first()]).for_each(|op| _ = pinned.insert(op.0));
+            } else if !piece.claims().is_empty() {
+                affected.insert(graph.branch(piece.branch()).author);
+            }
+        }
+        affected
+    }
+
+    /// Works out these authors' windows afresh, and flips the earlier edits whose verdict changed.
+    fn revise(&mut self, affected: BTreeSet<Key>, update: &mut Update) {
+        let Self { graph, roster, verdicts, text, .. } = self;
+        let mut coverage = Coverage::new(graph, roster, &mut verdicts.pasts);
+        for author in affected {
+            for &branch in graph.branches_of(author, Log::Edits) {
+                let (old, new) = (&mut verdicts.windows[branch.index()], coverage.windows(branch));
+                let end = graph.branch(branch).end_before(update.added.start);
+                for (seqs, counts) in Windows::changes(old, &new, end) {
+                    let tally = if counts { &mut update.restored } else { &mut update.excluded };
+                    *tally.entry(author).or_default() += seqs.len() as u64;
+                    for piece in graph.pieces_on(branch, seqs) {
+                        flip(&piece, counts, &mut verdicts.loads, &mut text.visibility);
+                    }
+                }
+                *old = new;
+            }
+        }
+        if !update.excluded.is_empty() {
+            verdicts.linked = Cut::default();
+        }
+        update.catalogue |= !update.excluded.is_empty() || !update.restored.is_empty();
+    }
+
+    fn count_new(&mut self, update: &Update) {
+        let Self { graph, verdicts, text, .. } = self;
+        let mut linked_sets = Bits::default();
+        let first_set = std::cell::OnceCell::new();
+        for piece in graph.pieces(update.added.clone()) {
+            let set =
+                piece.after_set().map(|set| set.number() - first_set.get_or_init(|| set.number()));
+            for seqs in verdicts.windows[piece.branch().index()].within(piece.seqs()) {
+                let Some(counted) = piece.within(&seqs) else { continue };
+                flip(&counted, true, &mut verdicts.loads, &mut text.visibility);
+                if counted.first() == piece.first()
+                    && set.is_some_and(|set| linked_sets.insert(set))
+                {
+                    link(graph, &mut verdicts.linked, &counted);
+                }
+            }
+        }
+    }
+}
+
+fn flip(piece: &Piece, counts: bool, loads: &mut [Load], visibility: &mut Visibility) {
+    let load = &mut loads[piece.branch().index()];
+    load.counted =
+        if counts { load.counted + piece.weight() } else { load.counted - piece.weight() };
+    visibility.set(&piece.effect(), counts);
+}
+
+fn link(graph: &Graph, linked: &mut Cut, piece: &Piece) {
+    piece.after().iter().for_each(|&op| linked.insert(graph, op));
+}

@@ -1,0 +1,334 @@
+//! Operations that are well formed but not yet proven.
+
+use std::ops::Range;
+
+use super::{Batch, Dossier};
+use crate::{
+    Action, Anchor, Digest, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal, Role,
+    Signer,
+    error::require,
+    graph::{Graph, Mark, Place, SetId},
+    limits,
+};
+
+/// An `after`, made by [`Draft::link_set`] and good for that draft alone. It is hashed and stored
+/// once, however many edits use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkSet(Option<usize>);
+
+impl LinkSet {
+    /// No links.
+    pub const EMPTY: Self = Self(None);
+}
+
+struct PendingSet {
+    ops: Vec<Op>,
+    digest: Option<Digest>,
+    stored: Option<SetId>,
+}
+
+/// The author and links of an edit.
+#[derive(Clone, Copy, Debug)]
+pub struct Links<'a> {
+    /// Who signs it.
+    pub author: Key,
+    /// Their previous edit.
+    pub prev: Option<Op>,
+    /// The heads that they saw.
+    pub after: LinkSet,
+    /// Grants to them, in ascending order of id. An edit holds the seats that it or an edit that it
+    /// reaches by `prev` names here; a founder names the create.
+    pub claims: &'a [Op],
+}
+
+impl Links<'_> {
+    /// The links of an edit whose author has seen nothing new since `prev`.
+    pub fn following(author: Key, prev: Op) -> Self {
+        Self { author, prev: Some(prev), after: LinkSet::EMPTY, claims: &[] }
+    }
+}
+
+/// A grant, revocation or endorsement, in local handles.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Deed {
+    /// See [`Action::Grant`].
+    Grant(Key, Role),
+    /// See [`Action::Revoke`]. The operations to keep may be from both logs.
+    Revoke(Key, Vec<Op>),
+    /// See [`Action::Endorse`].
+    Endorse(Op),
+}
+
+/// Operations added to the end of the graph for the time being. Nothing decides or shows them, and
+/// they are gone when the draft is dropped. An operation that is already here is simply found.
+pub struct Draft<'a> {
+    pub(super) dossier: &'a mut Dossier,
+    pub(super) start: Mark,
+    /// Older operations that were given a proof.
+    pub(super) newly_proven: Vec<Op>,
+    sets: Vec<PendingSet>,
+    /// The weight from the last seam up to `weighed`.
+    weight: u64,
+    weighed: Op,
+    scratch: Vec<u8>,
+}
+
+impl<'a> Draft<'a> {
+    pub(super) fn new(dossier: &'a mut Dossier) -> Self {
+        let start = dossier.graph.mark();
+        let (newly_proven, sets, scratch) = Default::default();
+        Self { dossier, start, newly_proven, sets, weight: 0, weighed: start.end, scratch }
+    }
+
+    /// The graph, with the draft's operations at its end.
+    pub fn graph(&self) -> &Graph {
+        &self.dossier.graph
+    }
+
+    /// The draft's operations.
+    pub fn added(&self) -> Range<Op> {
+        self.start.end..self.graph().end()
+    }
+
+    /// Prepares an `after`.
+    pub fn link_set(&mut self, mut ops: Vec<Op>) -> Result<LinkSet, Malformed> {
+        if ops.is_empty() {
+            return Ok(LinkSet::EMPTY);
+        }
+        check_set(&mut ops)?;
+        self.sets.push(PendingSet { ops, digest: None, stored: None });
+        Ok(LinkSet(Some(self.sets.len() - 1)))
+    }
+
+    /// Adds an edit.
+    pub fn edit(&mut self, links: Links, edit: &Edit) -> Result<Op, Refusal> {
+        self.edit_with_id(links, edit, None)
+    }
+
+    /// Adds one insertion for each character of `text`, as typing it would, and returns the last.
+    pub fn type_text(&mut self, links: Links, anchor: Anchor, text: &str) -> Result<Op, Refusal> {
+        self.type_with_ids(links, anchor, text, None)
+    }
+
+    pub(crate) fn edit_with_id(
+        &mut self,
+        links: Links,
+        edit: &Edit,
+        id: Option<OpId>,
+    ) -> Result<Op, Refusal> {
+        let graph = &mut self.dossier.graph;
+        if graph.ledger().is_empty() {
+            return Err(Refusal::MissingAncestor);
+        }
+        let place = Place { author: links.author, prev: links.prev, claims: links.claims };
+        graph.check_place(&place)?;
+        graph.check_edit(edit)?;
+        let mut set = links.after.0.map(|index| &mut self.sets[index]);
+        let id = id.unwrap_or_else(|| {
+            let digest = set.as_mut().and_then(|set| {
+                set.digest = set.digest.or_else(|| graph.digest_of(&set.ops));
+                set.digest
+            });
+            graph.edit_id(&place, digest, edit, &mut self.scratch)
+        });
+        Ok(graph.existing(&place, id).unwrap_or_else(|| {
+            let after = set.map(|set| *set.stored.get_or_insert_with(|| graph.store_set(&set.ops)));
+            graph.push_edit(id, &place, after, edit)
+        }))
+    }
+
+    pub(crate) fn type_with_ids(
+        &mut self,
+        mut links: Links,
+        anchor: Anchor,
+        text: &str,
+        ids: Option<&[[u8; 32]]>,
+    ) -> Result<Op, Refusal> {
+        require(!text.is_empty(), "an insertion must insert something")?;
+        let mut edit = Edit::Insert { anchor, text: String::new() };
+        let mut keystrokes = text.chars().enumerate();
+        while let Some((index, char)) = keystrokes.next() {
+            if let Edit::Insert { text, .. } = &mut edit {
+                text.clear();
+                text.push(char);
+            }
+            let end = self.graph().end();
+            let op = self.edit_with_id(links, &edit, ids.map(|ids| OpId(ids[index])))?;
+            if let Some(ids) = ids.filter(|_| op == end) {
+                // What follows a new operation is new too, and there is nothing to hash.
+                let graph = &mut self.dossier.graph;
+                graph.continue_typing(keystrokes.map(|(_, char)| char), &ids[index + 1..]);
+                return Ok(Op(graph.end().0 - 1));
+            }
+            if let Edit::Insert { anchor, .. } = &mut edit {
+                *anchor = Anchor::after(self.graph().chars_of(op).start);
+            }
+            links = Links::following(links.author, op);
+        }
+        Ok(links.prev.ok_or(Malformed::Truncated)?)
+    }
+
+    /// Adds a grant, revocation or endorsement. `prev` and `basis` must be permission operations.
+    pub fn deed(
+        &mut self,
+        author: Key,
+        prev: Option<Op>,
+        basis: &[Op],
+        after: &[Op],
+        deed: &Deed,
+    ) -> Result<Op, Refusal> {
+        let graph = self.graph();
+        let sorted_ids = |ops: &[Op]| {
+            let mut ids = Vec::from_iter(ops.iter().map(|&op| graph.id(op)));
+            ids.sort_unstable();
+            ids
+        };
+        let mut kept_edits = Vec::new();
+        let action = match deed {
+            &Deed::Grant(who, role) => Action::Grant { who, role },
+            &Deed::Endorse(motion) => Action::Endorse { motion: graph.id(motion) },
+            Deed::Revoke(who, keep) => {
+                let kept: Vec<Op>;
+                (kept, kept_edits) = keep.iter().partition(|&&op| graph.entry_of(op).is_some());
+                Action::Revoke {
+                    who: *who,
+                    keep: sorted_ids(&kept),
+                    keep_edits: graph.digest_of(&kept_edits),
+                }
+            }
+        };
+        let prev = prev.map(|prev| graph.id(prev));
+        let permission = Permission {
+            author,
+            prev,
+            basis: sorted_ids(basis),
+            after: graph.digest_of(after),
+            action,
+        };
+        self.permission(permission, after, &kept_edits)
+    }
+
+    /// Adds a permission operation, given the operations that its two digests stand for.
+    pub fn permission(
+        &mut self,
+        permission: Permission,
+        after: &[Op],
+        kept_edits: &[Op],
+    ) -> Result<Op, Refusal> {
+        let graph = &mut self.dossier.graph;
+        let (mut after, mut kept_edits) = (after.to_vec(), kept_edits.to_vec());
+        check_set(&mut after)?;
+        check_set(&mut kept_edits)?;
+        let mut keep_digest = None;
+        if let Action::Revoke { who, keep_edits, .. } = permission.action {
+            let theirs = kept_edits.iter().all(|&op| graph.is_edit_by(op, who));
+            require(theirs, "`keep` must be by the person revoked")?;
+            keep_digest = keep_edits;
+        }
+        let agree = permission.after == graph.digest_of(&after)
+            && keep_digest == graph.digest_of(&kept_edits);
+        require(agree, "a permission operation came with links other than its own")?;
+        graph.push_permission(permission, &after, &kept_edits)
+    }
+
+    /// Whether it is time for a [seam](Draft::seam).
+    pub fn is_heavy(&mut self) -> bool {
+        self.weight_since_seam() >= limits::PACK_TARGET_WEIGHT
+    }
+
+    pub(crate) fn check_weight(&mut self) -> Result<(), Refusal> {
+        if self.weight_since_seam() > limits::PACK_WEIGHT {
+            return Err(Malformed::TooLarge("the weight of a pack").into());
+        }
+        Ok(())
+    }
+
+    fn weight_since_seam(&mut self) -> u64 {
+        let graph = &self.dossier.graph;
+        for piece in graph.pieces(self.weighed..graph.end()) {
+            self.weight += piece.weight() + if self.weight == 0 { piece.run_discount() } else { 0 };
+        }
+        self.weighed = graph.end();
+        self.weight
+    }
+
+    /// Keeps a signature that no pack requires yet. The caller answers for its being good.
+    pub fn keep_proof(&mut self, op: Op, proof: Proof) {
+        if let std::collections::btree_map::Entry::Vacant(slot) =
+            self.dossier.graph.proofs.entry(op)
+        {
+            slot.insert(proof);
+            self.newly_proven.extend((op < self.start.end).then_some(op));
+        }
+    }
+
+    /// Ends a block here, asking `prove` for each signature that it needs and lacks. The caller
+    /// answers for their being good.
+    pub fn seam(
+        &mut self,
+        mut prove: impl FnMut(&Graph, Op) -> Option<Proof>,
+    ) -> Result<(), Refusal> {
+        self.check_weight()?;
+        let graph = self.graph();
+        let ops = graph.seams.last().copied().unwrap_or(Op(0))..graph.end();
+        if ops.is_empty() {
+            return Ok(());
+        }
+        for op in graph.proofs_needed(&Vec::from_iter(graph.pieces(ops.clone()))) {
+            if self.graph().proof(op).is_none() {
+                let proof = prove(self.graph(), op).ok_or(Refusal::Unproven)?;
+                self.keep_proof(op, proof);
+            }
+        }
+        self.dossier.graph.seams.push(ops.end);
+        self.weight = 0;
+        // A block stands alone, so it cannot use a set that an earlier one paid for.
+        self.sets.iter_mut().for_each(|set| set.stored = None);
+        Ok(())
+    }
+
+    /// Ends the draft with a [seam](Draft::seam).
+    pub fn seal(
+        mut self,
+        prove: impl FnMut(&Graph, Op) -> Option<Proof>,
+    ) -> Result<Batch<'a>, Refusal> {
+        self.seam(prove)?;
+        Ok(Batch::new(self))
+    }
+
+    /// Ends a draft that has one author.
+    pub fn seal_as(self, signer: &Signer, claimed_at_s: u32) -> Result<Batch<'a>, Refusal> {
+        self.seal(own_proofs(signer, claimed_at_s))
+    }
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        let graph = &mut self.dossier.graph;
+        for op in &self.newly_proven {
+            graph.proofs.remove(op);
+        }
+        if graph.end() != self.start.end {
+            graph.roll_back(self.start);
+        }
+    }
+}
+
+/// Signs the signer's own operations, and no others.
+pub(super) fn own_proofs(
+    signer: &Signer,
+    claimed_at_s: u32,
+) -> impl Fn(&Graph, Op) -> Option<Proof> {
+    move |graph, op| {
+        (graph.author(op) == signer.key()).then(|| signer.prove(graph.id(op), claimed_at_s))
+    }
+}
+
+fn check_set(ops: &mut [Op]) -> Result<(), Malformed> {
+    if ops.len() > limits::LINKS {
+        return Err(Malformed::TooLarge("a set of links"));
+    }
+    ops.sort_unstable();
+    let distinct = ops.is_sorted_by(|earlier, later| earlier < later);
+    if distinct { Ok(()) } else { Err(Malformed::NotCanonical("a set of links")) }
+}

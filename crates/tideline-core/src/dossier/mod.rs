@@ -1,0 +1,153 @@
+//! One replica of one dossier.
+//!
+//! Operations enter one way only. They go into a [`Draft`], which checks their form; the draft is
+//! sealed into a [`Batch`], which checks that signatures cover them; the host stores the batch's
+//! blocks; and committing it decides and shows them. Dropping either leaves no trace.
+
+mod acts;
+mod author;
+mod batch;
+mod catalogue;
+mod content;
+mod coverage;
+mod decide;
+mod draft;
+mod reason;
+mod typing;
+mod view;
+
+use std::ops::Range;
+
+pub use acts::{Act, ActError};
+pub use author::{Author, Footing};
+pub use batch::{Batch, Preview, Update};
+pub use content::{Document, Remark, Thread};
+pub use decide::Load;
+pub use draft::{Deed, Draft, LinkSet, Links};
+pub use reason::Reason;
+pub use typing::Splice;
+pub use view::View;
+
+use crate::{
+    Block, Charter, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
+    bits::Bits,
+    graph::{BranchId, Cut, Graph},
+    limits,
+    pack::Ids,
+    rule::Roster,
+    text::Text,
+};
+
+/// The operations of a dossier, and all that follows from them.
+#[derive(Clone, Debug)]
+pub struct Dossier {
+    graph: Graph,
+    roster: Roster,
+    verdicts: decide::Verdicts,
+    text: Text,
+    catalogue: catalogue::Catalogue,
+    /// Operations whose signatures must outlive compaction: see [`crate::pack`].
+    pinned: Bits,
+}
+
+impl Dossier {
+    /// A replica that holds nothing yet, not even the create.
+    pub fn new(id: OpId) -> Self {
+        let (roster, verdicts, text, catalogue, pinned) = Default::default();
+        Self { graph: Graph::new(id), roster, verdicts, text, catalogue, pinned }
+    }
+
+    /// Makes a dossier. Its one operation is the block from `Op(0)` to `Op(1)`.
+    pub fn create(charter: Charter, founder: &Signer, claimed_at_s: u32) -> Result<Self, Refusal> {
+        let create = charter.create()?;
+        let mut dossier = Self::new(create.dossier_id());
+        let mut draft = dossier.draft();
+        draft.permission(create, &[], &[])?;
+        draft.seal_as(founder, claimed_at_s)?.commit();
+        Ok(dossier)
+    }
+
+    /// Its id, which is that of its create.
+    pub fn id(&self) -> OpId {
+        self.graph.ledger().dossier()
+    }
+
+    /// Every operation that it holds.
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    /// The permission state.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// What a branch weighs, and how much of that is excluded edits.
+    pub fn load_of(&self, branch: BranchId) -> Load {
+        self.verdicts.load_of(branch)
+    }
+
+    /// The dossier as it is.
+    pub fn now(&self) -> View<'_> {
+        View::present(self)
+    }
+
+    /// The dossier as a replica would show it that held only `version`, which must include its own
+    /// past, as a [history](Graph::history) does.
+    pub fn at(&self, version: Cut) -> View<'_> {
+        View::past(self, version)
+    }
+
+    /// Begins adding operations with explicit links. To act as a person would, see [`Dossier::author`].
+    pub fn draft(&mut self) -> Draft<'_> {
+        Draft::new(self)
+    }
+
+    /// Checks a pack against the graph. Its operations take effect only if the batch is committed.
+    pub fn stage(&mut self, pack: &VerifiedPack) -> Result<Batch<'_>, Refusal> {
+        self.read(pack, Ids::Computed)
+    }
+
+    /// Decodes, verifies, stages and commits a pack, for a host with nothing to do in between.
+    pub fn receive(&mut self, pack: &[u8]) -> Result<Update, Refusal> {
+        Ok(self.stage(&Pack::decode(pack)?.verify()?)?.commit_with_changes())
+    }
+
+    /// Stages a block that this host made and has kept under a checksum. Its ids and signatures are
+    /// believed, so nothing from another peer may come this way.
+    pub fn stage_stored(&mut self, pack: &[u8], ids: &[u8]) -> Result<Batch<'_>, Refusal> {
+        let (pack, (ids, ragged)) = (Pack::decode(pack)?, ids.as_chunks());
+        if ids.len() != pack.operations() || !ragged.is_empty() {
+            return Err(Malformed::Invalid("a block must hold an id for each operation").into());
+        }
+        self.read(&pack, Ids::Stored(ids))
+    }
+
+    fn read(&mut self, pack: &Pack, ids: Ids) -> Result<Batch<'_>, Refusal> {
+        let mut draft = self.draft();
+        pack.read_into(&mut draft, ids)?;
+        draft.seal(|_, _| None)
+    }
+
+    /// Joins the blocks from one seam to another, and forgets the signatures that the one block does
+    /// not need. Does nothing if the ends are not seams, or the block would be too heavy.
+    pub fn compact(&mut self, ops: Range<Op>) -> Option<Block> {
+        let graph = &mut self.graph;
+        let is_seam = |op: Op| op == Op(0) || graph.seams.binary_search(&op).is_ok();
+        let pieces = Vec::from_iter(graph.pieces(ops.clone()));
+        let weight: u64 = pieces.iter().map(|piece| piece.weight()).sum();
+        if !is_seam(ops.start) || !is_seam(ops.end) || weight > limits::PACK_TARGET_WEIGHT {
+            return None;
+        }
+        let block = graph.block(ops.clone())?;
+        let tips = graph.before(ops.end);
+        let is_tip = |op| tips.last(graph, graph.position(op).0) == Some(op);
+        let proven = graph.proofs.range(ops.clone()).map(|(&op, _)| op);
+        let spare = Vec::from_iter(proven.filter(|&op| !is_tip(op) && !self.pinned.contains(op.0)));
+        for op in spare {
+            graph.proofs.remove(&op);
+        }
+        graph.seams.retain(|&seam| seam <= ops.start || seam >= ops.end);
+        Some(block)
+    }
+}

@@ -1,0 +1,124 @@
+//! Why an operation counts, or does not.
+
+use std::collections::BTreeMap;
+
+use super::{View, coverage::Coverage};
+use crate::{
+    Op, Role,
+    rule::{Authority, Entry, Seat},
+};
+
+/// The grant or revocation responsible for a verdict. Of several, the earlier listed is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// It is the create.
+    Create,
+    /// A quorum of trustees has endorsed it.
+    Carried,
+    /// It counts, stands or passed by the seat that this grant made. For a revocation, that may be
+    /// the seat of an endorser.
+    Seat {
+        /// The grant, or the create for a founder.
+        grant: Op,
+    },
+    /// Excluded: this revocation closed its author's seat, and does not keep it.
+    NotKept {
+        /// The revocation.
+        revocation: Op,
+    },
+    /// Excluded: its author's seat came from this grant, which is itself excluded.
+    GrantFell {
+        /// The grant, whose own reason leads on.
+        grant: Op,
+    },
+    /// Excluded: this grant gave its author too low a role.
+    RoleTooLow {
+        /// The grant.
+        grant: Op,
+    },
+    /// Excluded: no grant to its author is in its past.
+    NoSeat,
+}
+
+impl View<'_> {
+    /// Why an operation of this version has the verdict that it has.
+    pub fn reason(&self, op: Op) -> Reason {
+        let (graph, roster) = (self.graph(), self.roster());
+        let seats = self
+            .ledger()
+            .seats_of(graph.author(op))
+            .iter()
+            .filter(|seat| self.holds(graph.op_of(seat.grant)));
+        let reasons = match graph.entry_of(op) {
+            None => Vec::from_iter(seats.map(|seat| (self.edit_reason(op, seat), seat.rank))),
+            Some(Entry::CREATE) => return Reason::Create,
+            Some(entry) if roster.authority(entry) == Some(Authority::Quorum) => {
+                return Reason::Carried;
+            }
+            Some(entry) => {
+                match roster.appointment(entry).filter(|_| self.ledger().is_revocation(entry)) {
+                    Some(grant) => return Reason::Seat { grant: graph.op_of(grant) },
+                    None => Vec::from_iter(
+                        seats.map(|seat| (self.permission_reason(entry, seat), seat.rank)),
+                    ),
+                }
+            }
+        };
+        // Handles differ between replicas and ranks do not, so rank breaks ties within a kind.
+        let Some((best, _)) = reasons.iter().min() else { return Reason::NoSeat };
+        let alike = reasons
+            .iter()
+            .filter(|(reason, _)| std::mem::discriminant(reason) == std::mem::discriminant(best));
+        alike.max_by_key(|&(_, rank)| rank).map_or(*best, |&(reason, _)| reason)
+    }
+
+    fn edit_reason(&self, op: Op, seat: &Seat) -> Reason {
+        let (graph, roster) = (self.graph(), self.roster());
+        let ((branch, seq), grant) = (graph.position(op), graph.op_of(seat.grant));
+        let mut pasts = BTreeMap::new();
+        let mut coverage = Coverage::new(graph, roster, &mut pasts);
+        if coverage.held_from(seat, branch).is_none_or(|from| seq < from) {
+            Reason::NoSeat
+        } else if seat.role < Role::Editor {
+            Reason::RoleTooLow { grant }
+        } else if !roster.stands(seat.grant) {
+            Reason::GrantFell { grant }
+        } else {
+            let closers = roster.closers(self.ledger(), seat);
+            self.unless_dropped(
+                grant,
+                closers.filter(|&closer| seq >= coverage.kept_end(closer, branch)),
+            )
+        }
+    }
+
+    fn permission_reason(&self, entry: Entry, seat: &Seat) -> Reason {
+        let (ledger, roster, grant) =
+            (self.ledger(), self.roster(), self.graph().op_of(seat.grant));
+        // A grant must survive the second sweep; anything else, only the first.
+        let is_grant = ledger.get(entry).who().is_some() && !ledger.is_revocation(entry);
+        if !ledger.in_past(seat.grant, entry) {
+            Reason::NoSeat
+        } else if seat.role < Role::Admin {
+            Reason::RoleTooLow { grant }
+        } else if !(if is_grant { roster.stands(seat.grant) } else { roster.passed(seat.grant) }) {
+            Reason::GrantFell { grant }
+        } else {
+            let binding = roster
+                .closers(ledger, seat)
+                .filter(|&closer| is_grant || roster.outranks(closer, seat));
+            self.unless_dropped(
+                grant,
+                binding.filter(|&closer| !roster.keeps(ledger, closer, entry)),
+            )
+        }
+    }
+
+    fn unless_dropped(&self, grant: Op, droppers: impl Iterator<Item = Entry>) -> Reason {
+        let strongest =
+            droppers.min_by_key(|&entry| (self.roster().authority(entry), self.ledger().id(entry)));
+        strongest.map_or(Reason::Seat { grant }, |entry| Reason::NotKept {
+            revocation: self.graph().op_of(entry),
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! From positions in the present text to edits.
+
+use std::ops::Range;
+
+use super::{ActError, Author, Dossier};
+use crate::{Anchor, Char, Edit, Op, Refusal, limits};
+
+/// A stretch of a document to replace, in terms that hold whatever else happens to the text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Splice {
+    /// The characters to delete, in ranges that each lie within one insertion.
+    pub deleted: Vec<Range<Char>>,
+    /// Where new text goes.
+    pub anchor: Anchor,
+}
+
+impl Dossier {
+    /// How many characters the document with this root shows.
+    pub fn length(&self, root: Char) -> u32 {
+        self.text.length(root)
+    }
+
+    /// The character at a position.
+    pub fn char_at(&self, root: Char, position: u32) -> Option<Char> {
+        self.text.char_at(root, position)
+    }
+
+    /// How many shown characters of its document come before `char`, which may itself be hidden.
+    pub fn position_of(&self, char: Char) -> u32 {
+        self.text.position_of(char)
+    }
+
+    /// The root of the document that `char` is in.
+    pub fn root_of(&self, char: Char) -> Char {
+        self.text.root_of(char)
+    }
+
+    /// Where to hang text so that it falls between two characters that are neighbours in some
+    /// version. `left` may be a root, and no `right` means the end.
+    pub fn anchor_between(&self, left: Char, right: Option<Char>) -> Anchor {
+        self.text.anchor_between(left, right)
+    }
+
+    /// Finds the `delete` characters from position `at`.
+    pub fn splice(&self, root: Char, at: u32, delete: u32) -> Result<Splice, ActError> {
+        let length = self.length(root);
+        let fits = at.checked_add(delete).is_some_and(|end| end <= length);
+        let anchor = self
+            .text
+            .anchor_at(root, at)
+            .filter(|_| fits)
+            .ok_or(ActError::OutOfRange { at, delete, length })?;
+        let left = at.checked_sub(1).and_then(|before| self.char_at(root, before)).unwrap_or(root);
+
+        let (mut deleted, mut wanted) = (Vec::<Range<Char>>::new(), delete);
+        let view = self.now();
+        let mut shown = view.shown_chars(left);
+        let mut chars = 0..0;
+        while wanted > 0 {
+            if chars.is_empty() {
+                chars = shown.next().ok_or(ActError::OutOfRange { at, delete, length })?;
+            }
+            let origin = self.graph.origin(chars.start).1;
+            let part =
+                chars.start..chars.end.min(origin.end).min(chars.start.saturating_add(wanted));
+            (chars.start, wanted) = (part.end, wanted - part.len() as u32);
+            match deleted.last_mut() {
+                Some(last) if last.end == part.start && last.start >= origin.start => {
+                    last.end = part.end
+                }
+                _ => deleted.push(part),
+            }
+        }
+        Ok(Splice { deleted, anchor })
+    }
+}
+
+impl Author<'_> {
+    /// Replaces a stretch of text, and returns the last operation, if there was anything to do. One
+    /// keystroke is one operation.
+    pub fn replace(&mut self, splice: &Splice, text: &str) -> Result<Option<Op>, Refusal> {
+        let mut last = None;
+        for ranges in splice.deleted.chunks(limits::DELETE_RANGES) {
+            last = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);
+        }
+        if text.is_empty() { Ok(last) } else { self.insert(splice.anchor, text).map(Some) }
+    }
+
+    /// Makes a document, and returns its root.
+    pub fn new_document(&mut self, name: &str) -> Result<Char, Refusal> {
+        let op = self.edit(&Edit::NewDocument { name: name.into() })?;
+        Ok(self.graph().chars_of(op).start)
+    }
+}

@@ -1,0 +1,171 @@
+//! One version of a dossier, and the verdicts in it.
+
+use std::{borrow::Cow, cell::OnceCell, collections::BTreeMap, ops::Range};
+
+use super::{
+    Dossier,
+    coverage::{Coverage, Windows},
+};
+use crate::{
+    Digest, Log, Op,
+    bits::Bits,
+    graph::{BranchId, Cut, Graph},
+    rule::{Entry, Ledger, Roster},
+    text::Visibility,
+};
+
+/// A dossier as it is, or as it was. Everything that can be read is read through one.
+pub struct View<'a> {
+    pub(super) dossier: &'a Dossier,
+    /// `None` for the present.
+    version: Option<Cut>,
+    roster: Cow<'a, Roster>,
+    windows: Cow<'a, [Windows]>,
+    shown_in_past: OnceCell<Bits>,
+}
+
+impl<'a> View<'a> {
+    pub(super) fn present(dossier: &'a Dossier) -> Self {
+        let (roster, windows) =
+            (Cow::Borrowed(&dossier.roster), Cow::from(&dossier.verdicts.windows));
+        Self { dossier, version: None, roster, windows, shown_in_past: OnceCell::new() }
+    }
+
+    pub(super) fn past(dossier: &'a Dossier, version: Cut) -> Self {
+        let graph = &dossier.graph;
+        let roster = Roster::decide_among(graph.ledger(), &|entry| {
+            version.contains(graph, graph.op_of(entry))
+        });
+        let mut pasts = BTreeMap::new();
+        let mut coverage = Coverage::new(graph, &roster, &mut pasts);
+        let windows = graph.branches().map(|(branch, _)| coverage.windows(branch)).collect();
+        Self {
+            dossier,
+            version: Some(version),
+            roster: Cow::Owned(roster),
+            windows,
+            shown_in_past: OnceCell::new(),
+        }
+    }
+
+    /// The whole graph, which may hold more than this version.
+    pub fn graph(&self) -> &'a Graph {
+        &self.dossier.graph
+    }
+
+    /// Its ledger, likewise.
+    pub fn ledger(&self) -> &'a Ledger {
+        self.graph().ledger()
+    }
+
+    /// The permission state.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Whether an operation is in this version.
+    pub fn holds(&self, op: Op) -> bool {
+        self.version.as_ref().is_none_or(|version| version.contains(self.graph(), op))
+    }
+
+    /// The seqs of a branch that are in this version.
+    pub fn seqs(&self, branch: BranchId) -> Range<u32> {
+        let whole = || self.graph().branch(branch).seqs.clone();
+        self.version.as_ref().map_or_else(whole, |version| version.seqs(self.graph(), branch))
+    }
+
+    /// The seqs of the edits on a branch that count.
+    pub fn counted(&self, branch: BranchId) -> impl DoubleEndedIterator<Item = Range<u32>> {
+        self.windows[branch.index()].within(self.seqs(branch))
+    }
+
+    /// Whether an edit counts, a grant or revocation stands, or an endorsement passed.
+    pub fn counts(&self, op: Op) -> bool {
+        let (branch, seq) = self.graph().position(op);
+        match self.graph().branch(branch).log {
+            Log::Edits => seq < self.seqs(branch).end && self.windows[branch.index()].contains(seq),
+            Log::Permissions => {
+                self.graph().entry_of(op).is_some_and(|entry| self.roster.stands(entry))
+            }
+        }
+    }
+
+    /// Whether an operation is an edit, grant or revocation that does not count or stand.
+    pub fn is_excluded(&self, op: Op) -> bool {
+        let is_endorsement =
+            self.graph().entry_of(op).is_some_and(|entry| self.ledger().motion(entry).is_some());
+        !is_endorsement && !self.counts(op)
+    }
+
+    /// How many operations are [excluded](View::is_excluded).
+    pub fn excluded_count(&self) -> usize {
+        let graph = self.graph();
+        let edits = graph.branches().filter(|(_, branch)| branch.log == Log::Edits);
+        let excluded_on =
+            |id| self.seqs(id).len() - self.counted(id).map(|seqs| seqs.len()).sum::<usize>();
+        let permissions = self.ledger().entries().map(|entry| graph.op_of(entry));
+        edits.map(|(id, _)| excluded_on(id)).sum::<usize>()
+            + permissions.filter(|&op| self.holds(op) && self.is_excluded(op)).count()
+    }
+
+    /// What every member must hold: the edits that count, what passed the first sweep, the trustees'
+    /// endorsements, and what those reach by `prev`. With their past, these decide all that is shown,
+    /// and nobody is obliged to fetch the rest.
+    pub fn essentials(&self) -> Cut {
+        let graph = self.graph();
+        let last_counted = |(id, branch): (BranchId, &crate::graph::Branch)| {
+            self.counted(id).next_back().map(|seqs| branch.op_at(seqs.end - 1))
+        };
+        let permissions = self.essential_entries().into_iter().map(|entry| graph.op_of(entry));
+        graph.cut_of(graph.branches().filter_map(last_counted).chain(permissions))
+    }
+
+    /// Equal on two replicas exactly when their [essentials](View::essentials) are.
+    pub fn essentials_digest(&self) -> Digest {
+        let graph = self.graph();
+        Digest::of_set(self.essentials().tips(graph).into_iter().map(|tip| graph.id(tip)))
+    }
+
+    /// The last essential permission operation on each branch.
+    pub(super) fn essential_entries(&self) -> Vec<Entry> {
+        let (graph, ledger) = (self.graph(), self.ledger());
+        let is_vote = |entry| {
+            ledger.motion(entry).is_some() && ledger.trustees().contains(&ledger.get(entry).author)
+        };
+        let last_on = |id: BranchId| {
+            let entries =
+                self.seqs(id).rev().filter_map(|seq| graph.entry_of(graph.branch(id).op_at(seq)));
+            entries.into_iter().find(|&entry| self.roster.passed(entry) || is_vote(entry))
+        };
+        graph
+            .branches()
+            .filter(|(_, branch)| branch.log == Log::Permissions)
+            .filter_map(|(id, _)| last_on(id))
+            .collect()
+    }
+
+    /// Whether a counted edit is known to reach `op`, so that a new operation need not link it.
+    pub(super) fn is_linked(&self, op: Op) -> bool {
+        self.version.is_none() && self.dossier.verdicts.linked.contains(self.graph(), op)
+    }
+
+    /// The characters that are shown.
+    pub(super) fn shown(&self) -> &Bits {
+        if self.version.is_none() {
+            return self.dossier.text.shown();
+        }
+        self.shown_in_past.get_or_init(|| {
+            let mut visibility = Visibility::default();
+            for (branch, _) in self.graph().branches() {
+                let pieces =
+                    self.counted(branch).flat_map(|seqs| self.graph().pieces_on(branch, seqs));
+                pieces.for_each(|piece| visibility.set(&piece.effect(), true));
+            }
+            let mut shown = Bits::default();
+            visibility
+                .take_touched()
+                .for_each(|word| *shown.word_mut(word) = visibility.word(word));
+            shown
+        })
+    }
+}

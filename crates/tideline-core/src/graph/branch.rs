@@ -1,0 +1,122 @@
+//! An author's log as a tree of branches.
+
+use std::ops::Range;
+
+use super::Graph;
+use crate::{Key, Log, Op};
+
+/// A branch in one replica's graph. A branch's parent always has a lower number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BranchId(pub u32);
+
+impl BranchId {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A path in one log. Of two operations with the same `prev`, the later to arrive starts a branch.
+///
+/// A *seq* is the number of operations that an operation reaches by `prev`; unlike the cutting into
+/// branches, it is the same on every replica.
+#[derive(Clone, Debug)]
+pub struct Branch {
+    /// Whose log.
+    pub author: Key,
+    /// Which of their two.
+    pub log: Log,
+    /// The branch that holds the `prev` of its first operation.
+    pub parent: Option<BranchId>,
+    /// The seqs of its operations. Never empty.
+    pub seqs: Range<u32>,
+    /// Each grant named on it or on the way to it, with the first seq that names it.
+    pub(crate) claims: Vec<(Op, u32)>,
+    /// The seq and handle at the start of each of its runs.
+    pub(super) runs: Vec<(u32, Op)>,
+    /// A skew-binary shortcut up the tree, so that forks of forks of forks stay logarithmic.
+    pub(super) jump: BranchId,
+    pub(super) depth: u32,
+}
+
+impl Branch {
+    /// The operation at one of [`Branch::seqs`].
+    pub fn op_at(&self, seq: u32) -> Op {
+        let (start, first) = self.runs[self.run_at(seq)];
+        Op(first.0 + (seq - start))
+    }
+
+    /// Its last operation.
+    pub fn tip(&self) -> Op {
+        self.op_at(self.seqs.end - 1)
+    }
+
+    /// The end of the seqs of those of its operations that arrived before `op`.
+    pub fn end_before(&self, op: Op) -> u32 {
+        let next = self.runs.partition_point(|&(_, first)| first < op);
+        let Some(&(start, first)) = self.runs[..next].last() else { return self.seqs.start };
+        (start + (op.0 - first.0)).min(self.runs.get(next).map_or(self.seqs.end, |run| run.0))
+    }
+
+    pub(super) fn run_at(&self, seq: u32) -> usize {
+        match self.runs.last() {
+            Some(&(start, _)) if start <= seq => self.runs.len() - 1,
+            _ => self.runs.partition_point(|&(start, _)| start <= seq) - 1,
+        }
+    }
+}
+
+impl Graph {
+    /// One branch.
+    pub fn branch(&self, id: BranchId) -> &Branch {
+        &self.branches[id.index()]
+    }
+
+    /// Every branch, parents first.
+    pub fn branches(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (BranchId, &Branch)> + ExactSizeIterator {
+        self.branches.iter().enumerate().map(|(index, branch)| (BranchId(index as u32), branch))
+    }
+
+    /// The branches of one log: one, unless its author forked or never wrote.
+    pub fn branches_of(&self, author: Key, log: Log) -> &[BranchId] {
+        self.logs.get(&(author, log)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The operation at `seq` on the way to the tip of `branch`.
+    pub fn op_on_path(&self, branch: BranchId, seq: u32) -> Op {
+        let mut at = self.branch(branch);
+        while let Some(parent) = at.parent.filter(|_| seq < at.seqs.start) {
+            let far = self.branch(at.jump);
+            at = if seq < far.seqs.start { far } else { self.branch(parent) };
+        }
+        at.op_at(seq)
+    }
+
+    /// An operation's `prev`.
+    pub fn prev(&self, op: Op) -> Option<Op> {
+        let (branch, seq) = self.position(op);
+        Some(self.op_on_path(branch, seq.checked_sub(1)?))
+    }
+
+    /// Starts a branch after `prev`. The caller puts an operation on it at once.
+    pub(super) fn start_branch(&mut self, author: Key, log: Log, prev: Option<Op>) -> BranchId {
+        let id = BranchId(self.branches.len() as u32);
+        let (claims, runs) = Default::default();
+        let mut branch =
+            Branch { author, log, parent: None, seqs: 0..0, claims, runs, jump: id, depth: 0 };
+        if let Some((parent_id, seq)) = prev.map(|prev| self.position(prev)) {
+            let parent = self.branch(parent_id);
+            let far = self.branch(parent.jump);
+            let even = parent.depth - far.depth == far.depth - self.branch(far.jump).depth;
+            branch.jump = if even { far.jump } else { parent_id };
+            branch.depth = parent.depth + 1;
+            branch.parent = Some(parent_id);
+            branch.seqs = seq + 1..seq + 1;
+            branch.claims.extend(parent.claims.iter().filter(|&&(_, from)| from <= seq));
+        }
+        self.branches.push(branch);
+        self.logs.entry((author, log)).or_default().push(id);
+        id
+    }
+}

@@ -1,0 +1,134 @@
+//! Sets of operations that are closed under `prev`.
+
+use std::ops::Range;
+
+use super::{BranchId, Graph};
+use crate::Op;
+
+/// A set of one graph's operations that holds the `prev` of each: a version, or what a peer has.
+/// It stays valid as the graph grows.
+#[derive(Clone, Debug, Default)]
+pub struct Cut {
+    /// By branch: the end of the seqs held, or zero for none.
+    ends: Vec<u32>,
+}
+
+impl Cut {
+    /// The end of the seqs held on a branch, or zero for none.
+    pub fn end(&self, branch: BranchId) -> u32 {
+        self.ends.get(branch.index()).copied().unwrap_or(0)
+    }
+
+    /// The seqs held on a branch.
+    pub fn seqs(&self, graph: &Graph, branch: BranchId) -> Range<u32> {
+        let start = graph.branch(branch).seqs.start;
+        start..self.end(branch).max(start)
+    }
+
+    /// The last operation held on a branch.
+    pub fn last(&self, graph: &Graph, branch: BranchId) -> Option<Op> {
+        self.seqs(graph, branch).last().map(|seq| graph.branch(branch).op_at(seq))
+    }
+
+    /// Whether it holds `op`.
+    pub fn contains(&self, graph: &Graph, op: Op) -> bool {
+        let (branch, seq) = graph.position(op);
+        seq < self.end(branch)
+    }
+
+    /// Whether it holds all that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.branches().all(|branch| other.end(branch) <= self.end(branch))
+    }
+
+    /// The number of operations held.
+    pub fn count(&self, graph: &Graph) -> usize {
+        self.branches().map(|branch| self.seqs(graph, branch).len()).sum()
+    }
+
+    /// The number of operations that it holds and `other` does not.
+    pub fn count_beyond(&self, graph: &Graph, other: &Self) -> usize {
+        self.branches().map(|branch| (other.seqs(graph, branch).end..self.end(branch)).len()).sum()
+    }
+
+    /// The branches of which it holds anything.
+    pub fn branches(&self) -> impl Iterator<Item = BranchId> {
+        (0..self.ends.len() as u32).map(BranchId).filter(|&branch| self.end(branch) > 0)
+    }
+
+    /// The operations that are no other's `prev`. Unlike the branches, these are the same on every
+    /// replica.
+    pub fn tips(&self, graph: &Graph) -> Vec<Op> {
+        let mut tips = self.clone();
+        for branch in self.branches().map(|id| graph.branch(id)) {
+            if let Some(parent) = branch.parent.filter(|&id| self.end(id) == branch.seqs.start) {
+                tips.ends[parent.index()] = 0;
+            }
+        }
+        tips.branches().filter_map(|branch| self.last(graph, branch)).collect()
+    }
+
+    /// Adds `op` and all that it reaches by `prev`.
+    pub fn insert(&mut self, graph: &Graph, op: Op) {
+        self.insert_and(graph, op, |_, _| {});
+    }
+
+    /// As [`Cut::insert`], reporting the seqs that are new.
+    pub(super) fn insert_and(
+        &mut self,
+        graph: &Graph,
+        op: Op,
+        mut new: impl FnMut(BranchId, Range<u32>),
+    ) {
+        let (branch, seq) = graph.position(op);
+        let mut next = Some((branch, seq + 1));
+        while let Some((id, end)) = next.filter(|&(id, end)| self.end(id) < end) {
+            new(id, self.seqs(graph, id).end..end);
+            self.raise(id, end);
+            let branch = graph.branch(id);
+            next = branch.parent.map(|parent| (parent, branch.seqs.start));
+        }
+    }
+
+    /// Adds all that `other` holds.
+    pub fn merge(&mut self, other: &Self) {
+        other.branches().for_each(|branch| self.raise(branch, other.end(branch)));
+    }
+
+    /// Keeps only what `other` holds too.
+    pub fn intersect(&mut self, other: &Self) {
+        for (index, end) in self.ends.iter_mut().enumerate() {
+            *end = other.end(BranchId(index as u32)).min(*end);
+        }
+    }
+
+    pub(crate) fn raise(&mut self, branch: BranchId, end: u32) {
+        if self.ends.len() <= branch.index() {
+            self.ends.resize(branch.index() + 1, 0);
+        }
+        self.ends[branch.index()] = end.max(self.ends[branch.index()]);
+    }
+}
+
+impl Graph {
+    /// Everything.
+    pub fn whole(&self) -> Cut {
+        Cut { ends: self.branches.iter().map(|branch| branch.seqs.end).collect() }
+    }
+
+    /// Everything that arrived before `op`.
+    pub fn before(&self, op: Op) -> Cut {
+        let end = |branch: &super::Branch| match branch.end_before(op) {
+            end if end == branch.seqs.start => 0,
+            end => end,
+        };
+        Cut { ends: self.branches.iter().map(end).collect() }
+    }
+
+    /// `ops`, and all that they reach by `prev`.
+    pub fn cut_of(&self, ops: impl IntoIterator<Item = Op>) -> Cut {
+        let mut cut = Cut::default();
+        ops.into_iter().for_each(|op| cut.insert(self, op));
+        cut
+    }
+}

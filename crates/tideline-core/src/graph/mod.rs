@@ -1,0 +1,214 @@
+//! The graph of one dossier: every operation, in order of arrival, which is ancestors first.
+//!
+//! An author's `prev` links form a tree, cut here into [`Branch`]es. A set of operations that is
+//! closed under `prev` is then just a length for each branch, a [`Cut`]. Consecutive keystrokes
+//! share one run, so the graph costs little more than its ids, and is read a [`Piece`] at a time.
+//!
+//! Handles ([`Op`], [`Char`], [`BranchId`]) mean nothing outside the replica that gave them, and
+//! methods panic on a handle that it never gave.
+
+mod append;
+mod branch;
+mod cut;
+mod name;
+mod past;
+mod piece;
+mod well_formed;
+
+use std::{collections::BTreeMap, ops::Range};
+
+pub(crate) use append::{Mark, Place};
+pub use branch::{Branch, BranchId};
+pub use cut::Cut;
+pub use name::Name;
+pub use piece::{Effect, Piece};
+
+use crate::{
+    Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
+    bits::Groups,
+    rule::{Entry, Ledger},
+};
+
+/// Operations by one author that arrived one after another, each following the last by `prev`.
+#[derive(Clone, Debug)]
+struct Run {
+    first: Op,
+    branch: BranchId,
+    seq: u32,
+    /// The `after` of the first operation. The others have none.
+    after: Option<SetId>,
+    body: Body,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Body {
+    /// One character each, every one after the first anchored after the last.
+    Typing { anchor: Anchor, first: Char },
+    /// One deleted character each, at consecutive handles.
+    Erasing { first: Char, backward: bool },
+    /// One operation, described in `Graph::singles`.
+    Single(u32),
+}
+
+#[derive(Clone, Debug)]
+enum Single {
+    Paste { anchor: Anchor, chars: Range<Char> },
+    Document { name: String, root: Char },
+    Edit(Edit),
+    Permission { entry: Entry, kept_edits: Box<[Op]> },
+}
+
+/// A stored `after`. Everyone who saw the same heads shares one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SetId(std::num::NonZeroU32);
+
+impl SetId {
+    pub fn number(self) -> u32 {
+        self.0.get() - 1
+    }
+}
+
+#[derive(Clone, Debug)]
+struct LinkSet {
+    first_user: Op,
+    ops: Box<[Op]>,
+}
+
+/// All the operations that one replica holds, counted or not.
+#[derive(Clone, Debug)]
+pub struct Graph {
+    ids: Vec<OpId>,
+    runs: Vec<Run>,
+    run_of_op: Groups,
+    singles: Vec<Single>,
+    link_sets: Vec<LinkSet>,
+    /// The grants that an edit names, for the few that name any.
+    claims: BTreeMap<Op, Box<[Op]>>,
+
+    chars: Vec<char>,
+    /// The runs that made characters, in order.
+    char_runs: Vec<u32>,
+    char_run_of_char: Groups,
+
+    branches: Vec<Branch>,
+    logs: BTreeMap<(Key, Log), Vec<BranchId>>,
+    /// The first few operations of every branch but a log's first. See [`Graph::locate`].
+    fork_starts: BTreeMap<name::ShortId, Op>,
+
+    ledger: Ledger,
+    op_of_entry: Vec<Op>,
+
+    pub(crate) proofs: BTreeMap<Op, Proof>,
+    /// Lengths at which every tip has a proof, so that a pack may end there.
+    pub(crate) seams: Vec<Op>,
+}
+
+impl Graph {
+    pub(crate) fn new(dossier: OpId) -> Self {
+        Self {
+            ids: Vec::new(),
+            runs: Vec::new(),
+            run_of_op: Groups::default(),
+            singles: Vec::new(),
+            link_sets: Vec::new(),
+            claims: BTreeMap::new(),
+            chars: Vec::new(),
+            char_runs: Vec::new(),
+            char_run_of_char: Groups::default(),
+            branches: Vec::new(),
+            logs: BTreeMap::new(),
+            fork_starts: BTreeMap::new(),
+            ledger: Ledger::new(dossier),
+            op_of_entry: Vec::new(),
+            proofs: BTreeMap::new(),
+            seams: Vec::new(),
+        }
+    }
+
+    /// The handle that the next operation will get, and so the number of operations.
+    pub fn end(&self) -> Op {
+        Op(self.ids.len() as u32)
+    }
+
+    /// The id of an operation.
+    pub fn id(&self, op: Op) -> OpId {
+        self.ids[op.0 as usize]
+    }
+
+    /// The ids of all operations, in order.
+    pub fn ids(&self) -> &[OpId] {
+        &self.ids
+    }
+
+    /// Finds an operation by id alone. This scans; [`Graph::locate`] does not.
+    pub fn find(&self, id: OpId) -> Option<Op> {
+        self.ids.iter().rposition(|other| *other == id).map(|index| Op(index as u32))
+    }
+
+    /// Who signed an operation.
+    pub fn author(&self, op: Op) -> Key {
+        self.branch(self.position(op).0).author
+    }
+
+    /// The branch of an operation, and how many operations it reaches by `prev`.
+    pub fn position(&self, op: Op) -> (BranchId, u32) {
+        let run = &self.runs[self.run_of_op.of(op.0)];
+        (run.branch, run.seq + (op.0 - run.first.0))
+    }
+
+    /// The permission operations.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The operation that a ledger entry is.
+    pub fn op_of(&self, entry: Entry) -> Op {
+        self.op_of_entry[entry.index()]
+    }
+
+    /// The ledger entry of a permission operation.
+    pub fn entry_of(&self, op: Op) -> Option<Entry> {
+        self.op_of_entry.binary_search(&op).ok().map(|index| Entry(index as u32))
+    }
+
+    /// The signature on this very operation, if it is kept.
+    pub fn proof(&self, op: Op) -> Option<&Proof> {
+        self.proofs.get(&op)
+    }
+
+    /// The characters with these handles.
+    pub fn chars(&self, range: Range<Char>) -> &[char] {
+        &self.chars[range.start as usize..range.end as usize]
+    }
+
+    /// The operation that made a character, and all the characters that it made.
+    pub fn origin(&self, char: Char) -> (Op, Range<Char>) {
+        let run = &self.runs[self.char_runs[self.char_run_of_char.of(char)] as usize];
+        match run.body {
+            Body::Typing { first, .. } => (Op(run.first.0 + (char - first)), char..char + 1),
+            _ => (run.first, self.chars_of(run.first)),
+        }
+    }
+
+    /// The characters that an operation made: its text, a document's root, or none.
+    pub fn chars_of(&self, op: Op) -> Range<Char> {
+        match self.piece(op).effect() {
+            Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => chars,
+            Effect::NewDocument { root, .. } => root..root + 1,
+            Effect::Erased { .. } | Effect::Edit(_) | Effect::Permission { .. } => 0..0,
+        }
+    }
+
+    /// The characters made in the same run as `char`, whose operations follow one another.
+    pub(crate) fn run_around(&self, char: Char) -> Range<Char> {
+        let index = self.char_runs[self.char_run_of_char.of(char)] as usize;
+        match self.runs[index].body {
+            Body::Typing { first, .. } => first..first + self.run_ops(index).len() as u32,
+            _ => self.chars_of(self.runs[index].first),
+        }
+    }
+
+    fn run_ops(&self, index: usize) -> Range<u32> {
+        self.runs[index].first.0..self.runs.get(index + 1).map_or(self.end(), |next| next.first).0
+    }
+}

@@ -1,0 +1,61 @@
+//! Walks into the past. They visit runs rather than operations, and never recurse.
+
+use super::{Cut, Graph};
+use crate::{Op, bits::Bits};
+
+impl Graph {
+    /// `ops` and their whole past.
+    pub fn history(&self, ops: impl IntoIterator<Item = Op>) -> Cut {
+        let mut cut = Cut::default();
+        self.add_history(&mut cut, ops);
+        cut
+    }
+
+    /// `past(op)`, which leaves out `op` itself.
+    pub fn past(&self, op: Op) -> Cut {
+        self.history(self.piece(op).links())
+    }
+
+    /// Adds `ops` and their past to `cut`. The walk stops at what `cut` already holds, whose past is
+    /// taken to be there too, so it costs only what it adds.
+    pub fn add_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
+        let mut unvisited = Vec::new();
+        for op in ops {
+            cut.insert_and(self, op, |branch, seqs| unvisited.push((branch, seqs)));
+        }
+        let mut visited_sets = Bits::default();
+        while let Some((branch, seqs)) = unvisited.pop() {
+            for piece in self.pieces_on(branch, seqs) {
+                let mut reach =
+                    |op| cut.insert_and(self, op, |branch, seqs| unvisited.push((branch, seqs)));
+                if piece.after_set().is_some_and(|set| visited_sets.insert(set.number())) {
+                    piece.after().iter().copied().for_each(&mut reach);
+                }
+                piece.for_each_reference(reach);
+            }
+        }
+    }
+
+    /// As [`Graph::add_history`], but goes on until every branch that grew ends in an operation whose
+    /// signature is kept. What was added can then be proven to a peer that holds the rest.
+    pub fn add_provable_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
+        let start = cut.clone();
+        let mut wanted = Vec::from_iter(ops);
+        while !wanted.is_empty() {
+            self.add_history(cut, wanted);
+            wanted = (cut.branches().filter(|&branch| cut.end(branch) > start.end(branch)))
+                .filter_map(|branch| cut.last(self, branch))
+                .filter(|&last| self.proof(last).is_none())
+                .filter_map(|last| self.next_proven(last))
+                .collect();
+        }
+    }
+
+    /// The first operation from `op` on, along its branch, whose signature is kept.
+    pub fn next_proven(&self, op: Op) -> Option<Op> {
+        let (branch, seq) = self.position(op);
+        self.pieces_on(branch, seq..self.branch(branch).seqs.end)
+            .find_map(|piece| self.proofs.range(piece.first()..=piece.last()).next())
+            .map(|(&proven, _)| proven)
+    }
+}

@@ -1,0 +1,295 @@
+//! Reading the graph a run at a time.
+
+use std::ops::Range;
+
+use super::{Body, BranchId, Cut, Graph, Run, SetId, Single};
+use crate::{Anchor, Char, Edit, Op, rule::Entry};
+
+/// One operation, or several keystrokes of one kind that follow one another by `prev`.
+#[derive(Clone, Copy)]
+pub struct Piece<'a> {
+    graph: &'a Graph,
+    run: &'a Run,
+    first: u32,
+    end: u32,
+}
+
+/// What the operations of a [`Piece`] do.
+#[derive(Clone, Debug)]
+pub enum Effect<'a> {
+    /// Each inserts one character, after the last.
+    Typed {
+        /// Where the first hangs.
+        anchor: Anchor,
+        /// The characters.
+        chars: Range<Char>,
+    },
+    /// It inserts several characters.
+    Pasted {
+        /// Where the first hangs.
+        anchor: Anchor,
+        /// The characters.
+        chars: Range<Char>,
+    },
+    /// Each deletes one character.
+    Erased {
+        /// The characters.
+        chars: Range<Char>,
+        /// Whether the last of them went first.
+        backward: bool,
+    },
+    /// It makes a document.
+    NewDocument {
+        /// Its first name.
+        name: &'a str,
+        /// The invisible character from which its text hangs.
+        root: Char,
+    },
+    /// It is any other edit.
+    Edit(&'a Edit),
+    /// It is a permission operation.
+    Permission {
+        /// Its place in the ledger.
+        entry: Entry,
+        /// The edits in a revocation's `keep`.
+        kept_edits: &'a [Op],
+    },
+}
+
+/// What things weigh: about the bytes of memory that they take, and no less than in a pack.
+mod weight {
+    pub const KEYSTROKE: u64 = 46;
+    pub const ERASURE: u64 = 72;
+    pub const RUN: u64 = 120;
+    pub const SINGLE: u64 = 200;
+    pub const PERMISSION: u64 = 1000;
+    pub const CHAR: u64 = 10;
+    pub const LINK: u64 = 8;
+    /// A link that comes with an id or a proof of its own.
+    pub const PERMISSION_LINK: u64 = 150;
+    /// A character deleted twice is counted in a map, though only at the ragged ends of a range.
+    pub const DELETED_CHAR: u64 = 16;
+    pub const RAGGED_CHARS: u64 = 126;
+}
+
+impl<'a> Piece<'a> {
+    /// Its first operation.
+    pub fn first(&self) -> Op {
+        Op(self.first)
+    }
+
+    /// Its last.
+    pub fn last(&self) -> Op {
+        Op(self.end - 1)
+    }
+
+    /// How many operations it has.
+    pub fn count(&self) -> u32 {
+        self.end - self.first
+    }
+
+    /// Their branch.
+    pub fn branch(&self) -> BranchId {
+        self.run.branch
+    }
+
+    /// Their seqs.
+    pub fn seqs(&self) -> Range<u32> {
+        let start = self.run.seq + self.skipped();
+        start..start + self.count()
+    }
+
+    /// The part of it within `seqs`.
+    pub fn within(&self, seqs: &Range<u32>) -> Option<Self> {
+        let own = self.seqs();
+        let (start, end) = (own.start.max(seqs.start), own.end.min(seqs.end));
+        let op_at = |seq: u32| self.first + (seq - own.start);
+        (start < end).then(|| Self { first: op_at(start), end: op_at(end), ..*self })
+    }
+
+    /// The `after` of its first operation. The others have none.
+    pub fn after(&self) -> &'a [Op] {
+        self.after_set().map_or(&[], |set| &self.graph.link_sets[set.number() as usize].ops)
+    }
+
+    pub(crate) fn after_set(&self) -> Option<SetId> {
+        self.run.after.filter(|_| self.skipped() == 0)
+    }
+
+    /// The grants that its first operation names. The others name none.
+    pub fn claims(&self) -> &'a [Op] {
+        self.graph.claims.get(&self.first()).map_or(&[], |claims| claims)
+    }
+
+    /// What it does.
+    pub fn effect(&self) -> Effect<'a> {
+        let (skipped, count) = (self.skipped(), self.count());
+        match self.run.body {
+            Body::Typing { anchor, first } => {
+                let start = first + skipped;
+                let anchor = if skipped == 0 { anchor } else { Anchor::after(start - 1) };
+                Effect::Typed { anchor, chars: start..start + count }
+            }
+            Body::Erasing { first, backward } => {
+                let start = if backward { first + 1 - skipped - count } else { first + skipped };
+                Effect::Erased { chars: start..start + count, backward }
+            }
+            Body::Single(index) => match &self.graph.singles[index as usize] {
+                Single::Paste { anchor, chars } => {
+                    Effect::Pasted { anchor: *anchor, chars: chars.clone() }
+                }
+                Single::Document { name, root } => Effect::NewDocument { name, root: *root },
+                Single::Edit(edit) => Effect::Edit(edit),
+                Single::Permission { entry, kept_edits } => {
+                    Effect::Permission { entry: *entry, kept_edits }
+                }
+            },
+        }
+    }
+
+    /// Its first operation as an edit, unless it is a permission operation.
+    pub fn edit(&self) -> Option<Edit> {
+        Some(match self.graph.piece(self.first()).effect() {
+            Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
+                Edit::Insert { anchor, text: self.graph.chars(chars).iter().collect() }
+            }
+            Effect::Erased { chars, .. } => Edit::Delete { ranges: vec![chars] },
+            Effect::NewDocument { name, .. } => Edit::NewDocument { name: name.into() },
+            Effect::Edit(edit) => edit.clone(),
+            Effect::Permission { .. } => return None,
+        })
+    }
+
+    /// Every link that leaves it, of whatever kind.
+    pub fn links(&self) -> Vec<Op> {
+        let mut links = Vec::from_iter(self.graph.prev(self.first()));
+        links.extend(self.after());
+        self.for_each_reference(|op| links.push(op));
+        links
+    }
+
+    /// Visits its links besides `prev` and `after`; but of a row of erased keystrokes only the last,
+    /// which reaches the others.
+    pub(super) fn for_each_reference(&self, mut visit: impl FnMut(Op)) {
+        let graph = self.graph;
+        self.claims().iter().copied().for_each(&mut visit);
+        match self.effect() {
+            Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => {
+                visit(graph.origin(anchor.char).0)
+            }
+            Effect::Erased { mut chars, .. } => {
+                while !chars.is_empty() {
+                    visit(graph.origin(chars.end - 1).0);
+                    chars.end = graph.run_around(chars.end - 1).start;
+                }
+            }
+            Effect::NewDocument { .. } => {}
+            Effect::Edit(edit) => graph.references(edit).into_iter().for_each(visit),
+            Effect::Permission { entry, kept_edits } => {
+                let linked =
+                    graph.ledger.get(entry).links().filter_map(|&id| graph.ledger.find(id));
+                linked
+                    .map(|entry| graph.op_of(entry))
+                    .chain(kept_edits.iter().copied())
+                    .for_each(visit);
+            }
+        }
+    }
+
+    /// About the bytes of memory that it costs. Limits and budgets are in this unit, and the parts
+    /// of a piece weigh together what it does.
+    pub fn weight(&self) -> u64 {
+        let own_set =
+            |set: SetId| self.graph.link_sets[set.number() as usize].first_user == self.first();
+        let after = if self.after_set().is_some_and(own_set) { self.after().len() } else { 0 };
+        let links = (after + self.claims().len()) as u64 * weight::LINK;
+        let count = u64::from(self.count());
+        links
+            + match self.effect() {
+                Effect::Typed { .. } => {
+                    count * weight::KEYSTROKE + weight::RUN - self.run_discount()
+                }
+                Effect::Erased { .. } => count * weight::ERASURE,
+                Effect::Pasted { chars, .. } => weight::SINGLE + chars.len() as u64 * weight::CHAR,
+                Effect::NewDocument { name, .. } => weight::SINGLE + name.len() as u64,
+                Effect::Edit(Edit::Delete { ranges }) => {
+                    let ragged = |range: &Range<Char>| weight::RAGGED_CHARS.min(range.len() as u64);
+                    let chars: u64 = ranges.iter().map(ragged).sum();
+                    weight::SINGLE
+                        + ranges.len() as u64 * weight::LINK
+                        + chars * weight::DELETED_CHAR
+                }
+                Effect::Edit(edit) => {
+                    weight::SINGLE + edit.text().map_or(0, |(text, ..)| text.len() as u64)
+                }
+                Effect::Permission { entry, kept_edits } => {
+                    let ledger = &self.graph.ledger;
+                    let founders = ledger.charter().filter(|_| entry == Entry::CREATE);
+                    let links =
+                        ledger.get(entry).links().count() + kept_edits.len() + self.after().len();
+                    let listed = links + founders.map_or(0, |charter| charter.admins.len());
+                    weight::PERMISSION + listed as u64 * weight::PERMISSION_LINK
+                }
+            }
+    }
+
+    /// What it would weigh more if it began a run, as it does at the start of a pack.
+    pub(crate) fn run_discount(&self) -> u64 {
+        if matches!(self.run.body, Body::Typing { .. }) && self.skipped() > 0 {
+            weight::RUN
+        } else {
+            0
+        }
+    }
+
+    fn skipped(&self) -> u32 {
+        self.first - self.run.first.0
+    }
+}
+
+impl Graph {
+    /// The piece that is exactly one operation.
+    pub fn piece(&self, op: Op) -> Piece<'_> {
+        Piece { graph: self, run: &self.runs[self.run_of_op.of(op.0)], first: op.0, end: op.0 + 1 }
+    }
+
+    /// The operations that arrived in `ops`, in order.
+    pub fn pieces(&self, ops: Range<Op>) -> impl Iterator<Item = Piece<'_>> {
+        let (start, end) = (ops.start.0, ops.end.0);
+        let runs = if start < end {
+            self.run_of_op.of(start)..self.run_of_op.of(end - 1) + 1
+        } else {
+            0..0
+        };
+        runs.map(move |index| {
+            let whole = self.run_ops(index);
+            Piece {
+                graph: self,
+                run: &self.runs[index],
+                first: whole.start.max(start),
+                end: whole.end.min(end),
+            }
+        })
+    }
+
+    /// The operations at `seqs` of one branch, in order.
+    pub fn pieces_on(&self, branch: BranchId, seqs: Range<u32>) -> impl Iterator<Item = Piece<'_>> {
+        let branch = self.branch(branch);
+        let runs = if seqs.is_empty() { &[] } else { &branch.runs[branch.run_at(seqs.start)..] };
+        runs.iter().map_while(move |&(_, first)| {
+            let index = self.run_of_op.of(first.0);
+            let whole = self.run_ops(index);
+            Piece { graph: self, run: &self.runs[index], first: whole.start, end: whole.end }
+                .within(&seqs)
+        })
+    }
+
+    /// The operations in `want` but not in `have`, in order of arrival.
+    pub fn pieces_between(&self, have: &Cut, want: &Cut) -> Vec<Piece<'_>> {
+        let lacking =
+            |branch| self.pieces_on(branch, have.seqs(self, branch).end..want.end(branch));
+        let mut pieces: Vec<Piece> = want.branches().flat_map(lacking).collect();
+        pieces.sort_unstable_by_key(|piece| piece.first);
+        pieces
+    }
+}

@@ -1,0 +1,153 @@
+//! An edit's id, and whether it is well formed: both depend on it and its ancestors alone.
+
+use super::{Effect, Graph, Place};
+use crate::{
+    Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Setting, Side, codec::Put, error::require,
+    limits, operation::LinkWriter,
+};
+
+/// Writes links as ids, which makes the canonical encoding.
+struct ById<'a>(&'a Graph);
+
+impl LinkWriter for ById<'_> {
+    fn op(&mut self, op: Op, out: &mut Vec<u8>) {
+        out.put(&self.0.id(op).0);
+    }
+
+    fn char(&mut self, char: Char, out: &mut Vec<u8>) {
+        let (op, chars) = self.0.origin(char);
+        self.op(op, out);
+        out.put_number(char - chars.start);
+    }
+}
+
+/// Collects links instead of writing them.
+struct Collect<'a>(&'a Graph, Vec<Op>);
+
+impl LinkWriter for Collect<'_> {
+    fn op(&mut self, op: Op, _: &mut Vec<u8>) {
+        self.1.push(op);
+    }
+
+    fn char(&mut self, char: Char, _: &mut Vec<u8>) {
+        self.1.push(self.0.origin(char).0);
+    }
+}
+
+impl Graph {
+    /// The id of an edit. `scratch` is left holding its canonical encoding.
+    pub(crate) fn edit_id(
+        &self,
+        place: &Place,
+        after: Option<Digest>,
+        edit: &Edit,
+        scratch: &mut Vec<u8>,
+    ) -> OpId {
+        let mut links = ById(self);
+        scratch.clear();
+        scratch.put_byte(Log::Edits as u8);
+        scratch.put(&place.author.0);
+        scratch.put_option(place.prev, |op, out| links.op(op, out));
+        scratch.put_list(place.claims, |&op, out| links.op(op, out));
+        scratch.put_option(after, |digest, out| out.put(&digest.0));
+        edit.encode(&mut links, scratch);
+        OpId::of(self.ledger.dossier(), scratch)
+    }
+
+    /// The digest of a set of links, unless it is empty.
+    pub(crate) fn digest_of(&self, ops: &[Op]) -> Option<Digest> {
+        (!ops.is_empty()).then(|| Digest::of_set(ops.iter().map(|&op| self.id(op))))
+    }
+
+    /// The operations that an edit refers to.
+    pub(super) fn references(&self, edit: &Edit) -> Vec<Op> {
+        let mut links = Collect(self, Vec::new());
+        edit.encode(&mut links, &mut Vec::new());
+        links.1
+    }
+
+    pub(crate) fn check_place(&self, place: &Place) -> Result<(), Malformed> {
+        if let Some(prev) = place.prev {
+            require(
+                self.is_edit_by(prev, place.author),
+                "`prev` must be an edit by the same author",
+            )?;
+        }
+        if place.claims.len() > limits::CLAIMS {
+            return Err(Malformed::TooLarge("the list of grants claimed"));
+        }
+        if !place.claims.is_sorted_by(|&earlier, &later| self.id(earlier) < self.id(later)) {
+            return Err(Malformed::NotCanonical("the list of grants claimed"));
+        }
+        let seats = || self.ledger.seats_of(place.author).iter();
+        let own = |&claim: &Op| seats().any(|seat| self.op_of(seat.grant) == claim);
+        require(place.claims.iter().all(own), "an edit can claim only a grant to its author")
+    }
+
+    pub(crate) fn is_edit_by(&self, op: Op, author: Key) -> bool {
+        let branch = self.branch(self.position(op).0);
+        branch.log == Log::Edits && branch.author == author
+    }
+
+    pub(crate) fn check_edit(&self, edit: &Edit) -> Result<(), Malformed> {
+        if let Some((_, _, what)) = edit.text().filter(|(text, limit, _)| text.len() > *limit) {
+            return Err(Malformed::TooLarge(what));
+        }
+        match edit {
+            Edit::Insert { anchor, text } => {
+                require(!text.is_empty(), "an insertion must insert something")?;
+                let inside = anchor.side == Side::After || self.is_text(anchor.char);
+                require(inside, "nothing comes before the start of a document")
+            }
+            Edit::Delete { ranges } => {
+                if ranges.len() > limits::DELETE_RANGES {
+                    return Err(Malformed::TooLarge("a deletion"));
+                }
+                let whole = ranges.iter().all(|range| {
+                    !range.is_empty()
+                        && self.is_text(range.start)
+                        && range.end <= self.origin(range.start).1.end
+                });
+                require(
+                    whole && !ranges.is_empty(),
+                    "a deleted range must lie within one insertion",
+                )
+            }
+            Edit::NewDocument { .. } => Ok(()),
+            Edit::Comment { first, last, .. } => require(
+                self.is_text(*first) && self.is_text(*last),
+                "a comment must be anchored in text",
+            ),
+            Edit::Reply { to, .. } => match self.piece(*to).effect() {
+                Effect::Edit(Edit::Reply { .. }) => Ok(()),
+                _ => self.check_comment(*to),
+            },
+            Edit::Set { setting, replaces } => {
+                let is_set = |op| matches!(self.piece(op).effect(), Effect::Edit(Edit::Set { .. }));
+                require(replaces.is_none_or(is_set), "a setting can replace only a setting")?;
+                self.check_setting(setting)
+            }
+        }
+    }
+
+    fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
+        match *setting {
+            Setting::Title(_) | Setting::PersonName(..) => Ok(()),
+            Setting::DocumentName(document, _) | Setting::DocumentDeleted(document, _) => {
+                let is_document =
+                    matches!(self.piece(document).effect(), Effect::NewDocument { .. });
+                require(is_document, "expected a link to a document")
+            }
+            Setting::Resolved(comment, _) => self.check_comment(comment),
+        }
+    }
+
+    fn check_comment(&self, op: Op) -> Result<(), Malformed> {
+        let is_comment = matches!(self.piece(op).effect(), Effect::Edit(Edit::Comment { .. }));
+        require(is_comment, "expected a link to a comment")
+    }
+
+    fn is_text(&self, char: Char) -> bool {
+        !matches!(self.piece(self.origin(char).0).effect(), Effect::NewDocument { .. })
+    }
+}

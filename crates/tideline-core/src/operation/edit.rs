@@ -1,0 +1,259 @@
+//! Edits. In memory they link by local handle; a [`LinkWriter`] turns handles into ids for hashing,
+//! or into short references for a pack, so both encodings come from the one description here.
+
+use std::ops::Range;
+
+use super::Key;
+use crate::{
+    Malformed, Refusal,
+    codec::{Put, Reader},
+    limits,
+};
+
+/// An operation in one replica's graph, numbered in order of arrival, and so ancestors first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Op(pub u32);
+
+/// A character in one replica's graph, numbered in order of arrival. Between replicas it is known
+/// by its operation's id and its offset there.
+pub type Char = u32;
+
+/// Which side of its anchor an insertion goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    /// As a left child.
+    Before = 0,
+    /// As a right child.
+    After = 1,
+}
+
+/// Where an insertion hangs in the tree of characters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Anchor {
+    /// Its parent: a character, or the invisible root that a document's creation makes.
+    pub char: Char,
+    /// Its side of that parent.
+    pub side: Side,
+}
+
+impl Anchor {
+    /// As a left child of `char`.
+    pub fn before(char: Char) -> Self {
+        Self { char, side: Side::Before }
+    }
+
+    /// As a right child of `char`.
+    pub fn after(char: Char) -> Self {
+        Self { char, side: Side::After }
+    }
+
+    pub(crate) fn encode(self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
+        links.char(self.char, out);
+        out.put_byte(self.side as u8);
+    }
+
+    pub(crate) fn decode(links: &mut impl LinkReader, from: &mut Reader) -> Result<Self, Refusal> {
+        let char = links.char(from)?;
+        Ok(if from.flag()? { Self::after(char) } else { Self::before(char) })
+    }
+}
+
+/// A new value for something that has one value at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Setting {
+    /// The dossier's name.
+    Title(String),
+    /// A person's name.
+    PersonName(Key, String),
+    /// The name of the document that this operation created.
+    DocumentName(Op, String),
+    /// Whether the document that this operation created is deleted.
+    DocumentDeleted(Op, bool),
+    /// Whether this comment is resolved.
+    Resolved(Op, bool),
+}
+
+/// A change to content.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Edit {
+    /// Inserts text. Each character after the first is the right child of the one before.
+    Insert {
+        /// Where the first character hangs.
+        anchor: Anchor,
+        /// At least one character.
+        text: String,
+    },
+    /// Deletes text.
+    Delete {
+        /// Each lies within one insertion.
+        ranges: Vec<Range<Char>>,
+    },
+    /// Makes a document.
+    NewDocument {
+        /// Its first name.
+        name: String,
+    },
+    /// Comments on a range of text.
+    Comment {
+        /// The range's first character.
+        first: Char,
+        /// Its last.
+        last: Char,
+        /// What is said.
+        text: String,
+    },
+    /// Adds to the thread of a comment.
+    Reply {
+        /// The comment, or the last reply that the author saw.
+        to: Op,
+        /// What is said.
+        text: String,
+    },
+    /// Changes a setting. The longest chain of replacements wins, then the highest id.
+    Set {
+        /// The new value.
+        setting: Setting,
+        /// The `Set` that the author saw in force.
+        replaces: Option<Op>,
+    },
+}
+
+/// One way of writing links.
+pub(crate) trait LinkWriter {
+    fn op(&mut self, op: Op, out: &mut Vec<u8>);
+    fn char(&mut self, char: Char, out: &mut Vec<u8>);
+}
+
+/// The way back from a [`LinkWriter`].
+pub(crate) trait LinkReader {
+    fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal>;
+    fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal>;
+}
+
+impl Edit {
+    pub(crate) fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
+        match self {
+            Self::Insert { anchor, text } => {
+                out.put_byte(0);
+                anchor.encode(links, out);
+                out.put_bytes(text.as_bytes());
+            }
+            Self::Delete { ranges } => {
+                out.put_byte(1);
+                out.put_list(ranges, |range, out| {
+                    links.char(range.start, out);
+                    out.put_count(range.len());
+                });
+            }
+            Self::NewDocument { name } => {
+                out.put_byte(2);
+                out.put_bytes(name.as_bytes());
+            }
+            Self::Comment { first, last, text } => {
+                out.put_byte(3);
+                links.char(*first, out);
+                links.char(*last, out);
+                out.put_bytes(text.as_bytes());
+            }
+            Self::Reply { to, text } => {
+                out.put_byte(4);
+                links.op(*to, out);
+                out.put_bytes(text.as_bytes());
+            }
+            Self::Set { setting, replaces } => {
+                out.put_byte(5);
+                setting.encode(links, out);
+                out.put_option(*replaces, |op, out| links.op(op, out));
+            }
+        }
+    }
+
+    pub(crate) fn decode(links: &mut impl LinkReader, from: &mut Reader) -> Result<Self, Refusal> {
+        Ok(match from.byte()? {
+            0 => Self::Insert {
+                anchor: Anchor::decode(links, from)?,
+                text: from.text(limits::INSERT_BYTES, "an insertion")?.into(),
+            },
+            1 => Self::Delete {
+                ranges: from.list(limits::DELETE_RANGES, "a deletion", |from| {
+                    let start = links.char(from)?;
+                    Ok::<_, Refusal>(start..start.saturating_add(from.number()?))
+                })?,
+            },
+            2 => Self::NewDocument { name: name(from)? },
+            3 => Self::Comment {
+                first: links.char(from)?,
+                last: links.char(from)?,
+                text: remark(from)?,
+            },
+            4 => Self::Reply { to: links.op(from)?, text: remark(from)? },
+            5 => Self::Set {
+                setting: Setting::decode(links, from)?,
+                replaces: from.option(|from| links.op(from))?,
+            },
+            _ => return Err(Malformed::Unknown("kind of edit").into()),
+        })
+    }
+
+    /// The text that it carries, with the limit on that and a word for it.
+    pub(crate) fn text(&self) -> Option<(&str, usize, &'static str)> {
+        match self {
+            Self::Insert { text, .. } => Some((text, limits::INSERT_BYTES, "an insertion")),
+            Self::Comment { text, .. } | Self::Reply { text, .. } => {
+                Some((text, limits::COMMENT_BYTES, "a comment"))
+            }
+            Self::NewDocument { name }
+            | Self::Set {
+                setting:
+                    Setting::Title(name) | Setting::PersonName(_, name) | Setting::DocumentName(_, name),
+                ..
+            } => Some((name, limits::NAME_BYTES, "a name")),
+            Self::Delete { .. } | Self::Set { .. } => None,
+        }
+    }
+}
+
+impl Setting {
+    fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
+        match self {
+            Self::Title(name) => {
+                out.put_byte(0);
+                out.put_bytes(name.as_bytes());
+            }
+            Self::PersonName(who, name) => {
+                out.put_byte(1);
+                out.put(&who.0);
+                out.put_bytes(name.as_bytes());
+            }
+            Self::DocumentName(document, name) => {
+                out.put_byte(2);
+                links.op(*document, out);
+                out.put_bytes(name.as_bytes());
+            }
+            Self::DocumentDeleted(op, flag) | Self::Resolved(op, flag) => {
+                out.put_byte(if matches!(self, Self::Resolved(..)) { 4 } else { 3 });
+                links.op(*op, out);
+                out.put_byte((*flag).into());
+            }
+        }
+    }
+
+    fn decode(links: &mut impl LinkReader, from: &mut Reader) -> Result<Self, Refusal> {
+        Ok(match from.byte()? {
+            0 => Self::Title(name(from)?),
+            1 => Self::PersonName(Key::decode(from)?, name(from)?),
+            2 => Self::DocumentName(links.op(from)?, name(from)?),
+            3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
+            4 => Self::Resolved(links.op(from)?, from.flag()?),
+            _ => return Err(Malformed::Unknown("setting").into()),
+        })
+    }
+}
+
+fn name(from: &mut Reader) -> Result<String, Malformed> {
+    from.text(limits::NAME_BYTES, "a name").map(String::from)
+}
+
+fn remark(from: &mut Reader) -> Result<String, Malformed> {
+    from.text(limits::COMMENT_BYTES, "a comment").map(String::from)
+}

@@ -1,0 +1,21 @@
+//! What an operation says, and its one canonical encoding. `docs/FORMAT.md` gives the bytes.
+
+mod edit;
+mod id;
+mod permission;
+mod signature;
+
+pub use edit::{Anchor, Char, Edit, Op, Setting, Side};
+pub(crate) use edit::{LinkReader, LinkWriter};
+pub use id::{Digest, Key, NotHex, OpId};
+pub use permission::{Action, Charter, Permission, Role};
+pub use signature::{Proof, Signature, Signer, verify, verify_all};
+
+/// Each author keeps two logs, so that the roster can be worked out with no content at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Log {
+    /// Changes to content.
+    Edits = 0,
+    /// The create, grants, revocations and endorsements.
+    Permissions = 1,
+}

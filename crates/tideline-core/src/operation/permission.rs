@@ -1,0 +1,265 @@
+//! Permission operations. They link by id, so they can be checked with no content at hand.
+
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+use super::{Digest, Key, Log, OpId};
+use crate::{
+    Malformed,
+    codec::{Put, Reader},
+    error::require,
+    limits,
+};
+
+/// Stands in for the dossier in the id of a create, which is the dossier's own id.
+const NO_DOSSIER: OpId = OpId(*b"tideline 1: a dossier is created");
+
+/// What a seat allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// Receives the dossier.
+    Reader = 0,
+    /// Also edits it.
+    Editor = 1,
+    /// Also grants and revokes.
+    Admin = 2,
+}
+
+impl Role {
+    /// Every role, lowest first.
+    pub const ALL: [Self; 3] = [Self::Reader, Self::Editor, Self::Admin];
+
+    /// The word for it.
+    pub fn as_str(self) -> &'static str {
+        ["reader", "editor", "admin"][self as usize]
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl FromStr for Role {
+    type Err = Malformed;
+
+    fn from_str(word: &str) -> Result<Self, Malformed> {
+        Self::ALL.into_iter().find(|role| role.as_str() == word).ok_or(Malformed::Unknown("role"))
+    }
+}
+
+/// What a create fixes for ever.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Charter {
+    /// Random bytes, so that no two dossiers share an id.
+    pub salt: [u8; 32],
+    /// The founding admins, most senior first, starting with the author.
+    pub admins: Vec<Key>,
+    /// Those of them whose endorsements are votes.
+    pub trustees: Vec<Key>,
+    /// How many votes carry a motion: a majority of the trustees or more.
+    pub quorum: u32,
+}
+
+impl Charter {
+    /// A charter whose one admin is its one trustee.
+    pub fn sole(founder: Key, salt: [u8; 32]) -> Self {
+        Self { salt, admins: vec![founder], trustees: vec![founder], quorum: 1 }
+    }
+
+    /// The create that makes a dossier under this charter.
+    pub fn create(self) -> Result<Permission, Malformed> {
+        let author = *self.admins.first().ok_or(Malformed::Invalid("a dossier needs an admin"))?;
+        let action = Action::Create(self);
+        let create = Permission { author, prev: None, basis: Vec::new(), after: None, action };
+        create.check().map(|()| create)
+    }
+
+    fn check(&self, author: Key) -> Result<(), Malformed> {
+        if self.admins.len() > limits::FOUNDERS {
+            return Err(Malformed::TooLarge("the list of founders"));
+        }
+        let admins = BTreeSet::from_iter(&self.admins);
+        let trustees = BTreeSet::from_iter(&self.trustees);
+        let quorum = self.quorum as usize;
+        require(self.admins.first() == Some(&author), "the creator must be the first admin")?;
+        require(admins.len() == self.admins.len(), "an admin is listed twice")?;
+        require(trustees.len() == self.trustees.len(), "a trustee is listed twice")?;
+        require(admins.iter().all(|key| key.is_sound()), "an admin's key is not a usable key")?;
+        require(trustees.is_subset(&admins), "every trustee must be a founding admin")?;
+        require(
+            trustees.len() / 2 < quorum && quorum <= trustees.len(),
+            "the quorum must be a majority of the trustees or more, and at most all of them",
+        )
+    }
+}
+
+/// The content of a permission operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Makes the dossier.
+    Create(Charter),
+    /// Makes a seat.
+    Grant {
+        /// Its holder.
+        who: Key,
+        /// What it allows.
+        role: Role,
+    },
+    /// Closes seats.
+    Revoke {
+        /// Their holder.
+        who: Key,
+        /// The holder's last permission operations that stay, in ascending order.
+        keep: Vec<OpId>,
+        /// The [digest](Digest::of_set) of the holder's last edits that stay, if any do.
+        keep_edits: Option<Digest>,
+    },
+    /// Backs a grant or revocation.
+    Endorse {
+        /// Which.
+        motion: OpId,
+    },
+}
+
+/// A create, grant, revocation or endorsement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Permission {
+    /// Who signs it.
+    pub author: Key,
+    /// The author's previous permission operation.
+    pub prev: Option<OpId>,
+    /// The heads of the permission operations that the author saw, in ascending order.
+    pub basis: Vec<OpId>,
+    /// The [digest](Digest::of_set) of the heads of any kind that the author saw.
+    pub after: Option<Digest>,
+    /// What it does.
+    pub action: Action,
+}
+
+impl Permission {
+    /// The id of a create, and so of its dossier.
+    pub fn dossier_id(&self) -> OpId {
+        self.id(NO_DOSSIER)
+    }
+
+    /// Its id as an operation of `dossier`.
+    pub fn id(&self, dossier: OpId) -> OpId {
+        let mut encoding = Vec::new();
+        self.encode(&mut encoding);
+        let is_create = matches!(self.action, Action::Create(_));
+        OpId::of(if is_create { NO_DOSSIER } else { dossier }, &encoding)
+    }
+
+    /// The person whom a grant or revocation names.
+    pub fn who(&self) -> Option<Key> {
+        match self.action {
+            Action::Grant { who, .. } | Action::Revoke { who, .. } => Some(who),
+            Action::Create(_) | Action::Endorse { .. } => None,
+        }
+    }
+
+    /// Every permission operation that it links directly.
+    pub fn links(&self) -> impl Iterator<Item = &OpId> {
+        let of_action = match &self.action {
+            Action::Revoke { keep, .. } => keep.as_slice(),
+            Action::Endorse { motion } => std::slice::from_ref(motion),
+            Action::Create(_) | Action::Grant { .. } => &[],
+        };
+        self.prev.iter().chain(&self.basis).chain(of_action)
+    }
+
+    /// The rules of well-formedness that need no ancestor.
+    pub(crate) fn check(&self) -> Result<(), Malformed> {
+        check_set(&self.basis, "a basis")?;
+        match &self.action {
+            Action::Create(charter) => {
+                require(
+                    self.links().count() == 0 && self.after.is_none(),
+                    "a create has no links",
+                )?;
+                charter.check(self.author)
+            }
+            Action::Grant { who, .. } => require(who.is_sound(), "a grant must name a usable key"),
+            Action::Revoke { keep, .. } => check_set(keep, "a keep"),
+            Action::Endorse { .. } => Ok(()),
+        }
+    }
+
+    /// Appends the canonical encoding.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_byte(Log::Permissions as u8);
+        out.put(&self.author.0);
+        out.put_option(self.prev, |id, out| out.put(&id.0));
+        out.put_list(&self.basis, |id, out| out.put(&id.0));
+        out.put_option(self.after, |digest, out| out.put(&digest.0));
+        match &self.action {
+            Action::Create(charter) => {
+                out.put_byte(0);
+                out.put(&charter.salt);
+                out.put_list(&charter.admins, |key, out| out.put(&key.0));
+                out.put_list(&charter.trustees, |key, out| out.put(&key.0));
+                out.put_number(charter.quorum);
+            }
+            Action::Grant { who, role } => {
+                out.put_byte(1);
+                out.put(&who.0);
+                out.put_byte(*role as u8);
+            }
+            Action::Revoke { who, keep, keep_edits } => {
+                out.put_byte(2);
+                out.put(&who.0);
+                out.put_list(keep, |id, out| out.put(&id.0));
+                out.put_option(*keep_edits, |digest, out| out.put(&digest.0));
+            }
+            Action::Endorse { motion } => {
+                out.put_byte(3);
+                out.put(&motion.0);
+            }
+        }
+    }
+
+    /// Reads the canonical encoding.
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        require(reader.byte()? == Log::Permissions as u8, "expected a permission operation")?;
+        Ok(Self {
+            author: Key::decode(reader)?,
+            prev: reader.option(OpId::decode)?,
+            basis: reader.list(limits::LINKS, "a basis", OpId::decode)?,
+            after: reader.option(Digest::decode)?,
+            action: decode_action(reader)?,
+        })
+    }
+}
+
+fn decode_action(reader: &mut Reader) -> Result<Action, Malformed> {
+    Ok(match reader.byte()? {
+        0 => Action::Create(Charter {
+            salt: reader.array()?,
+            admins: reader.list(limits::FOUNDERS, "the list of founders", Key::decode)?,
+            trustees: reader.list(limits::FOUNDERS, "the list of trustees", Key::decode)?,
+            quorum: reader.number()?,
+        }),
+        1 => Action::Grant {
+            who: Key::decode(reader)?,
+            role: *Role::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed::Unknown("role"))?,
+        },
+        2 => Action::Revoke {
+            who: Key::decode(reader)?,
+            keep: reader.list(limits::LINKS, "a keep", OpId::decode)?,
+            keep_edits: reader.option(Digest::decode)?,
+        },
+        3 => Action::Endorse { motion: OpId::decode(reader)? },
+        _ => return Err(Malformed::Unknown("kind of permission operation")),
+    })
+}
+
+fn check_set(ids: &[OpId], what: &'static str) -> Result<(), Malformed> {
+    if ids.len() > limits::LINKS {
+        Err(Malformed::TooLarge(what))
+    } else if !ids.is_sorted_by(|earlier, later| earlier < later) {
+        Err(Malformed::NotCanonical(what))
+    } else {
+        Ok(())
+    }
+}

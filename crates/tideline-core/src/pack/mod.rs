@@ -1,0 +1,208 @@
+//! Packs: how operations travel and are stored. `docs/FORMAT.md` gives the bytes.
+//!
+//! A pack holds operations ancestors first, with no ids: the receiver computes those. Links are
+//! short references along *lanes*, each a path in one log. A signature proves all that its operation
+//! reaches by `prev`, so a pack carries only these:
+//!
+//! - one for the last edit on each branch;
+//! - one for every permission operation;
+//! - one for each operation in the `after` of a revocation, so that whoever holds a revocation can
+//!   prove exactly its past to the person it removes, without showing them anything later.
+
+mod pen;
+mod read;
+mod write;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use pen::Pen;
+pub(crate) use read::Ids;
+
+use crate::{
+    Key, Log, Malformed, Op, OpId, Proof, Refusal,
+    codec::{Put, Reader},
+    graph::{Effect, Graph, Name, Piece},
+    limits, verify_all,
+};
+
+const VERSION: u8 = 1;
+
+/// The first byte of a record: one kind, and for edits any of the flags.
+mod tag {
+    pub const KIND: u8 = 0b0011;
+    pub const TYPING: u8 = 0;
+    pub const ERASING: u8 = 1;
+    pub const EDIT: u8 = 2;
+    pub const PERMISSION: u8 = 3;
+    pub const HAS_AFTER: u8 = 0b0100;
+    pub const HAS_CLAIMS: u8 = 0b1000;
+}
+
+/// A signature with all that is needed to check it and to find its operation.
+#[derive(Clone, Debug)]
+struct Witness {
+    author: Key,
+    log: Log,
+    seq: u32,
+    id: OpId,
+    proof: Proof,
+}
+
+impl Witness {
+    fn name(&self) -> Name {
+        Name::new(self.author, self.log, self.seq, self.id)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put(&self.author.0);
+        out.put_byte(self.log as u8);
+        out.put_number(self.seq);
+        out.put(&self.id.0);
+        self.proof.encode(out);
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            author: Key::decode(from)?,
+            log: Log::decode(from)?,
+            seq: from.number()?,
+            id: OpId::decode(from)?,
+            proof: Proof::decode(from)?,
+        })
+    }
+}
+
+/// Where a lane begins.
+#[derive(Clone, Copy, Debug)]
+enum LaneStart {
+    /// Before this author's first edit.
+    Empty(Key),
+    /// At an operation that the receiver holds, or that comes earlier in the pack.
+    At(Name),
+}
+
+impl LaneStart {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_byte(matches!(self, Self::At(_)).into());
+        match self {
+            Self::Empty(author) => out.put(&author.0),
+            Self::At(name) => name.encode(out),
+        }
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        if from.flag()? {
+            Name::decode(from).map(Self::At)
+        } else {
+            Key::decode(from).map(Self::Empty)
+        }
+    }
+}
+
+/// A pack whose framing is sound. Nothing in it is believed yet.
+#[derive(Clone, Debug)]
+pub struct Pack {
+    operations: usize,
+    witnesses: Vec<Witness>,
+    lanes: Vec<LaneStart>,
+    /// What the typing records type, apart from them so that it compresses as prose.
+    typed: String,
+    records: Vec<u8>,
+    size_bytes: usize,
+}
+
+impl Pack {
+    /// Checks the framing. The records can be read only against a graph.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.len() > limits::PACK_BYTES {
+            return Err(Malformed::TooLarge("a pack"));
+        }
+        let from = &mut Reader::new(bytes);
+        if from.byte()? != VERSION {
+            return Err(Malformed::Unknown("version of the pack format"));
+        }
+        Ok(Self {
+            operations: from.count(limits::PACK_OPERATIONS, "the number of operations")?,
+            witnesses: from.list(limits::PACK_OPERATIONS, "the list of proofs", Witness::decode)?,
+            lanes: from.list(limits::PACK_OPERATIONS, "the list of lanes", LaneStart::decode)?,
+            typed: from.text(limits::PACK_OPERATIONS * 4, "the typed text")?.into(),
+            records: from.rest().into(),
+            size_bytes: bytes.len(),
+        })
+    }
+
+    /// How many operations it says that it holds.
+    pub fn operations(&self) -> usize {
+        self.operations
+    }
+
+    /// How many signatures it carries.
+    pub fn signatures(&self) -> usize {
+        self.witnesses.len()
+    }
+
+    /// The length of its encoding.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// The operations that it claims to be signed. Whoever holds them all needs nothing from it.
+    pub fn signed(&self) -> impl Iterator<Item = Name> {
+        self.witnesses.iter().map(Witness::name)
+    }
+
+    /// Checks every signature. This is the costly part of receiving, and needs no graph, so a host
+    /// can do it with no lock held.
+    pub fn verify(self) -> Result<VerifiedPack, Refusal> {
+        let items = self.witnesses.iter();
+        let good =
+            verify_all(items.map(|it| (it.author, Proof::message(it.id), it.proof.signature)));
+        if good { Ok(VerifiedPack(self)) } else { Err(Refusal::BadSignature) }
+    }
+}
+
+/// A pack whose signatures are good. Whether they are for its operations is seen when it is
+/// [staged](crate::Dossier::stage).
+#[derive(Clone, Debug)]
+pub struct VerifiedPack(Pack);
+
+impl std::ops::Deref for VerifiedPack {
+    type Target = Pack;
+
+    fn deref(&self) -> &Pack {
+        &self.0
+    }
+}
+
+/// What a host stores: a pack, with the ids of its operations so that loading need not hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    /// The pack. It stands alone, so if an earlier block is lost it can wait like any other.
+    pub pack: Vec<u8>,
+    /// 32 bytes for each operation in it.
+    pub ids: Vec<u8>,
+}
+
+impl Graph {
+    /// The operations whose signatures a pack of these pieces must carry.
+    pub(crate) fn proofs_needed(&self, pieces: &[Piece]) -> BTreeSet<Op> {
+        let last_on_branch: BTreeMap<_, _> =
+            pieces.iter().map(|piece| (piece.branch(), piece.last())).collect();
+        let mut needed = BTreeSet::from_iter(last_on_branch.values().copied());
+        for branch in last_on_branch.keys().map(|&id| self.branch(id)) {
+            // A fork proves the operation that it leaves from.
+            if let Some(parent) = branch.parent {
+                needed.remove(&self.branch(parent).op_at(branch.seqs.start - 1));
+            }
+        }
+        for piece in pieces {
+            if let Effect::Permission { entry, .. } = piece.effect() {
+                needed.insert(piece.first());
+                if self.ledger().is_revocation(entry) {
+                    needed.extend(piece.after());
+                }
+            }
+        }
+        needed
+    }
+}

@@ -1,0 +1,255 @@
+//! Reading a pack's records into a draft.
+
+use std::collections::BTreeMap;
+
+use super::{LaneStart, Pack, tag};
+use crate::{
+    Anchor, Char, Draft, Edit, Key, LinkSet, Links, Malformed, Op, OpId, Permission, Refusal,
+    codec::Reader,
+    error::require,
+    graph::{BranchId, Graph},
+    limits,
+    operation::LinkReader,
+};
+
+/// Where the ids of a pack's operations come from.
+pub(crate) enum Ids<'a> {
+    /// Hashing: the pack is another peer's word.
+    Computed,
+    /// The host's own disk, under its checksum.
+    Stored(&'a [[u8; 32]]),
+}
+
+impl<'a> Ids<'a> {
+    fn take(&mut self, count: usize) -> Result<Option<&'a [[u8; 32]]>, Malformed> {
+        match self {
+            Self::Computed => Ok(None),
+            Self::Stored(ids) => ids.split_off(..count).map(Some).ok_or(Malformed::Truncated),
+        }
+    }
+}
+
+impl Pack {
+    /// Adds the pack's operations to `draft` with their proofs, and ends it with a seam.
+    pub(crate) fn read_into(&self, draft: &mut Draft, ids: Ids) -> Result<(), Refusal> {
+        let mut reading = Reading {
+            draft,
+            lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
+            sets: Vec::new(),
+            typed: &self.typed,
+            ids,
+            operations_left: self.operations,
+        };
+        let from = &mut Reader::new(&self.records);
+        while !from.rest().is_empty() {
+            reading.record(from)?;
+        }
+        let whole = reading.operations_left == 0 && reading.typed.is_empty();
+        require(whole, "a pack holds less than its header says")?;
+
+        let graph = draft.graph();
+        let mut proofs = BTreeMap::new();
+        for witness in &self.witnesses {
+            let op = graph.locate(&witness.name()).ok_or(Refusal::Unproven)?;
+            if graph.id(op) != witness.id || graph.author(op) != witness.author {
+                return Err(Refusal::Unproven);
+            }
+            proofs.insert(op, witness.proof);
+        }
+        draft.seam(|_, op| proofs.get(&op).copied())
+    }
+}
+
+/// How far a lane has come.
+#[derive(Clone, Copy)]
+struct Head {
+    op: Op,
+    branch: BranchId,
+    seq: u32,
+}
+
+struct Lanes<'a> {
+    starts: &'a [LaneStart],
+    /// Looked up on first use, since a lane may start at an operation of this very pack.
+    heads: Vec<Option<Head>>,
+}
+
+impl Lanes<'_> {
+    fn index(&self, from: &mut Reader) -> Result<usize, Malformed> {
+        let lane = from.number()? as usize;
+        require(lane < self.starts.len(), "a record names a lane that the pack lacks")
+            .map(|()| lane)
+    }
+
+    fn head(&mut self, graph: &Graph, lane: usize) -> Result<Option<Head>, Refusal> {
+        if let (None, LaneStart::At(name)) = (self.heads[lane], &self.starts[lane]) {
+            self.advance(graph, lane, graph.locate(name).ok_or(Refusal::MissingAncestor)?);
+        }
+        Ok(self.heads[lane])
+    }
+
+    fn advance(&mut self, graph: &Graph, lane: usize, op: Op) {
+        let (branch, seq) = graph.position(op);
+        self.heads[lane] = Some(Head { op, branch, seq });
+    }
+
+    /// The author and `prev` of the next edit along a lane.
+    fn next_place(&mut self, graph: &Graph, lane: usize) -> Result<(Key, Option<Op>), Refusal> {
+        match (self.head(graph, lane)?, self.starts[lane]) {
+            (Some(head), _) => Ok((graph.branch(head.branch).author, Some(head.op))),
+            (None, LaneStart::Empty(author)) => Ok((author, None)),
+            (None, LaneStart::At(_)) => Err(Refusal::MissingAncestor),
+        }
+    }
+}
+
+struct Resolver<'a, 'b>(&'a Graph, &'a mut Lanes<'b>);
+
+impl Resolver<'_, '_> {
+    /// Reads a link as a branch, and a seq on the way to its tip.
+    fn place(&mut self, from: &mut Reader) -> Result<(BranchId, u32), Refusal> {
+        let Self(graph, lanes) = self;
+        let (head, back) = (lanes.head(graph, lanes.index(from)?)?, from.number()?);
+        let place = head.and_then(|head| Some((head.branch, head.seq.checked_sub(back)?)));
+        Ok(place.ok_or(Malformed::Invalid("a link goes back past the start of its log"))?)
+    }
+
+    fn ops(&mut self, from: &mut Reader) -> Result<Vec<Op>, Refusal> {
+        from.list(limits::LINKS, "a set of links", |from| self.op(from))
+    }
+
+    fn char_in(&self, op: Op, from: &mut Reader) -> Result<Char, Malformed> {
+        let mut chars = self.0.chars_of(op);
+        let offset = if chars.len() > 1 { from.number()? } else { 0 };
+        chars.nth(offset as usize).ok_or(NO_SUCH_CHARACTER)
+    }
+}
+
+const NO_SUCH_CHARACTER: Malformed =
+    Malformed::Invalid("an anchor names a character that does not exist");
+
+impl LinkReader for Resolver<'_, '_> {
+    fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
+        self.place(from).map(|(branch, seq)| self.0.op_on_path(branch, seq))
+    }
+
+    fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {
+        let op = self.op(from)?;
+        Ok(self.char_in(op, from)?)
+    }
+}
+
+struct Reading<'a, 'b> {
+    draft: &'a mut Draft<'b>,
+    lanes: Lanes<'a>,
+    sets: Vec<LinkSet>,
+    typed: &'a str,
+    ids: Ids<'a>,
+    operations_left: usize,
+}
+
+impl<'a> Reading<'a, '_> {
+    fn record(&mut self, from: &mut Reader) -> Result<(), Refusal> {
+        let tag = from.byte()?;
+        if tag == tag::PERMISSION {
+            return self.permission(from);
+        } else if tag & !(tag::HAS_AFTER | tag::HAS_CLAIMS) >= tag::PERMISSION {
+            return Err(Malformed::Unknown("kind of record").into());
+        }
+        let lane = self.lanes.index(from)?;
+        let (author, prev) = self.lanes.next_place(self.draft.graph(), lane)?;
+        let after = if tag & tag::HAS_AFTER == 0 { LinkSet::EMPTY } else { self.after(from)? };
+        let claims = if tag & tag::HAS_CLAIMS == 0 { Vec::new() } else { self.some_ops(from)? };
+        let links = Links { author, prev, after, claims: &claims };
+        let last = match tag & tag::KIND {
+            tag::TYPING => self.typing(links, from)?,
+            tag::ERASING => self.erasing(links, from)?,
+            _ => {
+                let edit = Edit::decode(&mut self.resolver(), from)?;
+                let id = self.begin(1)?.map(|ids| OpId(ids[0]));
+                self.draft.edit_with_id(links, &edit, id)?
+            }
+        };
+        self.lanes.advance(self.draft.graph(), lane, last);
+        self.draft.check_weight()
+    }
+
+    fn permission(&mut self, from: &mut Reader) -> Result<(), Refusal> {
+        let permission = Permission::decode(from)?;
+        let (after, kept_edits) = (self.resolver().ops(from)?, self.resolver().ops(from)?);
+        self.begin(1)?;
+        self.draft.permission(permission, &after, &kept_edits)?;
+        self.draft.check_weight()
+    }
+
+    fn typing(&mut self, links: Links, from: &mut Reader) -> Result<Op, Refusal> {
+        let anchor = Anchor::decode(&mut self.resolver(), from)?;
+        let count = from.number()? as usize;
+        let ids = self.begin(count)?;
+        let (start, last) = self.typed.char_indices().nth(count - 1).ok_or(Malformed::Truncated)?;
+        let text;
+        (text, self.typed) = self.typed.split_at(start + last.len_utf8());
+        self.draft.type_with_ids(links, anchor, text, ids)
+    }
+
+    /// Erases along one insertion, or else along the log of whoever typed the characters.
+    fn erasing(&mut self, mut links: Links, from: &mut Reader) -> Result<Op, Refusal> {
+        let (branch, seq) = self.resolver().place(from)?;
+        let source = self.draft.graph().op_on_path(branch, seq);
+        let first = self.resolver().char_in(source, from)?;
+        let count = from.number()?;
+        let ids = self.begin(count as usize)?;
+        let backward = count > 1 && from.flag()?;
+        let pasted = Some(self.draft.graph().chars_of(source)).filter(|chars| chars.len() > 1);
+
+        let mut edit = Edit::Delete { ranges: Vec::new() };
+        for step in 0..count {
+            let graph = self.draft.graph();
+            let stepped = |start: u32| {
+                if backward { start.checked_sub(step) } else { start.checked_add(step) }
+            };
+            let char = match &pasted {
+                Some(chars) => stepped(first).filter(|char| chars.contains(char)),
+                None => (stepped(seq).filter(|&seq| seq < graph.branch(branch).seqs.end))
+                    .and_then(|seq| graph.chars_of(graph.op_on_path(branch, seq)).next()),
+            };
+            if let Edit::Delete { ranges } = &mut edit {
+                ranges.clear();
+                ranges.push(char.map(|char| char..char + 1).ok_or(NO_SUCH_CHARACTER)?);
+            }
+            let id = ids.map(|ids| OpId(ids[step as usize]));
+            links = Links::following(links.author, self.draft.edit_with_id(links, &edit, id)?);
+        }
+        Ok(links.prev.ok_or(Malformed::Truncated)?)
+    }
+
+    fn after(&mut self, from: &mut Reader) -> Result<LinkSet, Refusal> {
+        let back = from.count(self.sets.len(), "a reference to an earlier set")?;
+        if back == 0 {
+            let ops = self.some_ops(from)?;
+            self.sets.push(self.draft.link_set(ops)?);
+        }
+        Ok(self.sets[self.sets.len() - back.max(1)])
+    }
+
+    fn some_ops(&mut self, from: &mut Reader) -> Result<Vec<Op>, Refusal> {
+        let ops = self.resolver().ops(from)?;
+        if ops.is_empty() {
+            Err(Malformed::NotCanonical("an empty set of links").into())
+        } else {
+            Ok(ops)
+        }
+    }
+
+    /// Accounts for a record of `count` operations, and gives their ids if those are stored.
+    fn begin(&mut self, count: usize) -> Result<Option<&'a [[u8; 32]]>, Malformed> {
+        require(count > 0, "a record must hold an operation")?;
+        require(count <= self.operations_left, "a pack holds more than its header says")?;
+        self.operations_left -= count;
+        self.ids.take(count)
+    }
+
+    fn resolver(&mut self) -> Resolver<'_, 'a> {
+        Resolver(self.draft.graph(), &mut self.lanes)
+    }
+}

@@ -1,0 +1,212 @@
+//! The text of all documents: a Fugue tree whose characters can be hidden and shown again.
+//!
+//! Every character is a left or right child of another, siblings sort by the ids of their
+//! operations, and the text is the in-order walk. *Where* a character goes depends on its ancestors
+//! and siblings, never on a verdict, so an excluded operation cannot reorder anything.
+//!
+//! The tree itself is not stored. With `right(c)` and `left(c)` for the edges of each kind above
+//! `c`, the subtree of `c` ends before the next character with `right ≤ right(c)`, and begins after
+//! the previous one with `left ≤ left(c)`; the order answers both in logarithmic time.
+
+mod order;
+mod visibility;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use order::{Gap, Order};
+pub(crate) use visibility::Visibility;
+
+use crate::{
+    Anchor, Char, OpId, Side,
+    bits::{Bits, stretches},
+    graph::{Effect, Graph},
+};
+
+/// One step from a document's old text to its new. Steps apply in order, and count code points.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TextChange {
+    /// The id of the operation that made the document.
+    pub document: OpId,
+    /// Where.
+    pub at: u32,
+    /// How many characters go.
+    pub delete: u32,
+    /// What takes their place.
+    pub insert: String,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Text {
+    order: Order,
+    /// The children at each anchor that has more than one, which only concurrency brings about.
+    siblings: BTreeMap<(Char, Side), BTreeMap<OpId, Char>>,
+    pub visibility: Visibility,
+}
+
+/// Taking in operations.
+impl Text {
+    /// Finds a place for the characters that an effect makes, if any. They start hidden.
+    pub fn place(&mut self, graph: &Graph, effect: &Effect) {
+        match effect {
+            Effect::NewDocument { root, .. } => {
+                self.order.insert(Gap::End, *root..root + 1, [0, 0])
+            }
+            Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
+                let mut depth = self.order.depth(anchor.char);
+                let gap = self.gap_for(graph, *anchor, depth, chars.start);
+                depth[anchor.side as usize] += 1;
+                self.order.insert(gap, chars.clone(), depth);
+            }
+            Effect::Erased { .. } | Effect::Edit(_) | Effect::Permission { .. } => {}
+        }
+    }
+
+    fn gap_for(&mut self, graph: &Graph, anchor: Anchor, depth: order::Depth, new: Char) -> Gap {
+        let beside_parent = match anchor.side {
+            Side::Before => Gap::Before(anchor.char),
+            Side::After => Gap::After(anchor.char),
+        };
+        let Some(child) = self.some_child(anchor, depth) else { return beside_parent };
+        let id_of = |char| graph.id(graph.origin(char).0);
+        let siblings = self.siblings.entry((anchor.char, anchor.side));
+        let siblings = siblings.or_insert_with(|| BTreeMap::from([(id_of(child), child)]));
+        let id = id_of(new);
+        let inner_neighbour = match anchor.side {
+            Side::Before => siblings.range(id..).next().map(|(_, &char)| char),
+            Side::After => siblings.range(..id).next_back().map(|(_, &char)| char),
+        };
+        siblings.insert(id, new);
+        match (inner_neighbour, anchor.side) {
+            (None, _) => beside_parent,
+            (Some(sibling), Side::Before) => {
+                self.before_subtree(sibling).map_or(beside_parent, Gap::After)
+            }
+            (Some(sibling), Side::After) => {
+                self.after_subtree(sibling).map_or(Gap::End, Gap::Before)
+            }
+        }
+    }
+
+    /// The child at an anchor that is nearest to its parent, if there is any.
+    fn some_child(&self, anchor: Anchor, [left, right]: order::Depth) -> Option<Char> {
+        // If the neighbour on that side is deeper, it is a descendant. The child is then the first
+        // character that way which has no more edges of the other kind above it than its parent.
+        let (order, parent) = (&self.order, anchor.char);
+        match anchor.side {
+            Side::After => (order.next_within(parent, Side::After, u32::MAX))
+                .filter(|&next| order.depth(next)[1] > right)
+                .and_then(|_| order.next_within(parent, Side::Before, left)),
+            Side::Before => (order.previous_within(parent, Side::After, u32::MAX))
+                .filter(|&previous| order.depth(previous)[0] > left)
+                .and_then(|_| order.previous_within(parent, Side::After, right)),
+        }
+    }
+
+    fn first_of_right_subtree(&self, char: Char) -> Option<Char> {
+        let next = self.order.next_within(char, Side::After, u32::MAX)?;
+        (self.order.depth(next)[1] > self.order.depth(char)[1]).then_some(next)
+    }
+
+    fn after_subtree(&self, char: Char) -> Option<Char> {
+        self.order.next_within(char, Side::After, self.order.depth(char)[1])
+    }
+
+    fn before_subtree(&self, char: Char) -> Option<Char> {
+        self.order.previous_within(char, Side::Before, self.order.depth(char)[0])
+    }
+
+    /// Shows and hides whatever [`Text::visibility`] now says to, listing the changes if asked.
+    pub fn refresh(&mut self, graph: &Graph, mut changes: Option<&mut Vec<TextChange>>) {
+        for word in self.visibility.take_touched() {
+            let (old, new) = (self.order.shown().word(word), self.visibility.word(word));
+            for (bits, show) in [(old & !new, false), (new & !old, true)] {
+                for mut chars in stretches(bits, word * 64) {
+                    while !chars.is_empty() {
+                        let changed = self.order.toggle(chars.clone(), show);
+                        chars.start = changed.end;
+                        if let Some(changes) = &mut changes {
+                            self.report(graph, changed, show, changes);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn report(&self, graph: &Graph, chars: Range<Char>, show: bool, changes: &mut Vec<TextChange>) {
+        let root = self.root_of(chars.start);
+        let document = graph.id(graph.origin(root).0);
+        let at = self.order.rank(chars.start) - self.order.rank(root);
+        let (delete, insert) = if show {
+            (0, graph.chars(chars).iter().collect())
+        } else {
+            (chars.len() as u32, String::new())
+        };
+        // Counting a long insertion again for each of its spans would be quadratic.
+        const JOINED_BYTES: usize = 4096;
+        match changes
+            .last_mut()
+            .filter(|last| last.document == document && last.insert.len() < JOINED_BYTES)
+        {
+            Some(last) if at == last.at + last.insert.chars().count() as u32 => {
+                last.delete += delete;
+                last.insert += &insert;
+            }
+            _ => changes.push(TextChange { document, at, delete, insert }),
+        }
+    }
+}
+
+/// Reading. A document is known here by its root.
+impl Text {
+    pub fn shown(&self) -> &Bits {
+        self.order.shown()
+    }
+
+    pub fn root_of(&self, char: Char) -> Char {
+        self.order
+            .previous_within(char, Side::After, 0)
+            .filter(|_| self.order.depth(char)[1] > 0)
+            .unwrap_or(char)
+    }
+
+    pub fn following(&self, from: Char) -> impl Iterator<Item = Range<Char>> {
+        self.order.following(from)
+    }
+
+    pub fn length(&self, root: Char) -> u32 {
+        self.after_subtree(root).map_or(self.order.total(), |next| self.order.rank(next))
+            - self.order.rank(root)
+    }
+
+    /// The shown character at a position.
+    pub fn char_at(&self, root: Char, position: u32) -> Option<Char> {
+        (position < self.length(root))
+            .then(|| self.order.select(self.order.rank(root) + position))?
+    }
+
+    /// How many shown characters of its document come before `char`.
+    pub fn position_of(&self, char: Char) -> u32 {
+        self.order.rank(char) - self.order.rank(self.root_of(char))
+    }
+
+    /// Where to hang text that is typed at a position.
+    pub fn anchor_at(&self, root: Char, position: u32) -> Option<Anchor> {
+        let left =
+            position.checked_sub(1).map_or(Some(root), |before| self.char_at(root, before))?;
+        Some(match self.first_of_right_subtree(left) {
+            None => Anchor::after(left),
+            Some(next) if self.visibility.is_inserted(next) => Anchor::before(next),
+            // To hang it from excluded text would oblige every peer to fetch that.
+            Some(_) => self.anchor_between(left, self.char_at(root, position)),
+        })
+    }
+
+    /// An anchor on one of two characters that puts text somewhere between them.
+    pub fn anchor_between(&self, left: Char, right: Option<Char>) -> Anchor {
+        let is_below = |&right: &Char| {
+            self.after_subtree(left).is_none_or(|end| self.order.precedes(right, end))
+        };
+        right.filter(is_below).map_or(Anchor::after(left), Anchor::before)
+    }
+}

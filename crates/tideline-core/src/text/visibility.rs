@@ -1,0 +1,128 @@
+//! Which characters should be shown: those whose insertion counts, and which no counted deletion
+//! names. This knows nothing of their order, so deleting a range costs the same however it has been
+//! fragmented since.
+
+use std::{
+    collections::{BTreeMap, btree_map},
+    ops::Range,
+};
+
+use crate::{
+    Char, Edit,
+    bits::{Bits, masks, stretches},
+    graph::Effect,
+};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Visibility {
+    inserted: Bits,
+    /// Characters deleted one by one, or at the ragged ends of a range.
+    deleted: Bits,
+    /// How many more times than once each of those was.
+    deleted_again: BTreeMap<Char, u32>,
+    /// The middles of ranges, as counts on aligned blocks: `blocks[k][i]` is for the 2ᵏ words from
+    /// word `i · 2ᵏ`. A range touches two blocks a level at most.
+    blocks: Vec<BTreeMap<u32, u32>>,
+    /// Where [`Visibility::word`] may have changed since [`Visibility::take_touched`].
+    touched: Vec<Range<u32>>,
+}
+
+impl Visibility {
+    /// Records that operations with this effect now count, or no longer do.
+    pub fn set(&mut self, effect: &Effect, counts: bool) {
+        match effect {
+            Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
+                self.inserted.fill(chars.clone(), counts);
+                self.touch(chars.start / 64..chars.end.div_ceil(64));
+            }
+            Effect::Erased { chars, .. } => {
+                masks(chars.clone()).for_each(|(word, mask)| self.delete_bits(word, mask, counts));
+            }
+            Effect::Edit(Edit::Delete { ranges }) => {
+                ranges.iter().for_each(|range| self.delete(range, counts))
+            }
+            Effect::NewDocument { .. } | Effect::Edit(_) | Effect::Permission { .. } => {}
+        }
+    }
+
+    /// Whether the insertion of a character counts, deleted or not.
+    pub fn is_inserted(&self, char: Char) -> bool {
+        self.inserted.contains(char)
+    }
+
+    /// Which of the 64 characters from `word · 64` should be shown.
+    pub fn word(&self, word: u32) -> u64 {
+        let mut levels = self.blocks.iter().enumerate();
+        let in_block = levels.any(|(level, blocks)| blocks.contains_key(&(word >> level)));
+        if in_block { 0 } else { self.inserted.word(word) & !self.deleted.word(word) }
+    }
+
+    /// The words that may have changed since the last call, each once, in order.
+    pub fn take_touched(&mut self) -> impl Iterator<Item = u32> + use<> {
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.sort_unstable_by_key(|words| words.start);
+        let mut done = 0;
+        touched.into_iter().flat_map(move |words| {
+            let start = words.start.max(done);
+            done = done.max(words.end);
+            start..words.end
+        })
+    }
+
+    fn delete(&mut self, chars: &Range<Char>, counts: bool) {
+        let (mut start, end) = (chars.start.div_ceil(64), chars.end / 64);
+        let middle = (start * 64).min(chars.end)..(end * 64).max((start * 64).min(chars.end));
+        for (word, mask) in masks(chars.start..middle.start).chain(masks(middle.end..chars.end)) {
+            self.delete_bits(word, mask, counts);
+        }
+        while start < end {
+            let level = start.trailing_zeros().min((end - start).ilog2()) as usize;
+            if self.blocks.len() <= level {
+                self.blocks.resize_with(level + 1, BTreeMap::new);
+            }
+            let words = start..start + (1 << level);
+            if adjust(&mut self.blocks[level], start >> level, counts) == u32::from(counts) {
+                self.touch(words.clone());
+            }
+            start = words.end;
+        }
+    }
+
+    fn delete_bits(&mut self, word: u32, mask: u64, counts: bool) {
+        let mut flipping = mask;
+        for char in stretches(mask & self.deleted.word(word), word * 64).flatten() {
+            if counts || self.deleted_again.contains_key(&char) {
+                adjust(&mut self.deleted_again, char, counts);
+                flipping &= !(1 << (char % 64));
+            }
+        }
+        if flipping != 0 {
+            *self.deleted.word_mut(word) ^= flipping;
+            self.touch(word..word + 1);
+        }
+    }
+
+    fn touch(&mut self, words: Range<u32>) {
+        match self.touched.last_mut() {
+            Some(last) if (last.start..=last.end).contains(&words.start) => {
+                last.end = last.end.max(words.end)
+            }
+            _ => self.touched.push(words),
+        }
+    }
+}
+
+/// Counts up or down, keeping no zeros, and returns the new count.
+fn adjust(counts: &mut BTreeMap<u32, u32>, key: u32, up: bool) -> u32 {
+    match (counts.entry(key), up) {
+        (entry, true) => *entry.and_modify(|count| *count += 1).or_insert(1),
+        (btree_map::Entry::Occupied(mut entry), false) if *entry.get() > 1 => {
+            *entry.get_mut() -= 1;
+            *entry.get()
+        }
+        (_, false) => {
+            counts.remove(&key);
+            0
+        }
+    }
+}
