@@ -53,6 +53,9 @@ fn measure_loads(home: &LockedHome) -> Outcome {
     println!("file: {:.1} MB", fs::metadata(&path)?.len() as f64 / 1e6);
     let load = || Ok(home.log(&DOSSIER)?.load(|_, block| _ = black_box(block))?);
     time("open and load", 30, load)?;
+    time("open and load, hashing every block", 30, || {
+        Ok(home.log(&DOSSIER)?.load(|_, block| _ = black_box(blake3::hash(block.ids)))?)
+    })?;
     time("open and close", 100, || Ok(home.log(&DOSSIER)?))?;
     time("salvage and rebuild", 5, || {
         File::options().write(true).open(&path)?.write_all_at(b"?", 0)?;

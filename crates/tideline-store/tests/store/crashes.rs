@@ -10,7 +10,6 @@ use tempfile::tempdir;
 use tideline_faults::{Disk, copy_home};
 use tideline_store::{Durability, Home};
 
-use crate::damage::overwrite;
 use crate::fixture::*;
 
 const LIVES: usize = 12;

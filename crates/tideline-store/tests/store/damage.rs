@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -130,7 +130,7 @@ fn a_flipped_byte_anywhere_loses_at_most_the_block_that_it_hit() {
 }
 
 #[test]
-#[ignore = "takes about ten minutes of one core"]
+#[ignore = "takes about five minutes of one core: make test-damage"]
 fn a_flip_of_every_eleventh_byte_in_turn_loses_at_most_the_block_that_it_hit() {
     std::thread::scope(|scope| {
         for (has_crashed, file) in [(false, 0), (true, 0), (true, 1)] {
@@ -172,6 +172,34 @@ fn positions_given_before_and_after_the_damage_stay_valid() {
 }
 
 #[test]
+fn a_last_row_that_sqlite_silently_overlooks_is_found() {
+    let root = tempdir().unwrap();
+    let written: Vec<_> = (0..3).map(Sample::keystroke).collect();
+    append(&mut open_log(root.path()), &written);
+    // The third page holds the pieces, and its fifth byte counts them.
+    overwrite(&log_path(root.path()), |bytes| bytes[2 * PAGE_BYTES + 4] ^= 1);
+    let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
+    assert!(damage.is_some());
+    assert_eq!(samples, written);
+}
+
+#[test]
+fn a_write_that_meets_damage_is_refused_and_mends_the_file() {
+    let root = tempdir().unwrap();
+    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    append(&mut open_log(root.path()), &written);
+    let mut log = open_log(root.path());
+    assert_eq!(load_undamaged(&mut log), written);
+    overwrite(&log_path(root.path()), |bytes| bytes[20 * PAGE_BYTES] ^= 1);
+    assert!(matches!(log.remove(0..=4), Err(Error::Damaged(_))));
+    let Loaded { samples, damage, .. } = load(&mut log);
+    assert!(damage.is_some());
+    assert_eq!(samples, written);
+    log.remove(0..=4).unwrap();
+    assert_eq!(load_undamaged(&mut log), written[5..]);
+}
+
+#[test]
 fn another_dossiers_file_gives_no_block_and_is_set_aside() {
     let root = tempdir().unwrap();
     let home = lock(root.path());
@@ -204,10 +232,4 @@ fn a_file_cut_short_keeps_the_blocks_before_the_cut() {
     let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
     assert!(damage.is_some());
     assert_eq!(samples, written[..5]);
-}
-
-pub fn overwrite(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
-    let mut bytes = fs::read(path).unwrap();
-    change(&mut bytes);
-    fs::write(path, bytes).unwrap();
 }

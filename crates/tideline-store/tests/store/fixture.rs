@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Lines};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -61,6 +61,12 @@ pub fn open_log(home: &Path) -> Log {
 
 pub fn log_path(home: &Path) -> PathBuf {
     Home::open(home).unwrap().log_path(&DOSSIER)
+}
+
+pub fn overwrite(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
 }
 
 pub fn append(log: &mut Log, samples: &[Sample]) -> Position {

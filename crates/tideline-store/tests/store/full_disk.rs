@@ -6,7 +6,6 @@ use tempfile::tempdir;
 use tideline_faults::Disk;
 use tideline_store::{Durability, Error, Log};
 
-use crate::damage::overwrite;
 use crate::fixture::*;
 
 fn before() -> Vec<Sample> {
