@@ -5,3 +5,4 @@
 
 pub mod histories;
 pub mod output;
+pub mod process;
