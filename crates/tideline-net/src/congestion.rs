@@ -94,6 +94,12 @@ impl Window {
         }
     }
 
+    /// If the handshake's last packet is lost, the peer must discard all that follows it, which
+    /// looks like the worst congestion and is none. So losses do not count yet either.
+    fn is_starting(&self) -> bool {
+        self.total.confirmed_bytes < HANDSHAKE_BYTES
+    }
+
     fn is_queueing(&self) -> bool {
         let unexplained = self.smoothed_trip.saturating_sub(JITTER);
         unexplained.as_secs_f64() > self.shortest_trip.as_secs_f64() * QUEUE_STRETCH
@@ -110,7 +116,7 @@ impl Window {
 
     fn confirm(&mut self, now: Instant, sent: Instant, bytes: u64) {
         self.shortest_trip = self.shortest_trip.min(now - sent);
-        if self.total.confirmed_bytes < HANDSHAKE_BYTES && self.cut_at.is_none() {
+        if self.is_starting() {
             self.bytes = first_window_bytes(self.shortest_trip);
         } else if !self.is_underused && !self.predates_cut(sent) {
             self.bytes = (self.bytes + self.growth(now, bytes)).min(ADMITTED_WINDOW_BYTES.into());
@@ -141,6 +147,9 @@ impl Window {
 
     /// `is_marked` says that a router reported congestion, which leaves no doubt.
     fn lose(&mut self, now: Instant, sent: Instant, bytes: u64, is_marked: bool) {
+        if self.is_starting() {
+            return;
+        }
         let since = self.recent.front().copied().unwrap_or(self.total);
         self.total.lost_bytes += bytes;
         let confirmed = self.total.confirmed_bytes - since.confirmed_bytes;
@@ -253,6 +262,13 @@ mod tests {
         let mut window = busy();
         assert_eq!(round(&mut window, EMPTY, 150), 150 * PACKET);
         assert!(round(&mut window, QUEUED, 300) <= PACKET);
+    }
+
+    #[test]
+    fn a_first_flight_that_the_peer_could_not_decrypt_is_not_congestion() {
+        let mut window = Window::new(Instant::now(), PACKET as u16);
+        round(&mut window, EMPTY, 2);
+        assert_eq!(lose(&mut window, 150), first_window_bytes(EMPTY));
     }
 
     #[test]
