@@ -123,10 +123,8 @@ impl Endpoint {
         let direct = addresses.iter().map(|&address| self.route_to(address));
         let relayed = self.shared.relay.clone().map(TransportAddr::Relay);
         let remote = EndpointAddr::from_parts(key, direct.chain(relayed));
-        let quic = timeout(limits::DIAL_TIMEOUT, self.shared.quic.connect(remote, PROTOCOL))
-            .await
-            .map_err(|_| DialError::NoAnswer)?
-            .map_err(dial_error)?;
+        let handshake = timeout(limits::DIAL_TIMEOUT, self.shake_hands(remote));
+        let quic = handshake.await.map_err(|_| DialError::NoAnswer)??;
         let connection = Connection::new(quic, Arc::default());
         connection.admit();
         Ok(connection)
@@ -147,6 +145,20 @@ impl Endpoint {
     pub async fn close(&self) {
         if timeout(limits::CLOSE_TIMEOUT, self.shared.quic.close()).await.is_err() {
             tracing::debug!("some peers did not confirm the close");
+        }
+    }
+
+    /// Starts afresh after silence. A crowded peer hands out a connection id with only 24 random
+    /// bits, and if that is already in use, it never hears that attempt again.
+    async fn shake_hands(
+        &self,
+        remote: EndpointAddr,
+    ) -> Result<iroh::endpoint::Connection, DialError> {
+        loop {
+            match self.shared.quic.connect(remote.clone(), PROTOCOL).await {
+                Err(error) if is_silence(&error) => {}
+                outcome => return outcome.map_err(|error| DialError::Failed(error.into())),
+            }
         }
     }
 
@@ -210,12 +222,7 @@ async fn bind_roaming(
     Ok((quic, bound))
 }
 
-fn dial_error(error: ConnectError) -> DialError {
-    match error {
-        ConnectError::Connecting {
-            source: ConnectingError::ConnectionError { source: ConnectionError::TimedOut, .. },
-            ..
-        } => DialError::NoAnswer,
-        other => DialError::Failed(other.into()),
-    }
+fn is_silence(error: &ConnectError) -> bool {
+    let ConnectError::Connecting { source, .. } = error else { return false };
+    matches!(source, ConnectingError::ConnectionError { source: ConnectionError::TimedOut, .. })
 }

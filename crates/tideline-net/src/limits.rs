@@ -28,8 +28,8 @@ const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const SILENCE_MS: u32 = 5000;
 
-/// Bounds a dial that is waiting for discovery or for a relay, where QUIC's own timer does not run.
-pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Leaves time for a second handshake, if the first meets with silence.
+pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long closing waits for peers to hear of it.
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A lost first packet is sent again after three times this.
