@@ -6,3 +6,4 @@
 pub mod histories;
 pub mod output;
 pub mod process;
+pub mod world;

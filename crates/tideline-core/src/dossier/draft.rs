@@ -296,6 +296,12 @@ impl<'a> Draft<'a> {
         Ok(Batch::new(self))
     }
 
+    /// Ends the draft with no seam, and so with no block, for a host that made these operations up
+    /// and holds their authors' keys. It owes them a seam before anything else is drafted.
+    pub fn defer_proofs(self) -> Batch<'a> {
+        Batch::new(self)
+    }
+
     /// Ends a draft that has one author.
     pub fn seal_as(self, signer: &Signer, claimed_at_s: u32) -> Result<Batch<'a>, Refusal> {
         self.seal(own_proofs(signer, claimed_at_s))

@@ -130,6 +130,11 @@ impl Graph {
         Op(self.ids.len() as u32)
     }
 
+    /// The handle that the next character will get, and so the number of characters.
+    pub fn char_count(&self) -> Char {
+        self.chars.len() as Char
+    }
+
     /// The id of an operation.
     pub fn id(&self, op: Op) -> OpId {
         self.ids[op.0 as usize]
