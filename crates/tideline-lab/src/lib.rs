@@ -4,6 +4,8 @@
 //! JSON lines on standard output, through [`output`], and progress on standard error.
 
 pub mod histories;
+pub mod judge;
 pub mod output;
 pub mod process;
+pub mod trace;
 pub mod world;

@@ -8,12 +8,18 @@ use clap::Parser;
 #[derive(Debug, Parser)]
 #[command(version)]
 enum Command {
+    /// Decides histories in the scenario form with the real engine, in several orders of arrival
+    Judge(tideline_lab::judge::Arguments),
+    /// Replays an editing trace as signed operations
+    Trace(tideline_lab::trace::Arguments),
     /// Prints random histories in the scenario form
     Histories(tideline_lab::histories::Arguments),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Judge(arguments) => tideline_lab::judge::run(&arguments),
+        Command::Trace(arguments) => tideline_lab::trace::run(&arguments),
         Command::Histories(arguments) => tideline_lab::histories::run(&arguments),
     };
     match outcome {

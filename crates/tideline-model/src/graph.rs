@@ -205,8 +205,7 @@ impl<'a> Graph<'a> {
                 "endorses something that is neither a grant nor a revocation",
             ),
             Act::Grant { .. } | Act::Edit => Ok(()),
-        }?;
-        require(operation.links().next().is_some(), "has no links, so is in no dossier")
+        }
     }
 
     fn check_charter(&self, author: &str) -> Result<(), String> {

@@ -20,7 +20,6 @@ fn a_malformed_history_is_refused_with_the_reason() {
         (r#"{"id":"root","by":"bob","do":"edit","after":["root"]}"#, "repeats"),
         (r#"{"id":"x","by":"bob","do":"edit","after":["y"]}"#, "not listed before"),
         (r#"{"id":"x","by":"bob","do":"edit","prev":"root"}"#, "another author"),
-        (r#"{"id":"x","by":"bob","do":"edit"}"#, "no links"),
         (r#"{"id":"x","by":"bob","do":"create"}"#, "second create"),
         (r#"{"id":"x","by":"ann","do":"revoke","who":"bob","keep":["root"]}"#, "not by the person"),
         (r#"{"id":"x","by":"ann","do":"endorse","motion":"root"}"#, "neither a grant"),

@@ -32,6 +32,20 @@ impl<'a> Ids<'a> {
 impl Pack {
     /// Adds the pack's operations to `draft` with their proofs, and ends it with a seam.
     pub(crate) fn read_into(&self, draft: &mut Draft, ids: Ids) -> Result<(), Refusal> {
+        self.read_records(draft, ids)?;
+        let graph = draft.graph();
+        let mut proofs = BTreeMap::new();
+        for witness in &self.witnesses {
+            let op = graph.locate(&witness.name()).ok_or(Refusal::Unproven)?;
+            if graph.id(op) != witness.id || graph.author(op) != witness.author {
+                return Err(Refusal::Unproven);
+            }
+            proofs.insert(op, witness.proof);
+        }
+        draft.seam(|_, op| proofs.get(&op).copied())
+    }
+
+    fn read_records(&self, draft: &mut Draft, ids: Ids) -> Result<(), Refusal> {
         let mut reading = Reading {
             draft,
             lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
@@ -45,18 +59,15 @@ impl Pack {
             reading.record(from)?;
         }
         let whole = reading.operations_left == 0 && reading.typed.is_empty();
-        require(whole, "a pack holds less than its header says")?;
+        Ok(require(whole, "a pack holds less than its header says")?)
+    }
+}
 
-        let graph = draft.graph();
-        let mut proofs = BTreeMap::new();
-        for witness in &self.witnesses {
-            let op = graph.locate(&witness.name()).ok_or(Refusal::Unproven)?;
-            if graph.id(op) != witness.id || graph.author(op) != witness.author {
-                return Err(Refusal::Unproven);
-            }
-            proofs.insert(op, witness.proof);
-        }
-        draft.seam(|_, op| proofs.get(&op).copied())
+impl Draft<'_> {
+    /// Adds a pack's operations and ignores its signatures, so whoever seals the draft must supply
+    /// them. After a refusal, some of the operations may have been added.
+    pub fn add_unproven(&mut self, pack: &Pack) -> Result<(), Refusal> {
+        pack.read_records(self, Ids::Computed)
     }
 }
 

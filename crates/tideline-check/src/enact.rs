@@ -1,0 +1,219 @@
+//! Turns a history in the scenario form into real signed operations.
+//!
+//! The engine gives each author two logs, and has an operation name the grants and permission heads
+//! that it relies on. The scenario form has one `prev` and leaves the rest implicit. The links
+//! supplied here add nothing to any operation's past, so the outcome must be the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use tideline_core::graph::Graph;
+use tideline_core::{Charter, Deed, Dossier, Draft, Edit, Key, LinkSet, Links, Op, Role, Signer};
+use tideline_model::scenario::{self, Act, History, Label, Name, Operation};
+
+use crate::signer_named;
+
+const CREATE: Op = Op(0);
+
+/// Chooses the content of an edit, given what it links. It may refer only to their history.
+pub type Content<'a> = dyn FnMut(&Graph, &[Op]) -> Edit + 'a;
+
+/// A history that has been signed.
+pub struct Enactment {
+    /// A replica with every operation, and the signature on each.
+    pub dossier: Dossier,
+    /// The operation that each label stands for, in listed order.
+    pub labels: Vec<(Label, Op)>,
+    /// Everyone who signs or is named.
+    pub cast: Cast,
+    signed: BTreeMap<Label, Signed>,
+}
+
+/// People by key.
+#[derive(Default)]
+pub struct Cast {
+    keys: BTreeMap<Name, Key>,
+    people: BTreeMap<Key, (Name, Signer)>,
+}
+
+/// What later operations need to know of one that they link.
+struct Signed {
+    op: Op,
+    logs: Logs,
+    /// The heads of the permission operations among it and its past.
+    basis: Vec<Op>,
+}
+
+/// The last operation of each log, on one branch of an author's `prev` links.
+#[derive(Clone, Default)]
+struct Logs {
+    edit: Option<Op>,
+    basis_of_edit: Vec<Op>,
+    permission: Option<Op>,
+}
+
+impl Cast {
+    fn key(&mut self, name: &str) -> Key {
+        *self.keys.entry(name.to_owned()).or_insert_with(|| {
+            let signer = signer_named(name);
+            self.people.entry(signer.key()).or_insert((name.to_owned(), signer)).1.key()
+        })
+    }
+
+    /// What the history calls one of its people.
+    pub fn name(&self, key: Key) -> Name {
+        self.people[&key].0.clone()
+    }
+}
+
+impl Enactment {
+    /// Signs a history in which each edit makes a document, as that needs no anchor.
+    pub fn new(history: &History, salt: [u8; 32]) -> Result<Self> {
+        let mut content =
+            |graph: &Graph, _: &[Op]| Edit::NewDocument { name: graph.end().0.to_string() };
+        Self::with_content(history, salt, &mut content)
+    }
+
+    /// Signs a history. The salt changes every id, and so every tie of rank.
+    pub fn with_content(history: &History, salt: [u8; 32], content: &mut Content) -> Result<Self> {
+        let (create, rest) = history.operations.split_first().context("the history is empty")?;
+        let blame = |operation: &Operation| format!("operation {:?}", operation.id);
+        let mut enactment = Self::create(create, salt).with_context(|| blame(create))?;
+        for operation in rest {
+            enactment.sign(operation, content).with_context(|| blame(operation))?;
+        }
+        Ok(enactment)
+    }
+
+    fn create(create: &Operation, salt: [u8; 32]) -> Result<Self> {
+        let Act::Create(charter) = &create.act else { bail!("a history must start with a create") };
+        ensure!(create.links().next().is_none(), "a create has no links");
+        let scenario::Charter { admins, trustees, quorum } =
+            charter.clone().with_defaults(&create.by);
+        ensure!(admins[0] == create.by, "the creator must be the first admin");
+        let mut cast = Cast::default();
+        let [admins, trustees] =
+            [admins, trustees].map(|names| names.iter().map(|name| cast.key(name)).collect());
+        let charter = Charter { salt, admins, trustees, quorum: quorum.try_into()? };
+        let dossier = Dossier::create(charter, &signer_named(&create.by), 0)?;
+        let logs = Logs { permission: Some(CREATE), ..Logs::default() };
+        let signed = [(create.id.clone(), Signed { op: CREATE, logs, basis: vec![CREATE] })].into();
+        Ok(Self { dossier, labels: vec![(create.id.clone(), CREATE)], cast, signed })
+    }
+
+    fn sign(&mut self, operation: &Operation, content: &mut Content) -> Result<()> {
+        ensure!(!self.signed.contains_key(&operation.id), "an earlier operation has this label");
+        let author = self.cast.key(&operation.by);
+        let prev = operation.prev.as_ref().map(|prev| self.logs_of(prev, author, "prev"));
+        let mut logs = prev.transpose()?.unwrap_or_default();
+        let linked = operation.links().map(|label| self.find(label)).collect::<Result<Vec<_>>>()?;
+        let links = Vec::from_iter(BTreeSet::from_iter(linked.iter().map(|link| link.op)));
+        let mut basis = heads(self.dossier.graph(), linked.iter().flat_map(|link| &link.basis));
+        let deed = self.deed(&operation.act)?;
+        let (filler, mut after) = (self.cast.key(""), links.clone());
+
+        let mut draft = self.dossier.draft();
+        let op = loop {
+            let next = draft.graph().end();
+            let op = if let Some(deed) = &deed {
+                draft.deed(author, logs.permission, &basis, &after, deed)?
+            } else {
+                let edit = content(draft.graph(), &links);
+                add_edit(&mut draft, author, &logs, &basis, &after, &edit)?
+            };
+            if op == next {
+                break op;
+            }
+            after.push(add_filler(&mut draft, filler)?);
+        };
+        let people = &self.cast.people;
+        draft.seal(|graph, op| Some(people[&graph.author(op)].1.prove(graph.id(op), 0)))?.commit();
+
+        if deed.is_some() {
+            (logs.permission, basis) = (Some(op), vec![op]);
+        } else {
+            (logs.edit, logs.basis_of_edit) = (Some(op), basis.clone());
+        }
+        self.labels.push((operation.id.clone(), op));
+        self.signed.insert(operation.id.clone(), Signed { op, logs, basis });
+        Ok(())
+    }
+
+    /// What a permission operation does. An edit has no deed.
+    fn deed(&mut self, act: &Act) -> Result<Option<Deed>> {
+        Ok(Some(match act {
+            Act::Create(_) => bail!("a history has only one create"),
+            Act::Edit => return Ok(None),
+            Act::Grant { who, role } => Deed::Grant(self.cast.key(who), Role::ALL[*role as usize]),
+            Act::Endorse { motion } => {
+                let motion = self.find(motion)?.op;
+                let is_permission = self.dossier.graph().entry_of(motion).is_some();
+                ensure!(is_permission, "a motion is a grant or a revocation");
+                Deed::Endorse(motion)
+            }
+            Act::Revoke { who, keep } => {
+                let (who, mut kept) = (self.cast.key(who), BTreeSet::new());
+                for last in keep {
+                    let logs = self.logs_of(last, who, "keep")?;
+                    kept.extend(logs.edit.into_iter().chain(logs.permission));
+                }
+                Deed::Revoke(who, Vec::from_iter(kept))
+            }
+        }))
+    }
+
+    fn find(&self, label: &str) -> Result<&Signed> {
+        self.signed
+            .get(label)
+            .with_context(|| format!("no earlier operation is labelled {label:?}"))
+    }
+
+    fn logs_of(&self, label: &str, author: Key, field: &str) -> Result<Logs> {
+        let signed = self.find(label)?;
+        ensure!(
+            self.dossier.graph().author(signed.op) == author,
+            "`{field}` names {label:?}, which is not by {}",
+            self.cast.name(author)
+        );
+        Ok(signed.logs.clone())
+    }
+}
+
+/// Whether one permission operation is another, or has it in its past.
+fn reaches(graph: &Graph, later: Op, earlier: Op) -> bool {
+    let entries = graph.entry_of(earlier).zip(graph.entry_of(later));
+    later == earlier
+        || entries.is_some_and(|(earlier, later)| graph.ledger().in_past(earlier, later))
+}
+
+fn heads<'a>(graph: &Graph, permissions: impl Iterator<Item = &'a Op>) -> Vec<Op> {
+    let all = BTreeSet::from_iter(permissions.copied());
+    let is_head = |&op: &Op| !all.iter().any(|&other| other != op && reaches(graph, other, op));
+    all.iter().copied().filter(is_head).collect()
+}
+
+/// Adds an edit that claims each grant to its author in its past, unless `prev` already has.
+fn add_edit(
+    draft: &mut Draft,
+    author: Key,
+    logs: &Logs,
+    basis: &[Op],
+    after: &[Op],
+    edit: &Edit,
+) -> Result<Op> {
+    let graph = draft.graph();
+    let grants = graph.ledger().seats_of(author).iter().map(|seat| graph.op_of(seat.grant));
+    let saw = |basis: &[Op], grant| basis.iter().any(|&head| reaches(graph, head, grant));
+    let is_new = |&grant: &Op| saw(basis, grant) && !saw(&logs.basis_of_edit, grant);
+    let (prev, mut claims) = (logs.edit, Vec::from_iter(grants.filter(is_new)));
+    claims.sort_unstable_by_key(|&grant| graph.id(grant));
+    let after = draft.link_set(after.iter().copied().filter(|&op| Some(op) != prev).collect())?;
+    Ok(draft.edit(Links { author, prev, after, claims: &claims }, edit)?)
+}
+
+/// Two labels can describe the very same bytes, and yet one be kept and the other not. To tell them
+/// apart the second also links this: an edit by a stranger, with no past and no effect.
+fn add_filler(draft: &mut Draft, author: Key) -> Result<Op> {
+    let edit = Edit::NewDocument { name: format!("filler {}", draft.graph().end().0) };
+    Ok(draft.edit(Links { author, prev: None, after: LinkSet::EMPTY, claims: &[] }, &edit)?)
+}

@@ -1,0 +1,149 @@
+//! Compares a replica with the naive model.
+//!
+//! The model is told only what each operation says: its author, links and content. It is told
+//! nothing that the engine has worked out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use tideline_core::graph::{Effect, Graph};
+use tideline_core::{Action, Char, Edit, Key, Op, OpId, Side, TextChange, View};
+use tideline_model::scenario::{Act, Charter, History, Label, Operation};
+use tideline_model::text::{Anchor, CharacterId, Text};
+
+use crate::judge::{outcome, role};
+
+/// Fails unless a version has the model's verdicts, roster and text.
+pub fn check(view: &View) -> Result<()> {
+    let graph = view.graph();
+    let history = History {
+        name: String::new(),
+        operations: operations(view).map(|op| scenario(graph, op)).collect(),
+    };
+    let expected =
+        tideline_model::rule::decide(&tideline_model::graph::Graph::new(&history)?).outcome();
+    let found = outcome(view, operations(view).map(|op| (label(graph, op), op)), name);
+    ensure!(found == expected, "the engine has {found:?}, and the model {expected:?}");
+    ensure!(view.excluded_count() == expected.excluded.len(), "the excluded are miscounted");
+    check_text(view)
+}
+
+/// Fails unless a version shows the model's text, granted its own verdicts.
+pub fn check_text(view: &View) -> Result<()> {
+    let graph = view.graph();
+    let counted = BTreeSet::from_iter(
+        operations(view).filter(|&op| view.counts(op)).map(|op| graph.id(op).0),
+    );
+    for (root, text) in texts(view)? {
+        let (found, expected) = (view.text(root), text.render(|id| counted.contains(id)));
+        ensure!(found == expected, "the engine shows {found:?}, and the model {expected:?}");
+    }
+    Ok(())
+}
+
+fn operations(view: &View) -> impl Iterator<Item = Op> {
+    (0..view.graph().end().0).map(Op).filter(|&op| view.holds(op))
+}
+
+/// Hexadecimal sorts as the bytes do, so such labels break ties of rank as the real ids would.
+fn label(graph: &Graph, op: Op) -> Label {
+    graph.id(op).to_string()
+}
+
+fn name(key: Key) -> String {
+    key.to_string()
+}
+
+fn scenario(graph: &Graph, op: Op) -> Operation {
+    let piece = graph.piece(op);
+    let act = match piece.effect() {
+        Effect::Permission { entry, kept_edits } => match &graph.ledger().get(entry).action {
+            Action::Create(charter) => Act::Create(Charter {
+                admins: charter.admins.iter().copied().map(name).collect(),
+                trustees: charter.trustees.iter().copied().map(name).collect(),
+                quorum: charter.quorum as usize,
+            }),
+            Action::Grant { who, role: given } => {
+                Act::Grant { who: name(*who), role: role(*given) }
+            }
+            Action::Revoke { who, keep, .. } => {
+                let kept_edits = kept_edits.iter().map(|&edit| label(graph, edit));
+                let keep = keep.iter().map(OpId::to_string).chain(kept_edits).collect();
+                Act::Revoke { who: name(*who), keep }
+            }
+            Action::Endorse { motion } => Act::Endorse { motion: motion.to_string() },
+        },
+        _ => Act::Edit,
+    };
+    Operation {
+        id: label(graph, op),
+        by: name(graph.author(op)),
+        prev: graph.prev(op).map(|prev| label(graph, prev)),
+        after: piece.links().into_iter().map(|link| label(graph, link)).collect(),
+        act,
+    }
+}
+
+/// The model's tree for each document, by root.
+fn texts(view: &View) -> Result<BTreeMap<Char, Text>> {
+    let graph = view.graph();
+    let character = |char: Char| -> CharacterId {
+        let (op, chars) = graph.origin(char);
+        (graph.id(op).0, char - chars.start)
+    };
+    let mut texts = BTreeMap::<Char, Text>::new();
+    let mut roots = BTreeMap::<Char, Char>::new();
+    for op in operations(view) {
+        let (id, made) = (graph.id(op).0, graph.chars_of(op));
+        match graph.piece(op).edit() {
+            Some(Edit::NewDocument { .. }) => {
+                roots.insert(made.start, made.start);
+                texts.entry(made.start).or_default();
+            }
+            Some(Edit::Insert { anchor, text }) => {
+                let root = *roots.get(&anchor.char).context("an anchor is not in the version")?;
+                let anchor = match anchor.side {
+                    _ if anchor.char == root => Anchor::Root,
+                    Side::Before => Anchor::LeftOf(character(anchor.char)),
+                    Side::After => Anchor::RightOf(character(anchor.char)),
+                };
+                texts.entry(root).or_default().insert(id, anchor, &text);
+                roots.extend(made.map(|char| (char, root)));
+            }
+            Some(Edit::Delete { ranges }) => {
+                for char in ranges.into_iter().flatten() {
+                    let root =
+                        *roots.get(&char).context("a deleted character is not in the version")?;
+                    texts.entry(root).or_default().delete(id, character(char));
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(texts)
+}
+
+/// What an editor would show that learnt of the documents only through their changes.
+#[derive(Clone, Debug, Default)]
+pub struct Screen(BTreeMap<OpId, Vec<char>>);
+
+impl Screen {
+    /// Applies a batch's changes, and fails unless they lead to the texts of `view`.
+    pub fn follow(&mut self, changes: &[TextChange], view: &View) -> Result<()> {
+        for change in changes {
+            let text = self.0.entry(change.document).or_default();
+            let replaced = change.at as usize..change.at as usize + change.delete as usize;
+            ensure!(replaced.end <= text.len(), "{change:?} is beyond the end of the text");
+            text.splice(replaced, change.insert.chars());
+        }
+        let graph = view.graph();
+        for piece in graph.pieces(Op(0)..graph.end()) {
+            if let Effect::NewDocument { root, .. } = piece.effect() {
+                let shown = self.0.get(&graph.id(piece.first())).into_iter().flatten();
+                let (shown, text) = (String::from_iter(shown), view.text(root));
+                ensure!(shown == text, "the changes lead to {shown:?}, but the text is {text:?}");
+            }
+        }
+        Ok(())
+    }
+}

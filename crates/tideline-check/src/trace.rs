@@ -1,0 +1,180 @@
+//! Replays a recorded editing session as signed operations.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use tideline_core::graph::Cut;
+use tideline_core::{Char, Charter, Deed, Dossier, Op, Role, Signer};
+
+use crate::delivery::{copy, packs};
+use crate::signer_named;
+
+const DOCUMENT: &str = "trace";
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+/// How many replicas a concurrent replay keeps. Any more are made afresh when they are needed.
+const MOST_REPLICAS: usize = 16;
+
+/// A session in the format of the `editing-traces` collection. Positions count code points.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Trace {
+    #[serde(default)]
+    start_content: String,
+    /// The text that the session is said to end with. Replaying never looks at it.
+    pub end_content: Option<String>,
+    #[serde(rename = "txns")]
+    transactions: Vec<Transaction>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Transaction {
+    #[serde(default)]
+    agent: u64,
+    /// Where this is absent, the one parent is the transaction before.
+    parents: Option<Vec<usize>>,
+    patches: Vec<Patch>,
+}
+
+/// Position, characters deleted, text inserted, and in some traces a time.
+#[derive(Clone, Debug, Deserialize)]
+struct Patch(u32, u32, String, #[serde(default)] IgnoredAny);
+
+impl Trace {
+    /// Reads a file of JSON, compressed with gzip or not.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut json = std::fs::read(path)?;
+        if json.starts_with(&GZIP_MAGIC) {
+            let compressed = std::mem::take(&mut json);
+            let mut decoder = flate2::read::MultiGzDecoder::new(compressed.as_slice());
+            decoder.read_to_end(&mut json).context("its compression is damaged")?;
+        }
+        serde_json::from_slice(&json).context("it is not an editing trace")
+    }
+
+    /// The text shown by a replica that typed none of it, and was sent it all.
+    pub fn replay(&self) -> Result<String> {
+        let agents = self.transactions.iter().map(|transaction| transaction.agent);
+        let mut signers = BTreeMap::new();
+        for agent in agents {
+            signers.entry(agent).or_insert_with(|| signer_named(&format!("agent {agent}")));
+        }
+        let mut dossier = self.start(signers.values())?;
+        if self.transactions.iter().any(|transaction| transaction.parents.is_some()) {
+            dossier = self.replay_concurrently(dossier, &signers)?;
+        } else {
+            let root = root(&dossier)?;
+            for (index, transaction) in self.transactions.iter().enumerate() {
+                transaction.sign(index, &mut dossier, root, &signers)?;
+            }
+        }
+        let witness = copy(&dossier, &dossier.graph().whole())?;
+        Ok(witness.now().text(root(&witness)?))
+    }
+
+    fn start<'a>(&self, editors: impl Iterator<Item = &'a Signer>) -> Result<Dossier> {
+        let founder = signer_named("founder");
+        let mut dossier = Dossier::create(Charter::sole(founder.key(), [0; 32]), &founder, 0)?;
+        let mut author = dossier.author(&founder, 0);
+        let root = author.new_document(DOCUMENT)?;
+        if !self.start_content.is_empty() {
+            author.insert(tideline_core::Anchor::after(root), &self.start_content)?;
+        }
+        for editor in editors {
+            author.deed(&Deed::Grant(editor.key(), Role::Editor))?;
+        }
+        author.seal()?.commit();
+        Ok(dossier)
+    }
+
+    /// Signs each transaction on a replica that holds exactly its parents' history, and gathers
+    /// them all in `hub`. Versions are cuts of the hub's graph.
+    fn replay_concurrently(&self, mut hub: Dossier, signers: &Signers) -> Result<Dossier> {
+        let start = hub.graph().whole();
+        let mut versions: Vec<Cut> = Vec::new();
+        let mut replicas: Vec<Replica> = Vec::new();
+        for (index, transaction) in self.transactions.iter().enumerate() {
+            let mut version = start.clone();
+            let previous = Vec::from_iter(index.checked_sub(1));
+            for &parent in transaction.parents.as_ref().unwrap_or(&previous) {
+                ensure!(parent < index, "transaction {index} has a parent that is not before it");
+                version.merge(&versions[parent]);
+            }
+            let mut replica = Replica::at(&version, &hub, &mut replicas)?;
+            let seen = replica.dossier.graph().whole();
+            transaction.sign(index, &mut replica.dossier, replica.root, signers)?;
+            replica.report(seen, &mut hub)?;
+            versions.push(replica.version.clone());
+            replicas.push(replica);
+            if replicas.len() > MOST_REPLICAS {
+                replicas.remove(0);
+            }
+        }
+        Ok(hub)
+    }
+}
+
+type Signers = BTreeMap<u64, Signer>;
+
+impl Transaction {
+    fn sign(
+        &self,
+        index: usize,
+        dossier: &mut Dossier,
+        root: Char,
+        signers: &Signers,
+    ) -> Result<()> {
+        for Patch(at, delete, insert, _) in &self.patches {
+            let splice = dossier.splice(root, *at, *delete);
+            let splice =
+                splice.with_context(|| format!("transaction {index} does not fit the text"))?;
+            let mut author = dossier.author(&signers[&self.agent], 0);
+            author.replace(&splice, insert)?;
+            author.seal()?.commit();
+        }
+        Ok(())
+    }
+}
+
+struct Replica {
+    dossier: Dossier,
+    root: Char,
+    /// What it holds, as a cut of the hub's graph.
+    version: Cut,
+}
+
+impl Replica {
+    /// Brings the nearest replica that holds nothing beyond `version` up to it, or makes a new one.
+    fn at(version: &Cut, hub: &Dossier, idle: &mut Vec<Self>) -> Result<Self> {
+        let behind = (0..idle.len()).filter(|&place| version.covers(&idle[place].version));
+        let Some(nearest) = behind.max_by_key(|&place| idle[place].version.count(hub.graph()))
+        else {
+            let dossier = copy(hub, version)?;
+            return Ok(Self { root: root(&dossier)?, dossier, version: version.clone() });
+        };
+        let mut replica = idle.remove(nearest);
+        for pack in packs(hub.graph(), &mut replica.version, version) {
+            replica.dossier.receive(&pack)?;
+        }
+        Ok(replica)
+    }
+
+    /// Sends the hub what was signed here beyond `seen`, a cut of this replica's own graph.
+    fn report(&mut self, mut seen: Cut, hub: &mut Dossier) -> Result<()> {
+        let graph = self.dossier.graph();
+        for pack in packs(graph, &mut seen, &graph.whole()) {
+            hub.receive(&pack)?;
+        }
+        let last = hub.graph().locate(&graph.name(Op(graph.end().0 - 1)));
+        self.version.insert(hub.graph(), last.context("an operation did not reach the hub")?);
+        Ok(())
+    }
+}
+
+fn root(dossier: &Dossier) -> Result<Char> {
+    Ok(dossier.now().document(DOCUMENT).context("the document is gone")?.root)
+}

@@ -1,0 +1,31 @@
+//! The engine against the model, against other people's data, and against hostile bytes.
+
+mod bytes;
+mod content;
+mod limits;
+mod office;
+mod rule;
+mod signatures;
+mod text;
+mod traces;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// So many seeds, or as many times that as `SEEDS` says.
+fn seeds(count: u64) -> Range<u64> {
+    0..count * std::env::var("SEEDS").map_or(1, |factor| factor.parse().expect("SEEDS is a number"))
+}
+
+/// A file of other people's test data, which lives beside the repository and not in it.
+fn shared_data(name: &str) -> Option<PathBuf> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data").join(name);
+    if !path.exists() {
+        assert!(std::env::var_os("CI").is_none(), "../shared/data/{name} is missing");
+        // Unlike `eprintln!`, this is not captured by the test harness.
+        let notice = format!("skipped: ../shared/data/{name} is absent\n");
+        std::io::Write::write_all(&mut std::io::stderr(), notice.as_bytes())
+            .expect("stderr is open");
+    }
+    path.exists().then_some(path)
+}

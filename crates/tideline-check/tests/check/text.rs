@@ -1,0 +1,146 @@
+//! The engine's text is the model's, whatever the anchors, the verdicts and the order of arrival.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tideline_check::delivery::{copy, deliver, jumble, random_packs};
+use tideline_check::enact::Enactment;
+use tideline_check::office::prose;
+use tideline_check::oracle::{self, Screen};
+use tideline_core::graph::{Effect, Graph};
+use tideline_core::{Anchor, Char, Dossier, Edit, Op};
+use tideline_model::random;
+use tideline_model::scenario::{Act, History, Operation};
+
+use crate::seeds;
+
+/// Any well-formed change to the text in a history. Unlike an editor, this hangs text on anchors
+/// that are taken, deleted or excluded, and deletes what is already gone.
+fn wild_edit(dice: &mut ChaCha8Rng, graph: &Graph, links: &[Op]) -> Edit {
+    let history = graph.history(links.iter().copied());
+    let known = (0..graph.end().0).map(Op).filter(|&op| history.contains(graph, op));
+    let makers = known.filter(|&op| !graph.chars_of(op).is_empty());
+    let (documents, insertions): (Vec<_>, Vec<_>) =
+        makers.partition(|&op| matches!(graph.piece(op).effect(), Effect::NewDocument { .. }));
+    let Some(&document) = documents.choose(dice).filter(|_| dice.random_bool(0.97)) else {
+        return Edit::NewDocument { name: "notes".into() };
+    };
+    let length = [1, 1, 1, 1, 2, 5, 70, 300][dice.random_range(0..8)];
+    let text = prose(dice, length);
+    let Some(&last) = insertions.last().filter(|_| dice.random_bool(0.95)) else {
+        return Edit::Insert { anchor: Anchor::after(graph.chars_of(document).start), text };
+    };
+    let stretch = |dice: &mut ChaCha8Rng| -> Range<Char> {
+        // A few old insertions are favourites, so that siblings and double deletions are common.
+        let among = if dice.random_bool(0.4) { insertions.len().min(2) } else { insertions.len() };
+        let chars = graph.chars_of(insertions[dice.random_range(0..among)]);
+        let start =
+            if dice.random_bool(0.4) { chars.start } else { dice.random_range(chars.clone()) };
+        start..if dice.random_bool(0.4) {
+            start + 1
+        } else {
+            dice.random_range(start..chars.end) + 1
+        }
+    };
+    match dice.random_range(0..10) {
+        0..3 => Edit::Insert { anchor: Anchor::after(graph.chars_of(last).end - 1), text },
+        3..5 => Edit::Insert { anchor: Anchor::after(stretch(dice).start), text },
+        5..8 => Edit::Insert { anchor: Anchor::before(stretch(dice).start), text },
+        _ => {
+            Edit::Delete { ranges: (0..dice.random_range(1..=2)).map(|_| stretch(dice)).collect() }
+        }
+    }
+}
+
+/// An unruly history in which every edit has become a burst of them, each following the last.
+fn with_bursts(history: History, dice: &mut ChaCha8Rng) -> History {
+    let mut operations = Vec::new();
+    for mut operation in history.operations {
+        for index in 0..if operation.act == Act::Edit { dice.random_range(0..24) } else { 0 } {
+            let id = format!("{}.{index}", operation.id);
+            let (prev, after) =
+                (operation.prev.replace(id.clone()), std::mem::take(&mut operation.after));
+            operations.push(Operation {
+                id,
+                by: operation.by.clone(),
+                prev,
+                after,
+                act: Act::Edit,
+            });
+        }
+        operations.push(operation);
+    }
+    History { name: history.name, operations }
+}
+
+fn wild_dossier(seed: u64, dice: &mut ChaCha8Rng) -> Result<Dossier> {
+    let history = with_bursts(random::history(seed, 10 + seed as usize % 40), dice);
+    let salt = dice.random();
+    let mut content = |graph: &Graph, links: &[Op]| wild_edit(dice, graph, links);
+    Ok(Enactment::with_content(&history, salt, &mut content)?.dossier)
+}
+
+#[test]
+fn every_order_and_batching_shows_the_models_bytes_and_lists_the_changes_that_lead_there()
+-> Result<()> {
+    for seed in seeds(60) {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let source = wild_dossier(seed, &mut dice)?;
+        oracle::check(&source.now()).with_context(|| format!("seed {seed}"))?;
+        for _ in 0..3 {
+            let mut packs = random_packs(source.graph(), &mut dice);
+            jumble(&mut packs, &mut dice);
+            let (mut replica, mut screen) = (Dossier::new(source.id()), Screen::default());
+            let mut followed = Ok(());
+            deliver(&mut replica, &packs, |replica, update| {
+                if followed.is_ok() {
+                    followed = screen.follow(&update.text, &replica.now());
+                }
+            })?;
+            followed
+                .and_then(|()| oracle::check_text(&replica.now()))
+                .with_context(|| format!("seed {seed}"))?;
+            assert_eq!(replica.now().digest(), source.now().digest(), "seed {seed}");
+            assert_eq!(
+                replica.now().essentials_digest(),
+                source.now().essentials_digest(),
+                "seed {seed}"
+            );
+            // This replica has only the signatures that its packs needed, and must relay with those.
+            let relayed = copy(&replica, &replica.graph().whole())?;
+            assert_eq!(relayed.now().digest(), source.now().digest(), "seed {seed}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_past_version_shows_what_a_replica_that_held_only_it_would() -> Result<()> {
+    for seed in seeds(40) {
+        let mut dice = ChaCha8Rng::seed_from_u64(!seed);
+        let source = wild_dossier(seed, &mut dice)?;
+        let graph = source.graph();
+        for _ in 0..4 {
+            let version = graph.history([(); 2].map(|()| Op(dice.random_range(0..graph.end().0))));
+            let view = source.at(version.clone());
+            oracle::check(&view).with_context(|| format!("seed {seed}"))?;
+            assert_eq!(view.digest(), copy(&source, &version)?.now().digest(), "seed {seed}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_essentials_and_their_past_decide_all_that_is_shown() -> Result<()> {
+    for seed in seeds(40) {
+        let source = wild_dossier(seed, &mut ChaCha8Rng::seed_from_u64(seed))?;
+        let (view, graph) = (source.now(), source.graph());
+        let lean = copy(&source, &graph.history(view.essentials().tips(graph)))?;
+        assert_eq!(lean.now().digest(), view.digest(), "seed {seed}");
+        assert_eq!(lean.now().essentials_digest(), view.essentials_digest(), "seed {seed}");
+    }
+    Ok(())
+}
