@@ -152,7 +152,7 @@ impl View<'_> {
         }
         let mut unwanted = BTreeMap::<Key, BTreeSet<Entry>>::new();
         let seats =
-            ledger.seats_of(by).iter().filter(|seat| is_trustee || roster.can_revoke(ledger, seat));
+            self.passed_seats(by).filter(|seat| is_trustee || roster.can_revoke(ledger, seat));
         for revocation in seats.flat_map(|seat| self.behind_closure(seat)) {
             for (who, entry) in
                 self.endorsers(revocation).chain([(ledger.get(revocation).author, revocation)])
@@ -177,20 +177,26 @@ impl View<'_> {
         }
     }
 
-    /// The revocations that close a seat, or that made its grant fall, however far up the chain.
+    /// The revocations that close a seat, with those that made its grant fall, however far up the
+    /// chain. There are none for a seat whose grant no admin ever stood behind.
     pub fn behind_closure(&self, seat: &Seat) -> Vec<Entry> {
-        let (graph, roster) = (self.graph(), self.roster());
-        if !roster.passed(seat.grant) {
-            return Vec::new();
+        let (ledger, roster) = (self.ledger(), self.roster());
+        let mut revocations = Vec::new();
+        let mut grant = seat.grant;
+        while !roster.stands(grant) {
+            let seats = ledger.seats_of(ledger.get(grant).author).iter();
+            let held =
+                seats.filter(|held| held.role == Role::Admin && ledger.in_past(held.grant, grant));
+            // A seat that stood, if there is one: a grantor can mint any number that do not.
+            let Some(held) = held.max_by_key(|held| (roster.stands(held.grant), held.rank)) else {
+                return Vec::new();
+            };
+            revocations.extend(
+                roster.closers(ledger, held).filter(|&closer| !roster.keeps(ledger, closer, grant)),
+            );
+            grant = held.grant;
         }
-        let mut revocations = Vec::from_iter(roster.closers(self.ledger(), seat));
-        let mut reason = self.reason(graph.op_of(seat.grant));
-        while let super::Reason::GrantFell { grant } = reason {
-            reason = self.reason(grant);
-        }
-        if let super::Reason::NotKept { revocation } = reason {
-            revocations.extend(graph.entry_of(revocation));
-        }
+        revocations.extend(roster.closers(ledger, seat));
         revocations
     }
 

@@ -1,6 +1,6 @@
 //! Operations that are proven but not yet decided.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 use super::{
     Draft, Load,
@@ -65,6 +65,20 @@ impl<'a> Batch<'a> {
         self.0.dossier.load_of(branch)
     }
 
+    /// Whether it holds a permission operation.
+    pub fn has_permissions(&self) -> bool {
+        self.graph().ledger().len() > self.0.start.entries
+    }
+
+    /// The permission state as it would be after the batch.
+    pub fn roster(&self) -> Cow<'_, Roster> {
+        if self.has_permissions() {
+            Cow::Owned(Roster::decide(self.graph().ledger()))
+        } else {
+            Cow::Borrowed(&self.0.dossier.roster)
+        }
+    }
+
     /// What to store, with the operations in each block.
     pub fn blocks(&self) -> impl Iterator<Item = (Range<Op>, Block)> {
         let (graph, mut start) = (self.graph(), self.0.start.end);
@@ -77,7 +91,7 @@ impl<'a> Batch<'a> {
     /// Decides the batch's permission operations, and changes nothing.
     pub fn preview(&self) -> Preview {
         let (dossier, graph) = (&*self.0.dossier, self.graph());
-        let roster = Roster::decide(graph.ledger());
+        let roster = self.roster().into_owned();
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
         let mut pasts = BTreeMap::new();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);

@@ -1,6 +1,8 @@
 //! How one replica points another to an operation, with no index of two million ids on either side.
 
-use super::Graph;
+use std::ops::Range;
+
+use super::{BranchId, Graph};
 use crate::{
     Key, Log, Malformed, Op, OpId,
     codec::{Put, Reader},
@@ -37,8 +39,13 @@ impl Name {
         Self { author: Self::hint(author), log, seq, id: shorten(id) }
     }
 
-    /// The part of a key that a name carries.
-    pub fn hint(author: Key) -> [u8; 4] {
+    /// Every name that an operation at `seqs` of this log could have. `seqs` is not empty.
+    pub fn all_at(author: Key, log: Log, seqs: Range<u32>) -> Range<Self> {
+        let first_at = |seq| Self::new(author, log, seq, OpId([0; 32]));
+        first_at(seqs.start)..first_at(seqs.end)
+    }
+
+    fn hint(author: Key) -> [u8; 4] {
         std::array::from_fn(|index| author.0[index])
     }
 
@@ -83,17 +90,27 @@ impl Graph {
         if let Some(&op) = self.fork_starts.get(&name.id) {
             return (self.name(op) == *name).then_some(op);
         }
-        let mut lowest = Key([0; 32]);
-        lowest.0[..4].copy_from_slice(&name.author);
-        (self.logs.range((lowest, Log::Edits)..))
-            .take_while(|((author, _), _)| Name::hint(*author) == name.author)
-            .filter(|((_, log), _)| *log == name.log)
-            .flat_map(|(_, branches)| branches.iter().enumerate())
+        self.logs_like(name)
+            .flat_map(|branches| branches.iter().enumerate())
             .map(|(nth, &id)| (if nth == 0 { 0 } else { INDEXED_FORK_OPS }, self.branch(id)))
             .filter(|(indexed, branch)| {
                 (branch.seqs.start + indexed..branch.seqs.end).contains(&name.seq)
             })
             .map(|(_, branch)| branch.op_at(name.seq))
             .find(|&op| self.id(op).0.starts_with(&name.id))
+    }
+
+    /// The length of the longest path in the log that `name` belongs to.
+    pub fn longest_log_like(&self, name: &Name) -> u32 {
+        self.logs_like(name).flatten().map(|&id| self.branch(id).seqs.end).max().unwrap_or(0)
+    }
+
+    fn logs_like(&self, name: &Name) -> impl Iterator<Item = &Vec<BranchId>> {
+        let mut lowest = Key([0; 32]);
+        lowest.0[..4].copy_from_slice(&name.author);
+        (self.logs.range((lowest, Log::Edits)..))
+            .take_while(|((author, _), _)| Name::hint(*author) == name.author)
+            .filter(|((_, log), _)| *log == name.log)
+            .map(|(_, branches)| branches)
     }
 }
