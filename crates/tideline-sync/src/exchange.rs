@@ -1,0 +1,294 @@
+//! A replica's side of its streams. Inputs are `handle_*`, outputs are `poll_*`, time is an argument.
+
+use tideline_core::{Key, Pen, Refusal, VerifiedPack};
+
+use crate::{
+    Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
+    Replica,
+    incoming::{Content, cost},
+    limits,
+    replica::{NotTaken, Origin},
+    session::{Outgoing, Session},
+};
+
+/// Why a stream must be closed, with nothing more said on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// No chain of grants names the peer.
+    #[error("the peer is a stranger to this dossier")]
+    Stranger,
+    /// It said something out of turn, or goes on asking without reading the answers.
+    #[error("the peer does not follow the protocol")]
+    OutOfTurn,
+    /// It sent what no honest peer would have accepted.
+    #[error("the peer sent bad operations: {0}")]
+    Refused(#[from] Refusal),
+}
+
+impl<D: Disk> Replica<D> {
+    /// Begins a session, in place of any other with this peer.
+    pub fn attach(&mut self, peer: Key, opening: Opening, round_trip: Millis, now: Millis) {
+        let needs_source = !self.is_complete || self.stranded() > 0;
+        let is_source = needs_source && matches!(opening, Opening::Requested | Opening::Chosen);
+        let mut session =
+            Session::new(peer, self.access(peer, is_source), opening, round_trip, now);
+        session.is_source = is_source;
+        self.sessions.remove(&peer);
+        let graph = self.dossier.graph();
+        match opening {
+            Opening::Accepted => {}
+            Opening::Woken => session.restart(graph, false, now),
+            Opening::Requested | Opening::Chosen => {
+                let is_needless =
+                    |other: &Session| other.opening == Opening::Chosen && other.is_catching_up();
+                let pull =
+                    opening == Opening::Requested || !self.sessions.values().any(is_needless);
+                session.say(self.hello_to(session.access));
+                session.open_epoch(graph, pull, now);
+            }
+        }
+        self.sessions.insert(peer, session);
+    }
+
+    /// Ends a session. What it had waiting for ancestors stays with the peer.
+    pub fn detach(&mut self, peer: Key, now: Millis) {
+        self.sessions.remove(&peer);
+        self.pull_news(now);
+    }
+
+    /// Compares tips with a peer afresh, so that [`Progress::is_caught_up`] speaks of the present.
+    pub fn resync(&mut self, peer: Key, now: Millis) {
+        if let Some(session) = self.sessions.get_mut(&peer).filter(|session| session.has_hello) {
+            session.restart(self.dossier.graph(), false, now);
+        }
+    }
+
+    /// Takes the next frame from a peer.
+    pub fn handle_frame(
+        &mut self,
+        peer: Key,
+        frame: Incoming,
+        now: Millis,
+    ) -> Result<(), Violation> {
+        let session = self
+            .sessions
+            .get(&peer)
+            .filter(|session| !session.is_clogged())
+            .ok_or(Violation::OutOfTurn)?;
+        let work = match (frame.content, session.has_hello) {
+            (Content::Other(Message::Hello(hello)), false) => {
+                self.handle_hello(peer, &hello, now).map(|()| frame.work)
+            }
+            (Content::Other(Message::Hello(_)), true) | (_, false) => Err(Violation::OutOfTurn),
+            (Content::Pack { epoch, spare, pack }, true) => {
+                self.handle_pack(peer, epoch, spare, pack, frame.work, now)
+            }
+            (Content::Other(message), true) => {
+                Ok(frame.work + self.handle_message(peer, message, now))
+            }
+        };
+        match work {
+            Ok(work) => self.account(peer).work.spend(limits::WORK, work, now),
+            Err(Violation::Stranger) => {}
+            Err(_) => self.handle_bad_frame(peer, now),
+        }
+        self.pull_news(now);
+        work.map(drop)
+    }
+
+    /// Charges a peer for a frame that failed its [check](Incoming::check), before its stream closes.
+    pub fn handle_bad_frame(&mut self, peer: Key, now: Millis) {
+        self.account(peer).work.spend(limits::WORK, limits::WORK.burst, now);
+    }
+
+    /// If a peer has caused too much work: when to read its next frame. It is held back by its own
+    /// stream, at no cost to us.
+    pub fn deaf_until(&mut self, peer: Key, now: Millis) -> Option<Millis> {
+        self.account(peer).work.empty_until(limits::WORK, now)
+    }
+
+    /// The next message for a peer. Call this only when its stream can take one.
+    pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
+        let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
+        let (dossier, essentials, digest, is_complete) =
+            (&self.dossier, &self.essentials, self.digest, self.is_complete);
+        let outgoing = Outgoing { dossier, essentials, digest, is_complete, may_serve };
+        let (message, operations) = self.sessions.get_mut(&peer)?.next_message(&outgoing)?;
+        let whole = u64::from(dossier.graph().end().0).max(limits::SERVED_LEAST_OPERATIONS);
+        self.account(peer).served.spend(limits::SERVED, operations as u64 * 1_000_000 / whole, now);
+        Some(message)
+    }
+
+    /// When to call [`Replica::handle_timeout`], and then poll every session.
+    pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
+        let ticks = self.sessions.values().filter_map(|session| session.next_tick(self.digest));
+        let refills = self
+            .accounts
+            .values()
+            .filter_map(|account| account.served.empty_until(limits::SERVED, now));
+        ticks.chain(refills).min()
+    }
+
+    /// Does whatever has fallen due.
+    pub fn handle_timeout(&mut self, now: Millis) {
+        self.sessions
+            .values_mut()
+            .for_each(|session| session.tick(self.dossier.graph(), self.digest, now));
+        self.pull_news(now);
+    }
+
+    /// Tells the connected members where the user's cursor is.
+    pub fn share_presence(&mut self, bytes: &[u8]) {
+        let members = self.sessions.values_mut().filter(|session| session.access == Access::Member);
+        for session in
+            members.filter(|session| session.is_idle() && bytes.len() <= limits::PRESENCE_BYTES)
+        {
+            session.say(Message::Presence(bytes.into()));
+        }
+    }
+
+    /// How the session with a peer is going.
+    pub fn progress(&self, peer: Key) -> Option<Progress> {
+        Some(self.sessions.get(&peer)?.progress(self.dossier.graph(), self.digest))
+    }
+
+    /// The peers that have sessions.
+    pub fn peers(&self) -> impl Iterator<Item = Key> {
+        self.sessions.keys().copied()
+    }
+
+    fn hello_to(&self, access: Access) -> Message {
+        let hello = self.hello();
+        Message::Hello(Hello { digest: hello.digest.filter(|_| access == Access::Member), ..hello })
+    }
+
+    fn handle_hello(&mut self, peer: Key, hello: &Hello, now: Millis) -> Result<(), Violation> {
+        let id = self.dossier.id();
+        let session = self.sessions.get(&peer).ok_or(Violation::OutOfTurn)?;
+        let is_heard = session.access == Access::Member
+            || self.lineage.names(peer)
+            || Notice::chain_names(id, &hello.credentials, peer);
+        if hello.dossier != id || !is_heard {
+            return Err(Violation::Stranger);
+        }
+        let reply = (session.opening == Opening::Accepted).then(|| self.hello_to(session.access));
+        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(()) };
+        session.has_hello = true;
+        // A dormant peer that answers has compared the digests. One that asks leaves that to us.
+        let agrees = match &reply {
+            Some(Message::Hello(ours)) => ours.digest.is_some() && ours.digest == hello.digest,
+            _ => session.access == Access::Member,
+        };
+        session.say_all(reply);
+        match (hello.dormant, agrees) {
+            (true, true) => session.agree(hello, self.dossier.graph(), self.digest),
+            (true, false) => session.restart(self.dossier.graph(), false, now),
+            (false, _) => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the work that it caused.
+    fn handle_message(&mut self, peer: Key, message: Message, now: Millis) -> u64 {
+        let graph = self.dossier.graph();
+        let Some(session) = self.sessions.get_mut(&peer) else { return 0 };
+        match message {
+            Message::Tips(tips) => {
+                session.on_tips(graph, tips, now);
+                return cost::EPOCH;
+            }
+            Message::Declined { spare, why } => {
+                session.on_declined(graph, spare, why, now);
+                return cost::EPOCH;
+            }
+            Message::Notices(notices) => {
+                self.outlook.hold(peer, notices);
+                self.review_access(now);
+                return cost::OUTLOOK;
+            }
+            Message::Flushed { epoch, in_full } => {
+                if session.on_flushed(epoch) && in_full && session.has_brought_all() {
+                    self.complete();
+                }
+            }
+            Message::Probe(query) => session.on_probe(graph, query),
+            Message::Holds(number, bits) => session.on_holds(graph, number, &bits),
+            Message::Got(names) => session.on_got(graph, &names),
+            Message::Pull(names) => session.on_pull(graph, &names),
+            Message::Stored(epoch) => session.on_stored(epoch),
+            Message::Digest(digest) => session.on_digest(digest, now),
+            Message::Presence(bytes) if session.access == Access::Member => {
+                self.events.push_back(Event::Presence(peer, bytes))
+            }
+            Message::Presence(_) | Message::Hello(_) | Message::Pack { .. } => {}
+        }
+        0
+    }
+
+    /// Returns the work to charge for: all of it if the pack was wasted, and little if it was new.
+    fn handle_pack(
+        &mut self,
+        peer: Key,
+        epoch: u32,
+        spare: Option<Key>,
+        pack: VerifiedPack,
+        checking: u64,
+        now: Millis,
+    ) -> Result<u64, Violation> {
+        let is_source =
+            self.sessions.get(&peer).is_some_and(|session| session.is_source) && !self.is_complete;
+        let origin = if is_source && spare.is_none() {
+            Origin::Trusted
+        } else {
+            Origin::Peer { sender: peer, needed: spare.is_none() }
+        };
+        let wasted = checking + pack.operations() as u64 / cost::OPERATIONS_A_MICROSECOND;
+        let outcome = self.take(&pack, origin, now);
+        let penned: usize = self.sessions.values().map(|session| session.pen.size_bytes()).sum();
+        let graph = self.dossier.graph();
+        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(0) };
+        match outcome {
+            Ok(new) => {
+                let duplicates = pack.operations() as u64 - u64::from(new);
+                session.on_taken(graph, &pack, new.into(), duplicates);
+                if new > 0 {
+                    let mut pen = std::mem::replace(&mut session.pen, Pen::new(0, 0));
+                    self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
+                    self.sessions.entry(peer).and_modify(|session| session.pen = pen);
+                    self.release_held(now);
+                }
+                // A little news must not pay for a lot of padding.
+                let useful = u64::from(new).saturating_mul(cost::SIGNATURE * 4);
+                return Ok(cost::BLOCK + wasted.saturating_sub(useful));
+            }
+            Err(NotTaken::Refused(Refusal::MissingAncestor)) => {
+                if penned + pack.size_bytes() <= limits::PENS_BYTES {
+                    session.pen.hold(pack);
+                }
+                session.on_orphan(graph, epoch, now);
+            }
+            Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
+            Err(NotTaken::Declined(why)) => session.decline(spare, why),
+            Err(NotTaken::Disk(_)) => session.decline(spare, Decline::Disk),
+        }
+        Ok(wasted + cost::EPOCH)
+    }
+
+    /// Asks for whatever is on offer and is not already on its way from elsewhere.
+    fn pull_news(&mut self, now: Millis) {
+        for peer in Vec::from_iter(self.peers()) {
+            let others = Vec::from_iter(
+                self.sessions.values().filter(|other| other.peer != peer && other.is_dependable()),
+            );
+            let on_offer = self.sessions[&peer].on_offer();
+            let names = Vec::from_iter(
+                on_offer
+                    .filter(|name| !others.iter().any(|other| other.is_fetching(name)))
+                    .copied(),
+            );
+            if !names.is_empty() {
+                self.sessions.entry(peer).and_modify(|session| session.pull(names, now));
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Tideline's protocol and admission, as state machines: frames and time go in, frames come out.
+//!
+//! A [`Replica`] is one dossier on one peer. The host gives it a [`Disk`], one ordered stream to each
+//! connected peer, and the time, and drives it like this:
+//!
+//! | When | The host |
+//! |---|---|
+//! | a stream opens or ends | calls [`Replica::attach`] or [`Replica::detach`] |
+//! | a frame arrives | waits out [`Replica::deaf_until`], then [`Incoming::check`] and [`Replica::handle_frame`] |
+//! | a stream can take a frame | sends [`Replica::poll_message`] |
+//! | [`Replica::poll_timeout`] has passed | calls [`Replica::handle_timeout`] |
+//! | the user acts | calls [`Replica::sign`] |
+//!
+//! After any of these, every stream may have something to send, and [`Replica::poll_event`] something
+//! to show. `docs/PROTOCOL.md` describes the conversation, and `docs/THREAT_MODEL.md` its bounds.
+
+mod access;
+mod admission;
+mod exchange;
+mod incoming;
+pub mod limits;
+mod message;
+mod notice;
+mod replica;
+mod session;
+mod shelf;
+
+pub use access::Access;
+pub use admission::Flood;
+pub use exchange::Violation;
+pub use incoming::Incoming;
+pub use message::{Decline, Hello, Message, Query, Tips};
+pub use notice::Notice;
+pub use replica::{Event, Replica, SaveError};
+pub use session::{Opening, Progress};
+pub use shelf::{Disk, Loader, Position};
+
+/// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.
+pub type Millis = u64;

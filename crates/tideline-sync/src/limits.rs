@@ -1,0 +1,77 @@
+//! Every budget and timer of the protocol. Unlike the format's limits, peers need not agree on these:
+//! they say when an operation is accepted, never whether it counts. Weights are
+//! [about bytes of memory](tideline_core::graph::Piece::weight).
+
+use crate::{Millis, admission::Rate};
+
+const MIB: u64 = 1 << 20;
+
+/// The longest first frame, which is all that a stranger can have us read.
+pub const HELLO_BYTES: usize = 80 << 10;
+/// The longest frame after that.
+pub const FRAME_BYTES: usize = tideline_core::limits::PACK_BYTES + 1024;
+/// The most grants in a chain of credentials.
+pub const CREDENTIALS: usize = 16;
+/// The most names in a message, and the most of a peer's that are remembered while they are unknown.
+pub const NAMES: usize = 32_768;
+/// The longest message of presence.
+pub const PRESENCE_BYTES: usize = 1024;
+
+/// The packs, and their bytes, that one session may have waiting for ancestors.
+pub(crate) const PEN: (usize, usize) = (16, MIB as usize);
+/// The bytes that all of a dossier's sessions may have waiting.
+pub(crate) const PENS_BYTES: usize = 8 * MIB as usize;
+/// The same as [`PEN`], for bundles that the user imports.
+pub(crate) const IMPORT_PEN: (usize, usize) = (1024, 64 * MIB as usize);
+/// The permission operations, and their bytes, that are held from one peer ahead of their content.
+pub(crate) const NOTICES: (usize, usize) = (4096, MIB as usize);
+/// How many peers' notices are held at once.
+pub(crate) const NOTICE_SENDERS: usize = 8;
+
+/// The weight that a peer may bring in its own name, or on its own word that it is needed.
+pub(crate) const OWN_WEIGHT: Rate = Rate { burst: 24 * MIB, per_second: MIB / 4 };
+/// The weight that a member may relay for other members.
+pub(crate) const RELAYED_WEIGHT: Rate = Rate { burst: 1024 * MIB, per_second: 16 * MIB };
+/// The permission operations that an admin may bring in their own name.
+pub(crate) const OWN_PERMISSIONS: Rate = Rate { burst: 4096, per_second: 1 };
+/// A permission operation counts as one more for each so much weight.
+pub(crate) const PERMISSION_UNIT_WEIGHT: u64 = 64 << 10;
+/// What a new branch is charged, beyond its operations: every exchange of tips must name it.
+pub(crate) const BRANCH_WEIGHT: u64 = 4096;
+
+/// So many forks since an author's last appointment prove a flood. Each restored backup makes one.
+pub(crate) const FLOOD_FORKS: usize = 32;
+/// So does this much weight off their longest path.
+pub(crate) const FLOOD_WEIGHT: u64 = 8 * MIB;
+
+/// The excluded edits kept for someone who cannot edit, and their puppets: 400,000 keystrokes.
+pub(crate) const ALLOWANCE_WEIGHT: u64 = 24 * MIB;
+/// The branches likewise.
+pub(crate) const ALLOWANCE_BRANCHES: usize = 128;
+/// The permission operations that do not pass, likewise.
+pub(crate) const ALLOWANCE_PERMISSIONS: usize = 256;
+
+/// The microseconds of work, as estimated, that a peer may cause besides bringing new operations.
+pub(crate) const WORK: Rate = Rate { burst: 250_000, per_second: 50_000 };
+/// How much of the dossier a peer may be sent, in millionths.
+pub(crate) const SERVED: Rate = Rate { burst: 2_500_000, per_second: 10_000 };
+/// For that purpose, no dossier has fewer operations than this.
+pub(crate) const SERVED_LEAST_OPERATIONS: u64 = 1_000_000;
+/// After this many authors' excluded work is declined, a session offers no more of anyone's.
+pub(crate) const DECLINED_AUTHORS: usize = 4;
+
+/// How long a sender waits after a refusal that time will cure.
+pub(crate) const RETRY_SOON: Millis = 1000;
+/// How long after one that only a person can.
+pub(crate) const RETRY_LATER: Millis = 30_000;
+/// How long a peer has to answer a pull, besides two round trips, before another is asked.
+pub(crate) const PULL_PATIENCE: Millis = 150;
+/// The same for a whole catch-up, when several partners were dialled at once.
+pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
+/// How long a dossier must be still before digests are compared.
+pub(crate) const STILLNESS: Millis = 1000;
+/// The longest wait between attempts to repair a difference of digests.
+pub(crate) const REPAIR_BACKOFF: Millis = 300_000;
+
+/// How many small blocks may gather before they are joined.
+pub(crate) const LOOSE_BLOCKS: usize = 256;

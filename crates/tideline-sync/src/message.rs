@@ -1,0 +1,280 @@
+//! What peers say to each other about one dossier. `docs/PROTOCOL.md` tells the story.
+
+use tideline_core::{
+    Digest, Key, Malformed, OpId,
+    codec::{Put, Reader},
+    graph::Name,
+    limits::PACK_BYTES,
+};
+
+use crate::{Notice, limits};
+
+/// Below this, compression costs more than it saves.
+const COMPRESS_FROM_BYTES: usize = 1024;
+
+/// The first frame each way.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// Which dossier this stream is about.
+    pub dossier: OpId,
+    /// The digest of all the sender's tips. Only members are told.
+    pub digest: Option<Digest>,
+    /// The sender has the dossier closed, and will leave it so if the digests are equal.
+    pub dormant: bool,
+    /// The chain of grants that seats the sender, starting from the create.
+    pub credentials: Vec<Notice>,
+}
+
+/// Begins an epoch: the sender forgets what it believed the receiver to hold, and asks again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tips {
+    /// A higher epoch than the receiver's is answered with the receiver's own tips.
+    pub epoch: u32,
+    /// Something went wrong, so presume nothing.
+    pub careful: bool,
+    /// Send all that the sender lacks.
+    pub pull: bool,
+    /// The end of each branch, also to be answered as a [`Message::Probe`]. Only members are told.
+    pub names: Option<Query>,
+}
+
+/// Asks which of some operations the receiver holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Query {
+    /// Repeated in the answer.
+    pub number: u32,
+    /// The operations, all held by the sender.
+    pub names: Vec<Name>,
+}
+
+/// Why a pack was not accepted for now. It stays with its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Decline {
+    /// A budget that refills is spent.
+    #[error("too much was sent too fast")]
+    Rate,
+    /// The receiver cannot store anything.
+    #[error("the receiver's disk is full or failing")]
+    Disk,
+    /// This author has provably flooded the dossier with forks.
+    #[error("{0:.8} has made too many forks")]
+    Flood(Key),
+    /// This author cannot edit, and as much of their excluded work is kept as ever will be.
+    #[error("no more of the excluded work of {0:.8} can be kept")]
+    Allowance(Key),
+}
+
+/// One frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// See [`Hello`].
+    Hello(Hello),
+    /// See [`Tips`].
+    Tips(Tips),
+    /// Looks for the root of a fork.
+    Probe(Query),
+    /// Answers the query with this number, a bit for each name.
+    Holds(u32, Vec<u8>),
+    /// The sender now holds these.
+    Got(Vec<Name>),
+    /// Asks for these, with their past.
+    Pull(Vec<Name>),
+    /// Operations.
+    Pack {
+        /// The sender's epoch.
+        epoch: u32,
+        /// If this is excluded work that nobody is obliged to take: whose.
+        spare: Option<Key>,
+        /// The encoded pack.
+        bytes: Vec<u8>,
+    },
+    /// A pack was not accepted.
+    Declined {
+        /// As in the pack.
+        spare: Option<Key>,
+        /// Why.
+        why: Decline,
+    },
+    /// Permission operations, ahead of their content.
+    Notices(Vec<Notice>),
+    /// The sender has sent all that it will for the tips of this epoch.
+    Flushed {
+        /// Which.
+        epoch: u32,
+        /// Whether the sender has a complete copy, and holds the receiver to be a member.
+        in_full: bool,
+    },
+    /// Everything before the receiver's `Flushed` of this epoch is durable and decided.
+    Stored(u32),
+    /// The digest of the sender's essentials.
+    Digest(Digest),
+    /// Where the sender's cursor is, in whatever form editors like.
+    Presence(Vec<u8>),
+}
+
+impl Message {
+    /// The frame.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        let out = &mut frame;
+        match self {
+            Self::Hello(hello) => {
+                out.put_byte(0);
+                out.put(&hello.dossier.0);
+                out.put_option(hello.digest, |digest, out| out.put(&digest.0));
+                out.put_byte(hello.dormant.into());
+                out.put_list(&hello.credentials, Notice::encode);
+            }
+            Self::Tips(tips) => {
+                out.put(&[1, tips.careful.into(), tips.pull.into()]);
+                out.put_number(tips.epoch);
+                out.put_option(tips.names.as_ref(), Query::encode);
+            }
+            Self::Probe(query) => query.encode(tagged(2, out)),
+            Self::Holds(number, bits) => {
+                tagged(3, out).put_number(*number);
+                out.put_bytes(bits);
+            }
+            Self::Got(names) => tagged(4, out).put_list(names, Name::encode),
+            Self::Pull(names) => tagged(5, out).put_list(names, Name::encode),
+            Self::Pack { epoch, spare, bytes } => {
+                tagged(6, out).put_number(*epoch);
+                out.put_option(*spare, |key, out| out.put(&key.0));
+                put_compressed(bytes, out);
+            }
+            Self::Declined { spare, why } => {
+                tagged(7, out).put_option(*spare, |key, out| out.put(&key.0));
+                why.encode(out);
+            }
+            Self::Notices(notices) => tagged(8, out).put_list(notices, Notice::encode),
+            Self::Flushed { epoch, in_full } => {
+                tagged(9, out).put_number(*epoch);
+                out.put_byte((*in_full).into());
+            }
+            Self::Stored(epoch) => tagged(10, out).put_number(*epoch),
+            Self::Digest(digest) => tagged(11, out).put(&digest.0),
+            Self::Presence(bytes) => tagged(12, out).put_bytes(bytes),
+        }
+        frame
+    }
+
+    /// Reads a frame. A stranger's must go to [`Hello::decode`] instead, which never decompresses.
+    pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(frame);
+        let from = &mut reader;
+        let message = match from.byte()? {
+            0 => return Hello::decode(frame).map(Self::Hello),
+            1 => Self::Tips(Tips {
+                careful: from.flag()?,
+                pull: from.flag()?,
+                epoch: from.number()?,
+                names: from.option(Query::decode)?,
+            }),
+            2 => Self::Probe(Query::decode(from)?),
+            3 => Self::Holds(from.number()?, from.bytes(limits::NAMES / 8, "an answer")?.into()),
+            4 => Self::Got(names(from)?),
+            5 => Self::Pull(names(from)?),
+            6 => Self::Pack {
+                epoch: from.number()?,
+                spare: from.option(Key::decode)?,
+                bytes: decompress(from)?,
+            },
+            7 => Self::Declined { spare: from.option(Key::decode)?, why: Decline::decode(from)? },
+            8 if frame.len() > 2 * limits::NOTICES.1 => {
+                return Err(Malformed::TooLarge("a list of notices"));
+            }
+            8 => {
+                Self::Notices(from.list(limits::NOTICES.0, "a list of notices", Notice::decode)?)
+            }
+            9 => Self::Flushed { epoch: from.number()?, in_full: from.flag()? },
+            10 => Self::Stored(from.number()?),
+            11 => Self::Digest(Digest::decode(from)?),
+            12 => {
+                Self::Presence(from.bytes(limits::PRESENCE_BYTES, "a message of presence")?.into())
+            }
+            _ => return Err(Malformed::Unknown("kind of message")),
+        };
+        reader.finish().map(|()| message)
+    }
+}
+
+impl Hello {
+    /// Reads the first frame of a stream.
+    pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
+        let mut from = Reader::new(frame);
+        if frame.len() > limits::HELLO_BYTES {
+            return Err(Malformed::TooLarge("a hello"));
+        } else if from.byte()? != 0 {
+            return Err(Malformed::Invalid("a stream must begin with a hello"));
+        }
+        let hello = Self {
+            dossier: OpId::decode(&mut from)?,
+            digest: from.option(Digest::decode)?,
+            dormant: from.flag()?,
+            credentials: from.list(limits::CREDENTIALS, "a chain of grants", Notice::decode)?,
+        };
+        from.finish().map(|()| hello)
+    }
+}
+
+impl Query {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_number(self.number);
+        out.put_list(&self.names, Name::encode);
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { number: from.number()?, names: names(from)? })
+    }
+}
+
+impl Decline {
+    fn encode(self, out: &mut Vec<u8>) {
+        match self {
+            Self::Rate => out.put_byte(0),
+            Self::Disk => out.put_byte(1),
+            Self::Flood(author) => tagged(2, out).put(&author.0),
+            Self::Allowance(author) => tagged(3, out).put(&author.0),
+        }
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        match from.byte()? {
+            0 => Ok(Self::Rate),
+            1 => Ok(Self::Disk),
+            2 => Key::decode(from).map(Self::Flood),
+            3 => Key::decode(from).map(Self::Allowance),
+            _ => Err(Malformed::Unknown("reason for declining")),
+        }
+    }
+}
+
+fn tagged(tag: u8, out: &mut Vec<u8>) -> &mut Vec<u8> {
+    out.put_byte(tag);
+    out
+}
+
+fn names(from: &mut Reader) -> Result<Vec<Name>, Malformed> {
+    from.list(limits::NAMES, "a list of names", Name::decode)
+}
+
+/// Appends the plain length, then the bytes: compressed if that is shorter, and otherwise plain.
+fn put_compressed(plain: &[u8], out: &mut Vec<u8>) {
+    let compressed =
+        (plain.len() >= COMPRESS_FROM_BYTES).then(|| zstd::bulk::compress(plain, 1).ok());
+    out.put_count(plain.len());
+    out.put_bytes(
+        compressed.flatten().as_deref().filter(|bytes| bytes.len() < plain.len()).unwrap_or(plain),
+    );
+}
+
+fn decompress(from: &mut Reader) -> Result<Vec<u8>, Malformed> {
+    let length = from.count(PACK_BYTES, "a pack")?;
+    let bytes = from.bytes(length, "a compressed pack")?;
+    if bytes.len() == length {
+        return Ok(bytes.into());
+    }
+    // Decompressing straight into a buffer of the stated length leaves a bomb nowhere to go.
+    let plain = zstd::bulk::decompress(bytes, length).ok().filter(|plain| plain.len() == length);
+    plain.ok_or(Malformed::Invalid("a pack does not decompress to its stated length"))
+}

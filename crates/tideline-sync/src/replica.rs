@@ -1,0 +1,357 @@
+//! One dossier on one peer: the path that every operation takes, and the sessions that bring them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tideline_core::{
+    Act, Author, Batch, Digest, Dossier, Key, Log, Op, Pack, Pen, Preview, Refusal, Signer, Update,
+    VerifiedPack, graph::Cut, rule::Roster,
+};
+
+use crate::{
+    Access, Decline, Disk, Flood, Hello, Loader, Millis,
+    access::{Lineage, credentials},
+    admission::{Account, Offer, flood_by},
+    limits,
+    notice::Outlook,
+    session::Session,
+    shelf::Index,
+};
+
+/// Something that the host should act on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Operations are durable and decided.
+    Updated(Update),
+    /// The first copy is complete.
+    Completed,
+    /// A member says where their cursor is.
+    Presence(Key, Vec<u8>),
+}
+
+/// Why operations of the user's were not saved. Nothing has changed.
+#[derive(Debug, thiserror::Error)]
+pub enum SaveError<E> {
+    /// They are not acceptable operations.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// They could not be stored.
+    #[error(transparent)]
+    Disk(E),
+    /// Anything signed now might fork the user's own log, or remove work that they have not seen.
+    #[error("the first copy of this dossier is not complete")]
+    Incomplete,
+}
+
+/// Why a pack was not taken.
+pub(crate) enum NotTaken<E> {
+    Refused(Refusal),
+    Declined(Decline),
+    Disk(E),
+}
+
+/// Who answers for a pack.
+#[derive(Clone, Copy)]
+pub(crate) enum Origin {
+    /// The user, this peer's own disk, or the source of its first copy. No budget applies.
+    Trusted,
+    Peer {
+        sender: Key,
+        needed: bool,
+    },
+}
+
+/// A dossier, its disk, and a session with each connected peer.
+pub struct Replica<D> {
+    pub(crate) me: Key,
+    pub(crate) dossier: Dossier,
+    disk: D,
+    index: Index,
+    pub(crate) is_complete: bool,
+    lists_changes: bool,
+
+    pub(crate) essentials: Cut,
+    pub(crate) digest: Digest,
+    pub(crate) lineage: Lineage,
+    pub(crate) outlook: Outlook,
+
+    pub(crate) sessions: BTreeMap<Key, Session>,
+    pub(crate) accounts: BTreeMap<Option<Key>, Account>,
+    imported: Pen,
+    pub(crate) events: VecDeque<Event>,
+}
+
+/// Opening and reading.
+impl<D: Disk> Replica<D> {
+    /// Takes over a loaded dossier. `is_complete` is false until a first copy has been.
+    pub fn new(me: Key, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
+        let (dossier, index) = loaded.finish();
+        let mut replica = Self {
+            me,
+            is_complete: is_complete && !dossier.graph().ledger().is_empty(),
+            lists_changes: false,
+            essentials: dossier.now().essentials(),
+            digest: dossier.now().essentials_digest(),
+            lineage: Lineage::of(dossier.graph().ledger(), dossier.roster()),
+            dossier,
+            disk,
+            index,
+            outlook: Outlook::default(),
+            sessions: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            imported: Pen::new(limits::IMPORT_PEN.0, limits::IMPORT_PEN.1),
+            events: VecDeque::new(),
+        };
+        replica.release_held(now);
+        replica
+    }
+
+    /// What is stored and decided.
+    pub fn dossier(&self) -> &Dossier {
+        &self.dossier
+    }
+
+    /// The disk.
+    pub fn disk(&self) -> &D {
+        &self.disk
+    }
+
+    /// Whether the first copy is complete.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// How many operations are held, and not applied, for want of an ancestor.
+    pub fn held(&self) -> usize {
+        let penned: usize = self.sessions.values().map(|session| session.pen.operations()).sum();
+        penned + self.imported.operations() + self.stranded() + self.outlook.count()
+    }
+
+    /// How many of those follow a damaged block on this disk.
+    pub fn stranded(&self) -> usize {
+        self.index.stranded.iter().map(|(_, pack)| pack.operations()).sum()
+    }
+
+    /// The roster as it will be if the permission operations that are held are applied.
+    pub fn outlook(&self) -> &Roster {
+        self.outlook.expected.as_ref().unwrap_or(self.dossier.roster())
+    }
+
+    /// Everyone whom a chain of admin grants has ever named.
+    pub fn named(&self) -> impl Iterator<Item = Key> {
+        self.lineage.people()
+    }
+
+    /// The authors who have provably flooded the dossier with forks.
+    pub fn floods(&self) -> Vec<Flood> {
+        let (dossier, graph) = (&self.dossier, self.dossier.graph());
+        let flood = |author| {
+            flood_by(graph, dossier.roster(), |id| dossier.load_of(id), author, graph.end())
+        };
+        self.named().filter_map(flood).collect()
+    }
+
+    /// What we say first to a member.
+    pub fn hello(&self) -> Hello {
+        let graph = self.dossier.graph();
+        let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
+        let credentials = credentials(&self.dossier, self.me);
+        Hello { dossier: self.dossier.id(), digest: Some(digest), dormant: false, credentials }
+    }
+
+    /// Whether updates should list the changes to text, which costs time.
+    pub fn list_changes(&mut self, lists_changes: bool) {
+        self.lists_changes = lists_changes;
+    }
+
+    /// The next thing for the host to act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub(crate) fn access(&self, peer: Key, is_source: bool) -> Access {
+        let roster = self.dossier.roster();
+        let is_vouched =
+            self.outlook.vouched.as_ref().is_some_and(|roster| roster.role(peer).is_some());
+        let is_believed = is_source && roster.standing(peer).is_none();
+        if roster.role(peer).is_some() || is_vouched || is_believed {
+            Access::Member
+        } else {
+            Access::Former
+        }
+    }
+
+    /// Puppets share their sponsor's account, so that new keys buy no new budgets.
+    pub(crate) fn account(&mut self, peer: Key) -> &mut Account {
+        let sponsor =
+            self.lineage.sponsor(self.dossier.graph().ledger(), self.dossier.roster(), peer);
+        self.accounts.entry(sponsor).or_default()
+    }
+}
+
+/// Adding operations.
+impl<D: Disk> Replica<D> {
+    /// Signs operations as the user. When this returns they are durable, decided and on their way.
+    pub fn sign<T>(
+        &mut self,
+        signer: &Signer,
+        claimed_at_s: u32,
+        now: Millis,
+        write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
+    ) -> Result<T, SaveError<D::Error>> {
+        if !self.is_complete {
+            return Err(SaveError::Incomplete);
+        }
+        let mut author = self.dossier.author(signer, claimed_at_s);
+        let written = write(&mut author)?;
+        let batch = author.seal()?;
+        self.index.store(&mut self.disk, &batch).map_err(SaveError::Disk)?;
+        let update = commit(batch, self.lists_changes);
+        self.updated(update, true, now);
+        Ok(written)
+    }
+
+    /// What an act would change. Nothing that is signed to find out leaves this call.
+    pub fn preview(&mut self, signer: &Signer, act: &Act) -> Result<Preview, Refusal> {
+        let mut author = self.dossier.author(signer, 0);
+        author.act(act)?;
+        Ok(author.seal()?.preview())
+    }
+
+    /// Takes a pack from the user, such as one from a bundle. Says whether it was applied, rather
+    /// than held for want of an ancestor.
+    pub fn import(&mut self, pack: &[u8], now: Millis) -> Result<bool, SaveError<D::Error>> {
+        let pack = Pack::decode(pack).map_err(Refusal::from)?.verify()?;
+        match self.take(&pack, Origin::Trusted, now) {
+            Ok(_) => self.release_held(now),
+            Err(NotTaken::Refused(Refusal::MissingAncestor)) if self.imported.hold(pack) => {
+                return Ok(false);
+            }
+            Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
+            Err(NotTaken::Disk(error)) => return Err(SaveError::Disk(error)),
+            Err(NotTaken::Declined(_)) => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Declares the copy complete: the user made the dossier, or brought all of it in a bundle.
+    pub fn complete(&mut self) {
+        if !self.is_complete && !self.dossier.graph().ledger().is_empty() {
+            self.is_complete = true;
+            self.events.push_back(Event::Completed);
+        }
+    }
+
+    /// Whether there are enough small blocks for [`Replica::tidy`] to be worth a moment.
+    pub fn is_untidy(&self) -> bool {
+        self.index.is_untidy()
+    }
+
+    /// Joins some small blocks. A failure loses nothing.
+    pub fn tidy(&mut self) -> Result<(), D::Error> {
+        self.index.tidy(&mut self.disk, &mut self.dossier)
+    }
+
+    /// The one way in for others' operations: checked, admitted, stored, decided, forwarded.
+    /// Returns how many were new.
+    pub(crate) fn take(
+        &mut self,
+        pack: &VerifiedPack,
+        origin: Origin,
+        now: Millis,
+    ) -> Result<u32, NotTaken<D::Error>> {
+        let mut account = match origin {
+            Origin::Peer { sender, .. } => *self.account(sender),
+            Origin::Trusted => Account::default(),
+        };
+        let batch = self.dossier.stage(pack).map_err(NotTaken::Refused)?;
+        let count = batch.added().end.0 - batch.added().start.0;
+        if count == 0 {
+            return Ok(0);
+        }
+        if let Origin::Peer { sender, needed } = origin {
+            let roster = batch.roster();
+            let changed =
+                batch.has_permissions().then(|| Lineage::of(batch.graph().ledger(), &roster));
+            let lineage = changed.as_ref().unwrap_or(&self.lineage);
+            let offer = Offer { batch: &batch, roster: &roster, lineage, sender, needed };
+            offer.admit(&mut account, now).map_err(NotTaken::Declined)?;
+        }
+        self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
+        let update = commit(batch, self.lists_changes);
+        if let Origin::Peer { sender, .. } = origin {
+            *self.account(sender) = account;
+        }
+        self.updated(update, false, now);
+        Ok(count)
+    }
+
+    /// Applies whatever was held and now has its ancestors.
+    pub(crate) fn release_held(&mut self, now: Millis) {
+        for (position, pack) in std::mem::take(&mut self.index.stranded) {
+            if self.take(&pack, Origin::Trusted, now).is_ok() {
+                // It has been stored afresh. If the old block stays, it is only met twice.
+                _ = self.disk.remove(position);
+            } else {
+                self.index.stranded.push((position, pack));
+            }
+        }
+        let mut imported = std::mem::replace(&mut self.imported, Pen::new(0, 0));
+        self.release(&mut imported, Origin::Trusted, now);
+        self.imported = imported;
+    }
+
+    pub(crate) fn release(&mut self, pen: &mut Pen, origin: Origin, now: Millis) {
+        pen.release(|pack| match self.take(pack, origin, now) {
+            Ok(_) => Ok(()),
+            Err(NotTaken::Refused(refusal)) => Err(refusal),
+            Err(NotTaken::Disk(_)) => Err(Refusal::MissingAncestor),
+            Err(NotTaken::Declined(_)) => Err(Refusal::Unproven),
+        });
+    }
+
+    fn updated(&mut self, update: Update, is_own: bool, now: Millis) {
+        let graph = self.dossier.graph();
+        self.essentials = self.dossier.now().essentials();
+        self.digest =
+            Digest::of_set(self.essentials.tips(graph).into_iter().map(|tip| graph.id(tip)));
+        for (_, branch) in graph.branches().filter(|(_, branch)| branch.tip() >= update.added.start)
+        {
+            // Only the author pushes an edit, so nobody gets it twice. Everyone pushes a revocation.
+            let is_urgent =
+                branch.log == Log::Permissions && self.essentials.contains(graph, branch.tip());
+            for session in self.sessions.values_mut() {
+                session.grew(graph, branch, branch.end_before(update.added.start), now);
+                if is_own || is_urgent {
+                    session.push(graph, branch.tip());
+                }
+            }
+        }
+        if update.permissions {
+            self.lineage = Lineage::of(graph.ledger(), self.dossier.roster());
+            self.review_access(now);
+        }
+        self.events.push_back(Event::Updated(update));
+    }
+
+    pub(crate) fn review_access(&mut self, now: Millis) {
+        self.outlook.review(self.dossier.graph().ledger(), self.dossier.roster());
+        let accesses = Vec::from_iter(
+            self.sessions.values().map(|session| self.access(session.peer, session.is_source)),
+        );
+        for (session, access) in self.sessions.values_mut().zip(accesses) {
+            session.permissions_changed(self.dossier.graph(), access, now);
+        }
+    }
+
+    /// The connected peers that are known to hold an operation.
+    pub fn holders(&self, op: Op) -> impl Iterator<Item = Key> {
+        self.sessions
+            .values()
+            .filter(move |session| session.holds(self.dossier.graph(), op))
+            .map(|session| session.peer)
+    }
+}
+
+fn commit(batch: Batch, lists_changes: bool) -> Update {
+    if lists_changes { batch.commit_with_changes() } else { batch.commit() }
+}

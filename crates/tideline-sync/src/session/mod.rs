@@ -1,0 +1,460 @@
+//! One peer's stream about one dossier. This file takes messages in; `send` gives them out.
+
+mod knowledge;
+mod send;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use knowledge::Knowledge;
+pub(crate) use send::Outgoing;
+use tideline_core::{
+    Digest, Key, Op, Pack, Pen,
+    graph::{Branch, Cut, Graph, Name},
+};
+
+use crate::{Access, Decline, Hello, Message, Millis, Query, Tips, limits};
+
+/// How a session begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opening {
+    /// The peer opened the stream. Its hello comes next.
+    Accepted,
+    /// We did, because the user asked.
+    Requested,
+    /// We did, perhaps with several others, of which only one need bring us up to date.
+    Chosen,
+    /// Hellos were exchanged while the dossier was closed here.
+    Woken,
+}
+
+/// How a session is going.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// With whom.
+    pub peer: Key,
+    /// How we treat them.
+    pub access: Access,
+    /// Whether they treat us as a member, once they have said.
+    pub is_welcome: Option<bool>,
+    /// Each side has stored all that the other had to send when they compared tips.
+    pub is_caught_up: bool,
+    /// That, and the digests of the essentials match.
+    pub is_in_sync: bool,
+    /// How many of our operations they are not known to hold.
+    pub lacks: usize,
+    /// How many operations they have sent that were new.
+    pub received: u64,
+    /// How many that were not.
+    pub duplicates: u64,
+    /// About how many more they have.
+    pub expected: u64,
+    /// How many requests we have made.
+    pub rounds: u32,
+    /// Why they last declined a pack of ours, unless that has passed.
+    pub declined_by_them: Option<Decline>,
+    /// Why we last declined one of theirs, likewise.
+    pub declined_by_us: Option<Decline>,
+}
+
+/// What starts afresh whenever the two compare tips.
+#[derive(Debug, Default)]
+struct Epoch {
+    number: u32,
+    knowledge: Knowledge,
+    has_their_tips: bool,
+    /// What they have asked for, or should get without asking.
+    requested: Cut,
+    /// What they know us to hold.
+    announced: Cut,
+    /// How many of the ledger's entries have been considered for notices.
+    noticed: usize,
+    /// For a former member, what they may read, until permissions change.
+    readable: Option<Cut>,
+    we_declined: Option<Decline>,
+    we_pulled: bool,
+    we_flushed: bool,
+    they_flushed: bool,
+    they_stored: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub peer: Key,
+    pub access: Access,
+    /// This peer is the source of our first copy, so it is believed before any roster names it.
+    pub is_source: bool,
+    pub opening: Opening,
+    pub has_hello: bool,
+    pub pen: Pen,
+    round_trip: Millis,
+    epoch: Epoch,
+    outbox: VecDeque<Message>,
+    queries: u32,
+    is_welcome: Option<bool>,
+
+    /// Authors whose excluded work they will not take.
+    unwanted: BTreeSet<Key>,
+    /// They declined something needed, so nothing is sent until then.
+    paused_until: Option<Millis>,
+    /// Others need not be asked for what we pulled from here, until then.
+    pull_due: Option<Millis>,
+    /// They let a pull fall due, so nobody waits for them again.
+    is_slow: bool,
+
+    their_digest: Option<Digest>,
+    our_digest: Option<Digest>,
+    repair_backoff: Millis,
+    last_active: Millis,
+
+    received: u64,
+    duplicates: u64,
+    rounds: u32,
+    declined_by_them: Option<Decline>,
+}
+
+/// Beginning, and beginning again.
+impl Session {
+    pub fn new(
+        peer: Key,
+        access: Access,
+        opening: Opening,
+        round_trip: Millis,
+        now: Millis,
+    ) -> Self {
+        Self {
+            peer,
+            access,
+            is_source: false,
+            opening,
+            has_hello: opening == Opening::Woken,
+            pen: Pen::new(limits::PEN.0, limits::PEN.1),
+            round_trip,
+            epoch: Epoch::default(),
+            outbox: VecDeque::new(),
+            queries: 0,
+            is_welcome: None,
+            unwanted: BTreeSet::new(),
+            paused_until: None,
+            pull_due: None,
+            is_slow: false,
+            their_digest: None,
+            our_digest: None,
+            repair_backoff: limits::STILLNESS,
+            last_active: now,
+            received: 0,
+            duplicates: 0,
+            rounds: 0,
+            declined_by_them: None,
+        }
+    }
+
+    pub fn say(&mut self, message: Message) {
+        self.outbox.push_back(message);
+    }
+
+    pub fn say_all(&mut self, messages: impl IntoIterator<Item = Message>) {
+        self.outbox.extend(messages);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.is_caught_up()
+    }
+
+    /// Whether so much is unsent that the peer, which is not reading, should not be heard either.
+    pub fn is_clogged(&self) -> bool {
+        self.outbox.len() > 256
+    }
+
+    /// Sends our tips for the present epoch.
+    pub fn open_epoch(&mut self, graph: &Graph, pull: bool, now: Millis) {
+        self.epoch.announced = graph.whole();
+        self.epoch.we_pulled = pull;
+        self.pull_due = pull.then_some(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
+        self.last_active = now;
+        self.rounds += 1;
+        let names = (self.access == Access::Member)
+            .then(|| self.ask(graph, graph.branches().map(|(_, branch)| branch.tip()).collect()));
+        let Epoch { number: epoch, knowledge, .. } = &self.epoch;
+        self.say(Message::Tips(Tips { epoch: *epoch, careful: knowledge.is_careful, pull, names }));
+    }
+
+    /// Forgets what the peer was believed to hold, and asks again.
+    pub fn restart(&mut self, graph: &Graph, careful: bool, now: Millis) {
+        self.enter(self.epoch.number.saturating_add(1), careful);
+        self.open_epoch(graph, true, now);
+    }
+
+    fn enter(&mut self, number: u32, careful: bool) {
+        self.epoch = Epoch { number, ..Epoch::default() };
+        self.epoch.knowledge.is_careful = careful;
+        self.our_digest = None;
+    }
+
+    fn ask(&mut self, graph: &Graph, ops: Vec<Op>) -> Query {
+        self.queries = self.queries.wrapping_add(1);
+        self.epoch.knowledge.ask(graph, self.queries, ops)
+    }
+
+    /// A dormant peer's digest is ours, so there is nothing to do until one of us has news.
+    pub fn agree(&mut self, hello: &Hello, graph: &Graph, essentials: Digest) {
+        let whole = if self.opening == Opening::Accepted {
+            graph.whole()
+        } else {
+            self.epoch.announced.clone()
+        };
+        self.epoch = Epoch {
+            knowledge: Knowledge::agree(whole.clone()),
+            announced: whole,
+            requested: std::mem::take(&mut self.epoch.requested),
+            has_their_tips: true,
+            we_pulled: true,
+            we_flushed: true,
+            they_flushed: true,
+            they_stored: true,
+            ..Epoch::default()
+        };
+        (self.is_welcome, self.pull_due) = (Some(hello.digest.is_some()), None);
+        if self.epoch.announced.covers(&graph.whole()) {
+            (self.their_digest, self.our_digest) = (Some(essentials), Some(essentials));
+        }
+    }
+}
+
+/// Hearing from the peer.
+impl Session {
+    pub fn on_tips(&mut self, graph: &Graph, tips: Tips, now: Millis) {
+        let is_new = tips.epoch > self.epoch.number;
+        if is_new {
+            self.enter(tips.epoch, tips.careful);
+        } else if tips.epoch < self.epoch.number || self.epoch.has_their_tips {
+            return;
+        }
+        self.is_welcome = Some(tips.names.is_some());
+        self.epoch.has_their_tips = true;
+        self.epoch.knowledge.is_complete = tips.names.is_some();
+        if tips.pull {
+            self.epoch.requested = graph.whole();
+        }
+        let we_owe_tips = is_new || self.rounds == 0;
+        if let Some(Query { number, names }) = tips.names {
+            let bits =
+                self.epoch.knowledge.learn(graph, &names, we_owe_tips || self.epoch.we_pulled);
+            self.say(Message::Holds(number, bits));
+        }
+        if we_owe_tips {
+            self.open_epoch(graph, true, now);
+        }
+    }
+
+    pub fn on_probe(&mut self, graph: &Graph, Query { number, names }: Query) {
+        // Only their tips and news are worth pulling, and unknown probes would pass for forks.
+        let unknown = std::mem::take(&mut self.epoch.knowledge.unknown);
+        let bits = self.epoch.knowledge.learn(graph, &names, true);
+        self.epoch.knowledge.unknown = unknown;
+        self.say(Message::Holds(number, bits));
+    }
+
+    pub fn on_holds(&mut self, graph: &Graph, number: u32, bits: &[u8]) {
+        self.epoch.knowledge.answered(graph, number, bits);
+    }
+
+    pub fn on_got(&mut self, graph: &Graph, names: &[Name]) {
+        self.epoch.knowledge.learn(graph, names, false);
+    }
+
+    pub fn on_pull(&mut self, graph: &Graph, names: &[Name]) {
+        names
+            .iter()
+            .filter_map(|name| graph.locate(name))
+            .for_each(|op| self.epoch.requested.insert(graph, op));
+    }
+
+    pub fn on_declined(&mut self, graph: &Graph, spare: Option<Key>, why: Decline, now: Millis) {
+        self.declined_by_them = Some(why);
+        match (spare, why) {
+            (_, Decline::Rate | Decline::Disk) => {
+                self.paused_until = Some(now + limits::RETRY_SOON)
+            }
+            (None, _) => self.paused_until = Some(now + limits::RETRY_LATER),
+            (Some(author), _)
+                if self.unwanted.len() < limits::DECLINED_AUTHORS
+                    && self.unwanted.insert(author) =>
+            {
+                self.restart(graph, false, now);
+            }
+            (Some(_), _) => {}
+        }
+    }
+
+    /// Says whether this ends the present epoch's catch-up.
+    pub fn on_flushed(&mut self, epoch: u32) -> bool {
+        let is_current = epoch == self.epoch.number && !self.epoch.they_flushed;
+        if is_current {
+            (self.epoch.they_flushed, self.pull_due) = (true, None);
+            self.say(Message::Stored(epoch));
+        }
+        is_current
+    }
+
+    pub fn on_stored(&mut self, epoch: u32) {
+        self.epoch.they_stored |= epoch == self.epoch.number;
+    }
+
+    pub fn on_digest(&mut self, digest: Digest, now: Millis) {
+        (self.their_digest, self.last_active) = (Some(digest), now);
+    }
+
+    /// A pack missed an ancestor. After one that we declined that is to be expected, and the sender
+    /// will start again by itself.
+    pub fn on_orphan(&mut self, graph: &Graph, epoch: u32, now: Millis) {
+        if epoch == self.epoch.number && self.epoch.we_declined.is_none() {
+            self.restart(graph, true, now);
+        }
+    }
+}
+
+/// Hearing from the replica.
+impl Session {
+    /// The graph has gained the seqs of `branch` from `from_seq` on.
+    pub fn grew(&mut self, graph: &Graph, branch: &Branch, from_seq: u32, now: Millis) {
+        self.epoch.knowledge.grew(graph, branch, from_seq);
+        self.last_active = now;
+        if self.epoch.they_flushed
+            && !self.epoch.knowledge.unknown.values().any(|&is_asked| is_asked)
+        {
+            (self.pull_due, self.is_slow) = (None, self.is_slow && self.pull_due.is_none());
+        }
+    }
+
+    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u64, duplicates: u64) {
+        pack.signed()
+            .filter_map(|name| graph.locate(&name))
+            .for_each(|op| self.epoch.knowledge.confirmed.insert(graph, op));
+        self.received += new;
+        self.duplicates += duplicates;
+        if new > 0 {
+            self.repair_backoff = limits::STILLNESS;
+        }
+    }
+
+    pub fn decline(&mut self, spare: Option<Key>, why: Decline) {
+        self.epoch.we_declined = Some(why);
+        self.say(Message::Declined { spare, why });
+    }
+
+    /// Sends an operation without waiting to be asked.
+    pub fn push(&mut self, graph: &Graph, op: Op) {
+        self.epoch.requested.insert(graph, op);
+    }
+
+    pub fn permissions_changed(&mut self, graph: &Graph, access: Access, now: Millis) {
+        self.epoch.readable = None;
+        let is_promoted = std::mem::replace(&mut self.access, access) == Access::Former
+            && access == Access::Member;
+        if is_promoted && self.rounds > 0 {
+            self.restart(graph, false, now);
+        }
+    }
+
+    /// Whether others may leave it to this session to fetch `name`.
+    pub fn is_fetching(&self, name: &Name) -> bool {
+        let is_bringing_all =
+            self.opening == Opening::Chosen && self.is_catching_up() && !self.epoch.has_their_tips;
+        is_bringing_all || self.epoch.knowledge.unknown.get(name) == Some(&true)
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.is_dependable() && self.epoch.we_pulled && !self.epoch.they_flushed
+    }
+
+    pub fn is_dependable(&self) -> bool {
+        self.pull_due.is_some() && !self.is_slow
+    }
+
+    /// What they hold, we lack, and we have not asked them for.
+    pub fn on_offer(&self) -> impl Iterator<Item = &Name> {
+        self.epoch
+            .knowledge
+            .unknown
+            .iter()
+            .filter(|(_, is_asked)| !**is_asked)
+            .map(|(name, _)| name)
+    }
+
+    pub fn pull(&mut self, names: Vec<Name>, now: Millis) {
+        names.iter().for_each(|name| _ = self.epoch.knowledge.unknown.insert(*name, true));
+        self.pull_due.get_or_insert(now + limits::PULL_PATIENCE + 2 * self.round_trip);
+        self.rounds += 1;
+        self.say(Message::Pull(names));
+    }
+
+    /// When [`Session::tick`] next has something to do.
+    pub fn next_tick(&self, essentials: Digest) -> Option<Millis> {
+        [self.paused_until, self.pull_due, self.digest_due(essentials)].into_iter().flatten().min()
+    }
+
+    pub fn tick(&mut self, graph: &Graph, essentials: Digest, now: Millis) {
+        if self.pull_due.take_if(|due| *due <= now).is_some() {
+            self.is_slow = true;
+        }
+        if self.paused_until.take_if(|until| *until <= now).is_some() {
+            self.declined_by_them = None;
+            self.restart(graph, false, now);
+        }
+        if self.digest_due(essentials).is_some_and(|due| due <= now) {
+            if self.our_digest.replace(essentials) == Some(essentials) {
+                self.repair_backoff = (2 * self.repair_backoff).min(limits::REPAIR_BACKOFF);
+                self.restart(graph, true, now);
+            } else {
+                self.last_active = now;
+                self.say(Message::Digest(essentials));
+            }
+        }
+    }
+
+    /// When to send our digest; or, if theirs differs from the one sent, to compare tips again.
+    fn digest_due(&self, essentials: Digest) -> Option<Millis> {
+        if !self.is_caught_up() || self.access != Access::Member || self.is_welcome != Some(true) {
+            None
+        } else if self.our_digest != Some(essentials) {
+            Some(self.last_active + limits::STILLNESS)
+        } else {
+            let differs = self.their_digest.is_some_and(|theirs| theirs != essentials);
+            differs.then_some(
+                self.last_active + limits::STILLNESS + self.repair_backoff + 2 * self.round_trip,
+            )
+        }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.epoch.they_flushed && self.epoch.they_stored
+    }
+
+    /// Whether we asked for everything in this epoch, and took all that came.
+    pub fn has_brought_all(&self) -> bool {
+        self.epoch.we_pulled && self.epoch.we_declined.is_none()
+    }
+
+    pub fn holds(&self, graph: &Graph, op: Op) -> bool {
+        self.epoch.knowledge.confirmed.contains(graph, op)
+    }
+
+    pub fn progress(&self, graph: &Graph, essentials: Digest) -> Progress {
+        let ahead =
+            |name: &Name| u64::from(name.seq.saturating_sub(graph.longest_log_like(name))) + 1;
+        Progress {
+            peer: self.peer,
+            access: self.access,
+            is_welcome: self.is_welcome,
+            is_caught_up: self.is_caught_up(),
+            is_in_sync: self.is_caught_up() && self.their_digest == Some(essentials),
+            lacks: graph.whole().count_beyond(graph, &self.epoch.knowledge.confirmed),
+            received: self.received,
+            duplicates: self.duplicates,
+            expected: self.epoch.knowledge.unknown.keys().map(ahead).sum(),
+            rounds: self.rounds,
+            declined_by_them: self.declined_by_them,
+            declined_by_us: self.epoch.we_declined,
+        }
+    }
+}
