@@ -35,6 +35,7 @@ impl Target {
     pub fn new(seed: u64) -> Result<Self> {
         let mut office = Office::run(seed, 40, |_| 0)?;
         let victim = office.laptops[0].dossier.clone();
+        office.make_news()?;
         office.settle()?;
         let graph = office.laptops[0].dossier.graph();
         let pack = graph.next_pack(&mut graph.before(victim.graph().end()), &graph.whole());

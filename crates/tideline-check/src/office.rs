@@ -79,6 +79,11 @@ impl Office {
         Ok(office)
     }
 
+    /// Has the last person make a document, so that the others certainly lack something.
+    pub(crate) fn make_news(&mut self) -> Result<()> {
+        self.laptops[PEOPLE.len() - 1].sign(0, |author| author.new_document("news"))
+    }
+
     /// Passes everything round, backups included, until all hold the same.
     pub fn settle(&mut self) -> Result<()> {
         let first = &self.laptops[0].dossier;

@@ -3,75 +3,10 @@
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_check::delivery::{copy, deliver, packs};
-use tideline_check::signer_named;
-use tideline_core::graph::Cut;
-use tideline_core::{Charter, Dossier, Edit, Signer};
+use tideline_core::Edit;
 
 use crate::seeds;
-
-/// An admin with a replica.
-pub struct Writer {
-    pub dossier: Dossier,
-    pub signer: Signer,
-}
-
-impl Writer {
-    /// Ann and Bob, who share one document with no text.
-    pub fn pair(salt: [u8; 32]) -> Result<[Self; 2]> {
-        let [ann, bob] = ["ann", "bob"].map(signer_named);
-        let charter =
-            Charter { admins: vec![ann.key(), bob.key()], ..Charter::sole(ann.key(), salt) };
-        let mut ann = Self { dossier: Dossier::create(charter, &ann, 0)?, signer: ann };
-        ann.sign(&Edit::NewDocument { name: "notes".into() })?;
-        let bob = Self { dossier: copy(&ann.dossier, &ann.dossier.graph().whole())?, signer: bob };
-        Ok([ann, bob])
-    }
-
-    pub fn sign(&mut self, edit: &Edit) -> Result<()> {
-        let mut author = self.dossier.author(&self.signer, 0);
-        author.edit(edit)?;
-        author.seal()?.commit();
-        Ok(())
-    }
-
-    fn splice(&mut self, at: u32, delete: u32, insert: &str) -> Result<()> {
-        let splice = self.dossier.splice(self.dossier.now().documents()[0].root, at, delete)?;
-        let mut author = self.dossier.author(&self.signer, 0);
-        author.replace(&splice, insert)?;
-        author.seal()?.commit();
-        Ok(())
-    }
-
-    /// Types a word a letter at a time, each after the last or each before it.
-    fn type_word(&mut self, at: u32, word: &str, backward: bool) -> Result<()> {
-        let letters = word.split_inclusive(|_| true);
-        if backward {
-            letters.rev().try_for_each(|letter| self.splice(at, 0, letter))
-        } else {
-            (at..).zip(letters).try_for_each(|(at, letter)| self.splice(at, 0, letter))
-        }
-    }
-
-    fn hear(&mut self, other: &Self) -> Result<()> {
-        let graph = other.dossier.graph();
-        deliver(&mut self.dossier, &packs(graph, &mut Cut::default(), &graph.whole()), |_, _| {})
-    }
-
-    pub fn text(&self) -> String {
-        let view = self.dossier.now();
-        view.text(view.documents()[0].root)
-    }
-
-    fn remove(&mut self, other: &Self) -> Result<()> {
-        let removal =
-            self.dossier.now().plan_removal(self.signer.key(), other.signer.key(), None)?;
-        let mut author = self.dossier.author(&self.signer, 0);
-        author.act(&removal)?;
-        author.seal()?.commit();
-        Ok(())
-    }
-}
+use crate::writer::Writer;
 
 #[test]
 fn two_people_typing_at_one_spot_do_not_interleave() -> Result<()> {
@@ -121,7 +56,7 @@ fn an_excluded_deletion_is_undone_and_work_on_top_of_excluded_text_stays() -> Re
     let [mut ann, mut bob] = Writer::pair([0; 32])?;
     ann.splice(0, 0, "high tide")?;
     bob.hear(&ann)?;
-    let mut anns_other_laptop = Writer { dossier: ann.dossier.clone(), signer: ann.signer.clone() };
+    let mut anns_other_laptop = ann.clone();
     anns_other_laptop.remove(&bob)?;
     bob.splice(0, 4, "low")?;
     ann.hear(&bob)?;

@@ -5,7 +5,7 @@ use tideline_check::delivery::copy;
 use tideline_check::oracle;
 use tideline_core::{Anchor, Deed, Edit, Key, Links, Malformed, Op, Pack, Refusal, Role, limits};
 
-use crate::content::Writer;
+use crate::writer::Writer;
 
 const ROOT: u32 = 0;
 

@@ -2,12 +2,14 @@
 
 mod bytes;
 mod content;
+mod lapsed;
 mod limits;
 mod office;
 mod rule;
 mod signatures;
 mod text;
 mod traces;
+mod writer;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};

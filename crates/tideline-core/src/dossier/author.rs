@@ -54,15 +54,7 @@ impl View<'_> {
 
     fn unclaimed(&self, who: Key, last_edit: Option<Op>) -> Vec<Op> {
         let graph = self.graph();
-        let is_claimed = |grant: Op| {
-            last_edit.map(|edit| graph.position(edit)).is_some_and(|(branch, seq)| {
-                graph
-                    .branch(branch)
-                    .claims
-                    .iter()
-                    .any(|&(claimed, from)| claimed == grant && from <= seq)
-            })
-        };
+        let is_claimed = |grant| graph.has_claimed(last_edit, grant);
         let seats =
             self.ledger().seats_of(who).iter().filter(|seat| self.roster().passed(seat.grant));
         let grants =
@@ -101,10 +93,11 @@ impl Dossier {
     /// Begins signing on any footing.
     pub fn author_on<'a>(
         &'a mut self,
-        footing: Footing,
+        mut footing: Footing,
         signer: &'a Signer,
         claimed_at_s: u32,
     ) -> Author<'a> {
+        self.claim_lapsed(signer.key(), &mut footing);
         Author { draft: self.draft(), signer, claimed_at_s, footing }
     }
 }
@@ -149,7 +142,8 @@ impl<'a> Author<'a> {
             Deed::Grant(..) | Deed::Endorse(_) => self.footing.heads.clone(),
         };
         let Footing { last_permission: prev, basis, .. } = &self.footing;
-        let op = self.draft.deed(self.signer.key(), *prev, basis, &after, deed)?;
+        let basis = self.graph().complete_basis(basis, &after);
+        let op = self.draft.deed(self.signer.key(), *prev, &basis, &after, deed)?;
         (self.footing.last_permission, self.footing.basis, self.footing.heads) =
             (Some(op), vec![op], vec![op]);
         Ok(op)

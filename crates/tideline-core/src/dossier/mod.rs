@@ -12,6 +12,7 @@ mod content;
 mod coverage;
 mod decide;
 mod draft;
+mod lapsed;
 mod reason;
 mod typing;
 mod view;
@@ -48,13 +49,15 @@ pub struct Dossier {
     catalogue: catalogue::Catalogue,
     /// Operations whose signatures must outlive compaction: see [`crate::pack`].
     pinned: Bits,
+    /// History that [`Dossier::claim_lapsed`] has walked, and need not walk again.
+    signed_past: Cut,
 }
 
 impl Dossier {
     /// A replica that holds nothing yet, not even the create.
     pub fn new(id: OpId) -> Self {
-        let (roster, verdicts, text, catalogue, pinned) = Default::default();
-        Self { graph: Graph::new(id), roster, verdicts, text, catalogue, pinned }
+        let (roster, verdicts, text, catalogue, pinned, signed_past) = Default::default();
+        Self { graph: Graph::new(id), roster, verdicts, text, catalogue, pinned, signed_past }
     }
 
     /// Makes a dossier. Its one operation is the block from `Op(0)` to `Op(1)`.

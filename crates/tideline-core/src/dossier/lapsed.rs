@@ -1,0 +1,70 @@
+//! Links to permission operations that have no effect, but are in a new operation's past anyway.
+//!
+//! A [`Footing`] names only what passed, so that nobody is obliged to fetch junk. But a counted edit
+//! may have seen a grant or revocation that has since lapsed, and whoever builds on that edit has it
+//! in their past. Should it come back, the rule must find it there, and the rule reads only `claims`
+//! and `basis`. So those must name it, which obliges nobody to fetch any more.
+
+use super::{Dossier, Footing};
+use crate::{Key, Op, Role, graph::Graph, limits, rule::Entry};
+
+impl Dossier {
+    /// Adds to `claims` the lapsed grants to `who` that their next edit reaches.
+    pub(super) fn claim_lapsed(&mut self, who: Key, footing: &mut Footing) {
+        let Self { graph, roster, signed_past, .. } = self;
+        let seats = graph.ledger().seats_of(who).iter();
+        let lapsed = seats.filter(|seat| seat.role >= Role::Editor && !roster.passed(seat.grant));
+        let mut grants = Vec::from_iter(lapsed.map(|seat| graph.op_of(seat.grant)));
+        grants.retain(|&grant| !graph.has_claimed(footing.last_edit, grant));
+        if grants.is_empty() {
+            return;
+        }
+        // A removed admin can make such a grant at will. It must not cost a walk each keystroke.
+        let links = Vec::from_iter(footing.heads.iter().copied().chain(footing.last_edit));
+        graph.add_history(signed_past, links.iter().copied());
+        grants.retain(|&grant| signed_past.contains(graph, grant));
+
+        let room = limits::CLAIMS.saturating_sub(footing.claims.len());
+        footing.claims.extend(graph.reached_among(&links, grants).into_iter().take(room));
+        footing.claims.sort_unstable_by_key(|&grant| graph.id(grant));
+        footing.claims.dedup();
+    }
+}
+
+impl Graph {
+    /// Whether `edit`, or an edit that it reaches by `prev`, names `grant`.
+    pub(super) fn has_claimed(&self, edit: Option<Op>, grant: Op) -> bool {
+        edit.map(|edit| self.position(edit)).is_some_and(|(branch, seq)| {
+            let mut claims = self.branch(branch).claims.iter();
+            claims.any(|&(claimed, from)| claimed == grant && from <= seq)
+        })
+    }
+
+    /// `basis`, with the heads of the other permission operations that `after` reaches.
+    pub(super) fn complete_basis(&self, basis: &[Op], after: &[Op]) -> Vec<Op> {
+        let is_beyond = |basis: &[Op], entry: Entry| {
+            let mut heads = basis.iter().filter_map(|&head| self.entry_of(head));
+            !heads.any(|head| head == entry || self.ledger().in_past(entry, head))
+        };
+        let others = self.ledger().entries().rev().filter(|&entry| is_beyond(basis, entry));
+        let mut complete = basis.to_vec();
+        for op in self.reached_among(after, others.map(|entry| self.op_of(entry)).collect()) {
+            let is_head = self.entry_of(op).is_some_and(|entry| is_beyond(&complete, entry));
+            if is_head && complete.len() < limits::LINKS {
+                complete.push(op);
+            }
+        }
+        complete
+    }
+
+    /// Those of `ops` that are in the history of `links`.
+    fn reached_among(&self, links: &[Op], mut ops: Vec<Op>) -> Vec<Op> {
+        if let Some(&first) = ops.iter().min() {
+            // What arrived before them all cannot lead to any, so the walk may stop there.
+            let mut history = self.before(first);
+            self.add_history(&mut history, links.iter().copied());
+            ops.retain(|&op| history.contains(self, op));
+        }
+        ops
+    }
+}
