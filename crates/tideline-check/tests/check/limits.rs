@@ -1,9 +1,11 @@
 //! Input that is oversized, malformed or hostile in shape gets a clear error or is simply borne.
 
 use anyhow::Result;
-use tideline_check::delivery::copy;
+use tideline_check::delivery::{copy, deliver, packs};
 use tideline_check::oracle;
-use tideline_core::{Anchor, Deed, Edit, Key, Links, Malformed, Op, Pack, Refusal, Role, limits};
+use tideline_core::{
+    Anchor, Deed, Edit, Key, LinkSet, Links, Malformed, Op, Pack, Refusal, Role, limits,
+};
 
 use crate::writer::Writer;
 
@@ -103,4 +105,38 @@ fn deep_chains_and_crowds_of_siblings_need_no_stack() -> Result<()> {
         })
     };
     std::thread::Builder::new().stack_size(STACK_BYTES).spawn(build)?.join().expect("no panic")
+}
+
+/// A set of links that many edits share is weighed with the first of them. Bob gives Cy only those
+/// first edits, so that what Ann must relay looks light to her, and is heavy when it arrives.
+#[test]
+fn a_relayed_pack_is_not_too_heavy_because_its_links_were_paid_for_elsewhere() -> Result<()> {
+    const SETS_PER_PACK: usize = 30;
+    let [mut ann, mut bob] = Writer::pair([0; 32])?;
+    let (author, edit) = (bob.signer.key(), |name: &str| Edit::NewDocument { name: name.into() });
+    let mut draft = bob.dossier.draft();
+    let start = Links { author, prev: None, after: LinkSet::EMPTY, claims: &[Op(0)] };
+    let last = draft.type_text(start, Anchor::after(ROOT), &"x".repeat(limits::LINKS))?;
+    let keystrokes = Vec::from_iter((draft.added().start.0..=last.0).map(Op));
+    draft.seal_as(&bob.signer, 0)?.commit();
+    let mut tips = [last; 2];
+    for _ in 0..3 {
+        let mut draft = bob.dossier.draft();
+        for _ in 0..SETS_PER_PACK {
+            let after = draft.link_set(keystrokes.clone())?;
+            for (tip, name) in tips.iter_mut().zip(["first", "second"]) {
+                *tip =
+                    draft.edit(Links { after, ..Links::following(author, *tip) }, &edit(name))?;
+            }
+        }
+        draft.seal_as(&bob.signer, 0)?.commit();
+    }
+    ann.hear(&bob)?;
+
+    let graph = ann.dossier.graph();
+    let mut have = graph.history([tips[0]]);
+    let mut cy = copy(&ann.dossier, &have)?;
+    deliver(&mut cy, &packs(graph, &mut have, &graph.whole()), |_, _| {})?;
+    assert_eq!(cy.now().digest(), ann.dossier.now().digest());
+    Ok(())
 }

@@ -199,9 +199,13 @@ impl<'a> Piece<'a> {
     /// About the bytes of memory that it costs. Limits and budgets are in this unit, and the parts
     /// of a piece weigh together what it does.
     pub fn weight(&self) -> u64 {
-        let own_set =
-            |set: SetId| self.graph.link_sets[set.number() as usize].first_user == self.first();
-        let after = if self.after_set().is_some_and(own_set) { self.after().len() } else { 0 };
+        let first_user = |set: SetId| self.graph.link_sets[set.number() as usize].first_user;
+        self.weight_with(self.after_set().is_some_and(|set| first_user(set) == self.first()))
+    }
+
+    /// Its weight, with or without an `after` that other edits may share and pay for.
+    pub(crate) fn weight_with(&self, pays_for_after: bool) -> u64 {
+        let after = if pays_for_after { self.after().len() } else { 0 };
         let links = (after + self.claims().len()) as u64 * weight::LINK;
         let count = u64::from(self.count());
         links

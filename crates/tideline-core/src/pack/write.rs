@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use super::{Block, LaneStart, VERSION, Witness, tag};
 use crate::{
     Char, Log, Op,
+    bits::Bits,
     codec::Put,
     graph::{BranchId, Cut, Effect, Graph, Piece, SetId},
     limits,
@@ -43,9 +44,11 @@ impl Graph {
 
     /// Where to end a pack, if all of `pieces` would make it too heavy.
     fn seam_to_stop_at(&self, pieces: &[Piece]) -> Option<Op> {
-        let mut weight = 0;
+        // The receiver weighs the pack alone, whatever earlier operations paid for here.
+        let (mut weight, mut sets) = (0, Bits::default());
         let too_far = pieces.iter().find(|piece| {
-            weight += piece.weight();
+            let is_new_set = piece.after_set().is_some_and(|set| sets.insert(set.number()));
+            weight += piece.weight_with(is_new_set) + piece.run_discount();
             weight > limits::PACK_TARGET_WEIGHT
         })?;
         let seams_up_to = |op: Op| self.seams.partition_point(|&seam| seam <= op);
