@@ -14,3 +14,18 @@ lint:
 .PHONY: test-damage
 test-damage:
 	cargo test -p tideline-store --locked -- --ignored
+
+# Breaks the engine on purpose, one way at a time, and fails if the tests do not notice.
+.PHONY: mutants
+mutants:
+	crates/tideline-check/mutants.sh
+
+# Fuzzes each of the engine's decoders, guided by coverage. The engine has no unsafe code, so there
+# is no need for a sanitizer, nor for the nightly compiler that one takes.
+FUZZ_SECONDS ?= 60
+.PHONY: fuzz
+fuzz:
+	cargo fuzz --version || cargo install cargo-fuzz --locked
+	for target in $$(cargo fuzz list); do \
+		cargo fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit 1; \
+	done

@@ -25,6 +25,7 @@ pub fn history(seed: u64, length: usize) -> History {
         match draft.dice.random_range(0..40) {
             0 => ring(&mut draft),
             1 | 2 => vote(&mut draft, &trustees),
+            3 => rivals(&mut draft, people[0]),
             _ => anything(&mut draft, people),
         }
     }
@@ -72,6 +73,19 @@ fn ring(draft: &mut Draft) {
     let view = draft.everything();
     for (author, next) in admins.iter().zip(admins.iter().cycle().skip(1)) {
         draft.sign(author, &view, draft.removal(next, &view));
+    }
+}
+
+/// Two newcomers are made admins on different views, and then duel. Only depth and id decide that.
+fn rivals(draft: &mut Draft, sponsor: &str) {
+    let rivals = ["left", "right"].map(|side| format!("{side} {}", draft.operations.len()));
+    let views = [draft.lagging_view(sponsor), draft.backdated_view()];
+    for (who, view) in rivals.iter().zip(&views) {
+        draft.sign(sponsor, view, Act::Grant { who: who.clone(), role: Role::Admin });
+    }
+    let view = draft.everything();
+    for (author, other) in rivals.iter().zip(rivals.iter().rev()) {
+        draft.sign(author, &view, draft.removal(other, &view));
     }
 }
 

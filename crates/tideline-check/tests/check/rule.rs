@@ -61,6 +61,27 @@ fn a_tie_of_rank_goes_to_the_lower_id() -> Result<()> {
 }
 
 #[test]
+fn depth_counts_grants_and_revocations_even_void_ones_and_nothing_else() -> Result<()> {
+    let history = serde_json::from_value(json!({"ops": [
+        {"id": "root", "by": "ann", "do": "create"},
+        {"id": "void", "by": "eve", "do": "grant", "who": "eve", "role": "admin", "after": ["root"]},
+        {"id": "aye", "by": "eve", "do": "endorse", "motion": "void"},
+        {"id": "aye again", "by": "eve", "do": "endorse", "motion": "void", "prev": "aye"},
+        {"id": "bob", "by": "ann", "do": "grant", "who": "bob", "role": "admin", "after": ["aye again"]},
+        {"id": "void too", "by": "eve", "do": "revoke", "who": "ann", "prev": "void"},
+        {"id": "edit", "by": "ann", "do": "edit", "after": ["void too"]},
+        {"id": "cy", "by": "ann", "do": "grant", "who": "cy", "role": "admin", "prev": "edit"},
+        {"id": "b", "by": "bob", "do": "revoke", "who": "cy", "after": ["bob", "cy"]},
+        {"id": "c", "by": "cy", "do": "revoke", "who": "bob", "after": ["bob", "cy"]},
+    ]}))?;
+    for seed in 0..8 {
+        let members = judge_as_the_model_does(&history, 1, seed)?.outcome.members;
+        assert_eq!(Vec::from_iter(members.keys()), ["ann", "bob"]);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_trustee_whose_later_seat_no_quorum_closed_is_not_finally_removed() -> Result<()> {
     let founders = ["ann", "bob", "cy"];
     let history = serde_json::from_value(json!({"ops": [
