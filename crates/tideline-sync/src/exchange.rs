@@ -58,7 +58,11 @@ impl<D: Disk> Replica<D> {
 
     /// Compares tips with a peer afresh, so that [`Progress::is_caught_up`] speaks of the present.
     pub fn resync(&mut self, peer: Key, now: Millis) {
-        if let Some(session) = self.sessions.get_mut(&peer).filter(|session| session.has_hello) {
+        if let Some(session) = self
+            .sessions
+            .get_mut(&peer)
+            .filter(|session| session.has_hello || session.opening != Opening::Accepted)
+        {
             session.restart(self.dossier.graph(), false, now);
         }
     }

@@ -158,6 +158,16 @@ impl Message {
         frame
     }
 
+    /// Whether a peer that has found the digests equal may leave its dossier closed despite this
+    /// frame: the tips that followed the hello before its answer could arrive, or a cursor.
+    pub fn can_be_ignored_while_dormant(frame: &[u8]) -> bool {
+        matches!(frame.first(), Some(1 | 12))
+            && matches!(
+                Self::decode(frame),
+                Ok(Self::Tips(Tips { epoch: 0, .. }) | Self::Presence(_))
+            )
+    }
+
     /// Reads a frame. A stranger's must go to [`Hello::decode`] instead, which never decompresses.
     pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(frame);

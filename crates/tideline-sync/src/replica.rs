@@ -115,6 +115,11 @@ impl<D: Disk> Replica<D> {
         &self.disk
     }
 
+    /// The disk, for whatever the host keeps there besides blocks.
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.disk
+    }
+
     /// Whether the first copy is complete.
     pub fn is_complete(&self) -> bool {
         self.is_complete
@@ -244,6 +249,16 @@ impl<D: Disk> Replica<D> {
     /// Whether there are enough small blocks for [`Replica::tidy`] to be worth a moment.
     pub fn is_untidy(&self) -> bool {
         self.index.is_untidy()
+    }
+
+    /// Whether there are so many that it should not wait for one.
+    pub fn is_cluttered(&self) -> bool {
+        self.index.is_cluttered()
+    }
+
+    /// Stores every operation again, because the disk may have lost some that are still in memory.
+    pub fn store_afresh(&mut self) -> Result<(), D::Error> {
+        self.index.store_afresh(&mut self.disk, &self.dossier)
     }
 
     /// Joins some small blocks. A failure loses nothing.

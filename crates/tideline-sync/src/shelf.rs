@@ -82,6 +82,23 @@ impl Index {
         self.tail.len() > limits::LOOSE_BLOCKS
     }
 
+    pub fn is_cluttered(&self) -> bool {
+        self.tail.len() > 4 * limits::LOOSE_BLOCKS
+    }
+
+    pub fn store_afresh<D: Disk>(
+        &mut self,
+        disk: &mut D,
+        dossier: &Dossier,
+    ) -> Result<(), D::Error> {
+        self.tail.clear();
+        let (graph, mut start) = (dossier.graph(), Op(0));
+        for &end in graph.seams() {
+            disk.append(graph.block(std::mem::replace(&mut start, end)..end).as_slice())?;
+        }
+        Ok(())
+    }
+
     /// Joins one stretch of small blocks, since each has signatures that the next makes needless.
     ///
     /// A block is joined only to later ones that together are at least half its size, so an

@@ -181,6 +181,11 @@ impl Graph {
         self.proofs.get(&op)
     }
 
+    /// The lengths at which a [block](Graph::block) or a pack may end, in order.
+    pub fn seams(&self) -> &[Op] {
+        &self.seams
+    }
+
     /// The characters with these handles.
     pub fn chars(&self, range: Range<Char>) -> &[char] {
         &self.chars[range.start as usize..range.end as usize]
