@@ -1,0 +1,178 @@
+//! Where peers were last seen. An address is only ever a hint: dialling proves the key.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+};
+
+use rand::seq::IteratorRandom;
+use tideline_core::{
+    Key, Malformed, Signature, Signer,
+    codec::{Put, Reader},
+};
+
+use crate::limits;
+
+/// A peer's own word on where it listens, which others can pass on but not alter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Record {
+    pub key: Key,
+    /// The higher replaces the lower.
+    serial: u32,
+    addresses: Vec<SocketAddr>,
+    signature: Signature,
+}
+
+impl Record {
+    fn message(serial: u32, addresses: &[SocketAddr]) -> Vec<u8> {
+        let mut message = b"tideline 1: addresses ".to_vec();
+        message.put_number(serial);
+        encode_addresses(addresses, &mut message);
+        message
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put(&self.key.0);
+        out.put_number(self.serial);
+        encode_addresses(&self.addresses, out);
+        out.put(&self.signature);
+    }
+
+    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            key: Key::decode(from)?,
+            serial: from.number()?,
+            addresses: decode_addresses(from)?,
+            signature: from.array()?,
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct AddressBook {
+    records: BTreeMap<Key, Record>,
+    /// From the user, a ticket, or a connection that worked.
+    hints: BTreeMap<Key, Vec<SocketAddr>>,
+    /// From the local network, where anyone can say anything. Never saved.
+    neighbours: BTreeMap<Key, Vec<SocketAddr>>,
+    pub is_unsaved: bool,
+}
+
+impl AddressBook {
+    pub fn of(&self, key: Key) -> Vec<SocketAddr> {
+        let recorded = self.records.get(&key).map(|record| &record.addresses);
+        let mut addresses = Vec::new();
+        for &address in [self.hints.get(&key), recorded, self.neighbours.get(&key)]
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
+        addresses
+    }
+
+    pub fn knows(&self, key: Key) -> bool {
+        self.hints.contains_key(&key)
+            || self.records.contains_key(&key)
+            || self.neighbours.contains_key(&key)
+    }
+
+    pub fn hint(&mut self, key: Key, addresses: &[SocketAddr]) {
+        let addresses = &addresses[..addresses.len().min(limits::ADDRESSES)];
+        if !addresses.is_empty() && self.hints.get(&key).is_none_or(|known| known != addresses) {
+            self.hints.insert(key, addresses.into());
+            self.is_unsaved = true;
+        }
+    }
+
+    pub fn neighbour(&mut self, key: Key, mut addresses: Vec<SocketAddr>) {
+        if self.neighbours.len() >= limits::NEIGHBOURS {
+            self.neighbours.clear();
+        }
+        addresses.truncate(limits::ADDRESSES);
+        self.neighbours.insert(key, addresses);
+    }
+
+    /// Signs a new record of our own, if our addresses have changed.
+    pub fn announce(&mut self, signer: &Signer, mut addresses: Vec<SocketAddr>, now_s: u32) {
+        addresses.truncate(limits::ADDRESSES);
+        let (key, last) = (signer.key(), self.records.get(&signer.key()));
+        if last.is_none_or(|last| last.addresses != addresses) {
+            let serial = last.map_or(0, |last| last.serial.saturating_add(1)).max(now_s);
+            let signature = signer.sign(&Record::message(serial, &addresses));
+            self.records.insert(key, Record { key, serial, addresses, signature });
+            self.is_unsaved = true;
+        }
+    }
+
+    /// Takes a record if it is genuine and newer than the one known, and says whether it was.
+    pub fn accept(&mut self, record: Record) -> bool {
+        let is_news =
+            self.records.get(&record.key).is_none_or(|known| known.serial < record.serial)
+                && tideline_core::verify(
+                    record.key,
+                    &Record::message(record.serial, &record.addresses),
+                    &record.signature,
+                );
+        if is_news {
+            self.records.insert(record.key, record);
+            self.is_unsaved = true;
+        }
+        is_news
+    }
+
+    /// Our own record, and those of some other members.
+    pub fn sample(&self, me: Key, members: impl Iterator<Item = Key>) -> Vec<Record> {
+        let others = members.filter(|&key| key != me).filter_map(|key| self.records.get(&key));
+        let others = others.choose_multiple(&mut rand::rng(), limits::GOSSIP_RECORDS - 1);
+        self.records.get(&me).into_iter().chain(others).cloned().collect()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_list(&Vec::from_iter(self.records.values()), |record, out| record.encode(out));
+        out.put_list(&Vec::from_iter(&self.hints), |(key, addresses), out| {
+            out.put(&key.0);
+            encode_addresses(addresses, out);
+        });
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let from = &mut Reader::new(bytes);
+        let records = from.list(usize::MAX, "an address book", Record::decode)?;
+        let hint =
+            |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_addresses(from)?));
+        let hints = from.list(usize::MAX, "an address book", hint)?.into_iter().collect();
+        Ok(Self {
+            records: records.into_iter().map(|record| (record.key, record)).collect(),
+            hints,
+            ..Self::default()
+        })
+    }
+}
+
+pub(crate) fn encode_addresses(addresses: &[SocketAddr], out: &mut Vec<u8>) {
+    out.put_list(&addresses[..addresses.len().min(limits::ADDRESSES)], |address, out| {
+        out.put_byte(address.is_ipv6().into());
+        match address.ip() {
+            IpAddr::V4(ip) => out.put(&ip.octets()),
+            IpAddr::V6(ip) => out.put(&ip.octets()),
+        }
+        out.put(&address.port().to_be_bytes());
+    });
+}
+
+pub(crate) fn decode_addresses(from: &mut Reader) -> Result<Vec<SocketAddr>, Malformed> {
+    from.list(limits::ADDRESSES, "a list of addresses", |from| {
+        let ip = if from.flag()? {
+            IpAddr::from(from.array::<16>()?)
+        } else {
+            IpAddr::from(from.array::<4>()?)
+        };
+        Ok(SocketAddr::new(ip, u16::from_be_bytes(from.array()?)))
+    })
+}

@@ -1,0 +1,52 @@
+//! What can go wrong for a caller of [`Peer`](crate::Peer).
+
+use tideline_core::{OpId, Refusal};
+use tideline_sync::{Decline, SaveError};
+
+/// Why a call failed. Nothing that was saved before it is lost.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The disk said no.
+    #[error(transparent)]
+    Store(#[from] tideline_store::Error),
+    /// The operations are not acceptable.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// This peer has no such dossier.
+    #[error("there is no dossier {0:.12} here")]
+    UnknownDossier(OpId),
+    /// Nothing can be signed before the first copy is complete.
+    #[error("the first copy of this dossier is not complete")]
+    Incomplete,
+    /// The network could not be started.
+    #[error(transparent)]
+    Bind(#[from] tideline_net::BindError),
+    /// The call needs the network.
+    #[error("this peer is not online")]
+    Offline,
+    /// The other peer could not be reached.
+    #[error(transparent)]
+    Dial(#[from] tideline_net::DialError),
+    /// The other peer lacks the dossier or does not know this one. It does not say which.
+    #[error("the peer does not share this dossier with you")]
+    NotShared,
+    /// The connection failed, or went silent, in the middle.
+    #[error("the sync was interrupted")]
+    Interrupted,
+    /// One side cannot take what the other has.
+    #[error("the sync is stuck: {0}")]
+    Stuck(Decline),
+    /// The peer is shutting down.
+    #[error("the peer is shutting down")]
+    ShuttingDown,
+}
+
+impl From<SaveError<tideline_store::Error>> for Error {
+    fn from(error: SaveError<tideline_store::Error>) -> Self {
+        match error {
+            SaveError::Refused(refusal) => refusal.into(),
+            SaveError::Disk(error) => error.into(),
+            SaveError::Incomplete => Self::Incomplete,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! A running Tideline peer: dossiers on disk, connections, and the choice of partners.
+//!
+//! ```
+//! # #[tokio::main]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! use std::time::Duration;
+//!
+//! use tideline_core::{Anchor, Charter, Deed, Role};
+//! use tideline_node::{Network, Peer};
+//! use tideline_store::Home;
+//!
+//! # let homes = tempfile::tempdir()?;
+//! let open = |name| Peer::open(Home::open(homes.path().join(name))?.lock(Duration::ZERO)?);
+//! let (ann, dee) = (open("ann")?, open("dee")?);
+//! for peer in [&ann, &dee] {
+//!     peer.go_online(Network::on("127.0.0.1:0".parse()?)).await?;
+//! }
+//!
+//! let id = ann.create(Charter::sole(ann.key(), rand::random())).await?;
+//! let invitation = Deed::Grant(dee.key(), Role::Editor);
+//! ann.with(id, move |open| {
+//!     open.sign(|author| {
+//!         let notes = author.new_document("notes")?;
+//!         author.insert(Anchor::after(notes), "The tide is out")?;
+//!         author.deed(&invitation)
+//!     })
+//! })
+//! .await??;
+//!
+//! dee.join(&ann.ticket(id), |_progress| {}).await?;
+//! let text = dee.with(id, |open| {
+//!     let now = open.dossier().now();
+//!     now.document("notes").map(|notes| now.text(notes.root))
+//! });
+//! assert_eq!(text.await?.as_deref(), Some("The tide is out"));
+//! # ann.shut_down().await;
+//! # dee.shut_down().await;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Each open dossier has a thread, which owns its [replica](tideline_sync::Replica) and its log and
+//! needs no lock. Each stream has a task, which checks signatures and compresses, so that the thread
+//! does neither. A closed dossier has only a [`Summary`].
+
+mod addresses;
+mod disk;
+mod error;
+mod gossip;
+mod limits;
+mod network;
+mod open;
+mod outlet;
+mod partners;
+mod peer;
+mod request;
+mod stream;
+mod summary;
+mod ticket;
+mod worker;
+
+pub use error::Error;
+pub use network::Network;
+pub use open::{Event, OpenDossier, Report};
+pub use peer::Peer;
+pub use summary::Summary;
+pub use ticket::{BadTicket, Ticket};
+pub use tideline_net::Traffic;
+pub use tideline_sync::{Access, Decline, Flood, Progress};

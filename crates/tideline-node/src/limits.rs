@@ -1,0 +1,58 @@
+//! Every limit and timer of a running peer.
+
+use std::time::Duration;
+
+/// A dossier that nobody has touched for this long is closed.
+pub const IDLE: Duration = Duration::from_secs(120);
+/// Small blocks are joined after a pause of this long.
+pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
+/// How many dossiers load at once for the network's sake. The user's never wait.
+pub const BACKGROUND_LOADS: usize = 2;
+/// How many events a watcher may fall behind before it must read the dossier afresh.
+pub const EVENTS: usize = 1024;
+
+/// No more is prepared for a stream while this much is waiting to be sent.
+pub const QUEUED_BYTES: usize = 256 << 10;
+/// Frames from this size are checked, and packs compressed, off the network's threads.
+pub const HEAVY_FRAME_BYTES: usize = 2048;
+/// How long a new stream has to say hello.
+pub const HELLO_PATIENCE: Duration = Duration::from_secs(30);
+/// Every refusal takes this long, so that its timing does not say whether the dossier is here.
+pub const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+/// Two streams that peers open to each other within this are taken to have crossed.
+pub const CROSSING: Duration = Duration::from_secs(1);
+/// Two, so that peers that dial each other at once do not close both.
+pub const CONNECTIONS_PER_PEER: usize = 2;
+/// How long a sync that the user asked for may go with no progress.
+pub const STALL: Duration = Duration::from_secs(60);
+/// How many streams it may try.
+pub const SYNC_ATTEMPTS: usize = 3;
+
+/// How many partners a peer chooses for each dossier. About as many again choose it.
+pub const PARTNERS: usize = 4;
+/// It opens no more streams for a dossier that has this many.
+pub const ENOUGH_STREAMS: usize = 16;
+/// The most dials under way at once.
+pub const DIALS: usize = 32;
+/// A dial that has taken this long is probably to a closed laptop, so another is begun beside it.
+pub const DIAL_HOPE: Duration = Duration::from_millis(400);
+/// The shortest and longest wait before a peer that failed is tried again.
+pub const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
+/// The longest, once a peer has failed this many times in a row, or for a former member.
+pub const LONG_ABSENCE: (u32, Duration) = (16, Duration::from_secs(60));
+/// How often one partner is replaced, for an open dossier and a closed one. This is what heals a
+/// split, and what ends a siege by partners that withhold.
+pub const ROTATION: (Duration, Duration) = (Duration::from_secs(8), Duration::from_secs(120));
+/// A connection with no stream for this long is closed.
+pub const UNUSED_CONNECTION: Duration = Duration::from_secs(5);
+
+/// Addresses are exchanged this long after a stream opens, so as not to delay its catch-up.
+pub const GOSSIP_DELAY: Duration = Duration::from_secs(3);
+/// How many address records go in one frame.
+pub const GOSSIP_RECORDS: usize = 32;
+/// How many such frames one stream may carry each way.
+pub const GOSSIP_FRAMES: usize = 32;
+/// The most addresses kept for one peer.
+pub const ADDRESSES: usize = 8;
+/// The most peers heard of on the local network whose addresses are kept.
+pub const NEIGHBOURS: usize = 4096;

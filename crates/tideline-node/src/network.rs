@@ -1,0 +1,206 @@
+//! Connections. One serves every dossier that two peers share.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Instant};
+
+use tideline_core::Key;
+use tideline_net::{Config, Connection, Endpoint, Traffic};
+
+use crate::{Error, Peer, limits, partners, peer::unix_seconds, stream};
+
+/// How to go online.
+#[derive(Clone, Debug)]
+pub struct Network {
+    /// The socket to bind. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Where others reach this peer, if not there.
+    pub advertise: Option<SocketAddr>,
+    /// The URL of a self-hosted relay.
+    pub relay: Option<String>,
+    /// Whether to announce and find peers on the local network.
+    pub discovery: bool,
+}
+
+impl Network {
+    /// Direct connections only, on this socket.
+    pub fn on(listen: SocketAddr) -> Self {
+        Self { listen, advertise: None, relay: None, discovery: false }
+    }
+}
+
+/// What is going on with another peer that shares, or shared, a dossier with this one.
+#[derive(Default)]
+pub(crate) struct Contact {
+    /// The newest last.
+    pub connections: Vec<Link>,
+    pub dialling_since: Option<Instant>,
+    /// How many attempts in a row have come to nothing, and when the last did.
+    pub failures: Option<(u32, Instant)>,
+    /// What connections that have ended carried.
+    traffic: Traffic,
+}
+
+/// A connection, with an identity of its own.
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub connection: Connection,
+    pub since: Instant,
+}
+
+impl Contact {
+    pub fn fail(&mut self) {
+        self.failures =
+            Some((self.failures.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
+    }
+
+    /// Closes the connections that `is_over` picks.
+    pub fn close(&mut self, reason: &str, mut is_over: impl FnMut(&Link) -> bool) {
+        for Link { connection, .. } in self.connections.extract_if(.., |link| is_over(link)) {
+            connection.close(reason);
+            self.traffic = sum(self.traffic, connection.traffic());
+        }
+    }
+}
+
+fn sum(one: Traffic, other: Traffic) -> Traffic {
+    Traffic {
+        sent_bytes: one.sent_bytes + other.sent_bytes,
+        received_bytes: one.received_bytes + other.received_bytes,
+    }
+}
+
+impl Peer {
+    /// Starts listening, and choosing partners. Returns the socket that was bound.
+    pub async fn go_online(
+        &self,
+        Network { listen, advertise, relay, discovery }: Network,
+    ) -> Result<SocketAddr, Error> {
+        if let Some(endpoint) = self.0.endpoint.get() {
+            return Ok(endpoint.listen_address());
+        }
+        self.state().has_relay = relay.is_some();
+        let bound =
+            Endpoint::bind(Config { secret: self.0.seed, listen, advertise, relay, discovery })
+                .await?;
+        let endpoint = self.0.endpoint.get_or_init(|| bound);
+        tokio::spawn(self.clone().answer_calls(endpoint.clone()));
+        tokio::spawn(self.clone().meet_neighbours(endpoint.clone()));
+        tokio::spawn(partners::keep_company(self.clone()));
+        Ok(endpoint.listen_address())
+    }
+
+    /// Where others should dial. Offline, that is where this peer last listened.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.0.endpoint.get().map_or_else(|| self.state().book.of(self.key()), Endpoint::addresses)
+    }
+
+    /// Whether to choose partners and reconnect unasked, as a peer does unless told otherwise.
+    pub fn set_roaming(&self, is_roaming: bool) {
+        let mut state = self.state();
+        state.is_manual = !is_roaming;
+        state.contacts.values_mut().for_each(|contact| contact.failures = None);
+        self.reconsider_partners();
+    }
+
+    /// Says where a peer may be found.
+    pub fn introduce(&self, key: Key, addresses: &[SocketAddr]) {
+        let mut state = self.state();
+        state.book.hint(key, addresses);
+        state.contacts.entry(key).and_modify(|contact| contact.failures = None);
+        self.reconsider_partners();
+    }
+
+    /// Closes every connection.
+    pub fn disconnect_all(&self) {
+        let mut state = self.state();
+        state
+            .contacts
+            .values_mut()
+            .for_each(|contact| contact.close("asked to disconnect", |_| true));
+        for slot in state.dossiers.values_mut() {
+            std::mem::take(&mut slot.streams).values().for_each(stream::Stream::close);
+        }
+    }
+
+    /// The peers that are connected now.
+    pub fn connected(&self) -> Vec<Key> {
+        self.state()
+            .contacts
+            .iter()
+            .filter(|(_, contact)| !contact.connections.is_empty())
+            .map(|(&key, _)| key)
+            .collect()
+    }
+
+    /// The bytes exchanged with each known peer since this one started.
+    pub fn traffic(&self) -> BTreeMap<Key, Traffic> {
+        let total = |contact: &Contact| {
+            contact
+                .connections
+                .iter()
+                .map(|link| link.connection.traffic())
+                .fold(contact.traffic, sum)
+        };
+        self.state().contacts.iter().map(|(&key, contact)| (key, total(contact))).collect()
+    }
+
+    pub(crate) fn announce_addresses(&self) {
+        let addresses = self.addresses();
+        self.state().book.announce(self.signer(), addresses, unix_seconds());
+    }
+
+    /// The connection to a peer, dialled if there is none.
+    pub(crate) async fn connect(&self, key: Key) -> Result<Link, Error> {
+        let endpoint = self.0.endpoint.get().ok_or(Error::Offline)?;
+        let addresses = {
+            let mut state = self.state();
+            let contact = state.contacts.entry(key).or_default();
+            if let Some(link) = contact.connections.last() {
+                return Ok(link.clone());
+            }
+            state.book.of(key)
+        };
+        let link =
+            Link { connection: endpoint.dial(key.0, &addresses).await?, since: Instant::now() };
+        self.adopt(&link);
+        tokio::spawn(self.clone().serve(link.clone()));
+        Ok(link)
+    }
+
+    /// Keeps a connection whose other end is no stranger.
+    pub(crate) fn adopt(&self, link: &Link) {
+        let (key, mut state) = (Key(link.connection.remote_key()), self.state());
+        let contact = state.contacts.entry(key).or_default();
+        if contact.connections.iter().any(|known| known.since == link.since) {
+            return;
+        }
+        link.connection.admit();
+        contact.connections.push(link.clone());
+        let mut excess = contact.connections.len().saturating_sub(limits::CONNECTIONS_PER_PEER);
+        contact.close("replaced", |_| excess.checked_sub(1).map(|left| excess = left).is_some());
+        state.book.hint(key, link.connection.remote_address().as_slice());
+    }
+
+    async fn answer_calls(self, endpoint: Endpoint) {
+        while let Some(connection) = endpoint.accept().await {
+            tokio::spawn(self.clone().serve(Link { connection, since: Instant::now() }));
+        }
+    }
+
+    async fn serve(self, link: Link) {
+        while let Ok(halves) = link.connection.accept_stream().await {
+            tokio::spawn(stream::answer(self.clone(), link.clone(), halves));
+        }
+        if let Some(contact) = self.state().contacts.get_mut(&Key(link.connection.remote_key())) {
+            contact.close("ended", |known| known.since == link.since);
+        }
+        self.reconsider_partners();
+    }
+
+    async fn meet_neighbours(self, endpoint: Endpoint) {
+        let mut neighbours = endpoint.neighbours().await;
+        while let Some(neighbour) = neighbours.next().await {
+            self.state().book.neighbour(Key(neighbour.key), neighbour.addresses);
+            self.reconsider_partners();
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! An open dossier, as its callers see it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, rule::Roster};
+use tideline_store::Durability;
+use tideline_sync::{Flood, Loader, Progress, Replica};
+use tokio::sync::broadcast;
+
+use crate::{Error, Peer, Summary, disk::LogDisk, limits, outlet::Outlet};
+
+/// A record that exists from before a dossier's first block is stored until its last is.
+const INCOMPLETE: &str = "incomplete";
+
+/// Something that happened to a dossier.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Operations are durable and decided.
+    Updated(Arc<Update>),
+    /// The [`Report`] may have changed.
+    Sync,
+    /// A connected member says where their cursor is.
+    Presence {
+        /// Who.
+        from: Key,
+        /// What their editor sent.
+        bytes: Vec<u8>,
+    },
+}
+
+/// What is saved, who else holds it, and why anything is stuck.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// Whether the first copy is complete.
+    pub complete: bool,
+    /// How many operations are held, and not applied, for want of an ancestor.
+    pub held: usize,
+    /// How many of those wait for a damaged block to be fetched again.
+    pub stranded: usize,
+    /// What was wrong with the file when it was loaded, if anything.
+    pub damage: Option<String>,
+    /// Whether the last write found the disk full.
+    pub disk_full: bool,
+    /// Who has provably flooded the dossier with forks.
+    pub floods: Vec<Flood>,
+    /// Each connected peer.
+    pub peers: Vec<Progress>,
+}
+
+/// A dossier in memory. It lives on a thread of its own, and is reached by [`Peer::with`].
+pub struct OpenDossier {
+    pub(crate) peer: Peer,
+    pub(crate) replica: Replica<LogDisk>,
+    pub(crate) outlets: BTreeMap<Key, Outlet>,
+    pub(crate) events: broadcast::Sender<Event>,
+    damage: Option<String>,
+}
+
+impl OpenDossier {
+    /// Reads a dossier's log. If it has none, this is the start of a first copy.
+    pub(crate) fn load(peer: Peer, id: OpId) -> Result<Self, Error> {
+        let (mut log, mut loader) = (peer.home().log(&id.0)?, Loader::new(id));
+        let damage = log.load(|position, block| loader.block(position, block.pack, block.ids))?;
+        let records = peer.home().dossier_records(&id.0);
+        let is_complete = records.get(INCOMPLETE)?.is_none();
+        let replica = Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
+        if is_complete && !replica.is_complete() {
+            records.put(INCOMPLETE, &[], Durability::Durable)?;
+        }
+        let damage =
+            damage.inspect(|damage| tracing::warn!(%id, %damage, "a dossier's file was damaged"));
+        let (outlets, events) = (BTreeMap::new(), broadcast::Sender::new(limits::EVENTS));
+        Ok(Self { peer, replica, outlets, events, damage: damage.map(|damage| damage.to_string()) })
+    }
+
+    /// What is stored and decided.
+    pub fn dossier(&self) -> &Dossier {
+        self.replica.dossier()
+    }
+
+    /// The roster as it will be if the permission operations that are held are applied. It may warn
+    /// the user, and decides nothing.
+    pub fn outlook(&self) -> &Roster {
+        self.replica.outlook()
+    }
+
+    /// Signs operations as the user. When this returns they are durable, decided and on their way.
+    pub fn sign<T>(
+        &mut self,
+        write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
+    ) -> Result<T, Error> {
+        let signed = self.replica.sign(
+            self.peer.signer(),
+            crate::peer::unix_seconds(),
+            self.peer.now(),
+            write,
+        );
+        self.publish();
+        Ok(signed?)
+    }
+
+    /// What an act would change. Nothing is saved or sent.
+    pub fn preview(&mut self, act: &Act) -> Result<Preview, Error> {
+        Ok(self.replica.preview(self.peer.signer(), act)?)
+    }
+
+    /// Takes a pack from a bundle. Says whether it was applied, rather than held for want of an
+    /// ancestor.
+    pub fn import(&mut self, pack: &[u8]) -> Result<bool, Error> {
+        let applied = self.replica.import(pack, self.peer.now());
+        self.publish();
+        Ok(applied?)
+    }
+
+    /// Declares the first copy complete, because a whole bundle has been imported.
+    pub fn complete(&mut self) {
+        self.replica.complete();
+        self.publish();
+    }
+
+    /// Whether the first copy is complete.
+    pub fn is_complete(&self) -> bool {
+        self.replica.is_complete()
+    }
+
+    /// How things stand.
+    pub fn report(&self) -> Report {
+        let replica = &self.replica;
+        Report {
+            complete: replica.is_complete(),
+            held: replica.held(),
+            stranded: replica.stranded(),
+            damage: self.damage.clone(),
+            disk_full: replica.disk().is_full,
+            floods: replica.floods(),
+            peers: replica.peers().filter_map(|peer| replica.progress(peer)).collect(),
+        }
+    }
+
+    /// The connected peers that are known to hold an operation.
+    pub fn holders(&self, op: Op) -> impl Iterator<Item = Key> {
+        self.replica.holders(op)
+    }
+
+    /// Everything that happens from now on, with the changes to text. The dossier stays open for as
+    /// long as anyone watches.
+    pub fn watch(&mut self) -> broadcast::Receiver<Event> {
+        self.replica.list_changes(true);
+        self.events.subscribe()
+    }
+
+    /// Tells the connected members where the user's cursor is.
+    pub fn share_presence(&mut self, bytes: &[u8]) {
+        self.replica.share_presence(bytes);
+    }
+
+    pub(crate) fn summary(&self) -> Summary {
+        Summary::of(&self.replica, self.peer.key())
+    }
+
+    /// Passes on what the replica has to tell.
+    pub(crate) fn publish(&mut self) {
+        let mut is_outdated = false;
+        while let Some(event) = self.replica.poll_event() {
+            let event = match event {
+                tideline_sync::Event::Updated(update) => {
+                    is_outdated |= update.permissions || update.catalogue;
+                    Event::Updated(Arc::new(update))
+                }
+                tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
+                tideline_sync::Event::Completed => {
+                    is_outdated = true;
+                    if let Err(error) = self.forget_incompleteness() {
+                        tracing::warn!(%error, "the next sync will have to confirm the first copy");
+                    }
+                    Event::Sync
+                }
+            };
+            // It is no failure that nobody is watching.
+            _ = self.events.send(event);
+        }
+        self.replica.list_changes(self.events.receiver_count() > 0);
+        if is_outdated {
+            self.peer.set_summary(self.summary());
+        }
+    }
+
+    pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {
+        self.peer.home().dossier_records(&self.dossier().id().0).remove(INCOMPLETE)
+    }
+}

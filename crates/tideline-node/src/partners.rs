@@ -1,0 +1,239 @@
+//! Choosing whom to be connected to.
+//!
+//! For each dossier a peer draws a few partners at random from the roster, where no attacker can
+//! bias the draw, and now and then replaces the oldest. Most laptops are closed, so it does not wait
+//! for one dial to fail before trying another.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use rand::{Rng, seq::IteratorRandom};
+use tideline_core::{Key, OpId};
+use tideline_sync::Opening;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Peer, Summary, limits,
+    network::Contact,
+    peer::{Slot, State},
+    stream,
+};
+
+/// How long the choice stands if nothing happens, when partners are lacking and when not.
+const REVIEW: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+/// The least time between reviews, so that a storm of events does not become one of work.
+const PAUSE: Duration = Duration::from_millis(20);
+/// How often our own addresses are checked, and the book saved.
+const HOUSEKEEPING: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Company {
+    rotations: BTreeMap<OpId, Instant>,
+    /// Whether any dossier has fewer partners than it should, and someone left to try.
+    is_searching: bool,
+}
+
+/// Runs until the peer shuts down.
+pub(crate) async fn keep_company(peer: Peer) {
+    let (mut company, mut next_housekeeping) = (Company::default(), Instant::now());
+    while !peer.state().is_shutting_down {
+        if Instant::now() >= next_housekeeping && !peer.state().is_manual {
+            next_housekeeping = Instant::now() + HOUSEKEEPING;
+            peer.announce_addresses();
+            let saver = peer.clone();
+            tokio::task::spawn_blocking(move || saver.save_addresses());
+        }
+        let (unloaded, chosen) = company.review(&mut peer.state(), peer.key());
+        if let Some(id) = unloaded {
+            _ = peer.background_worker(id).await;
+        }
+        for key in chosen {
+            tokio::spawn(visit(peer.clone(), key));
+        }
+        sleep(PAUSE).await;
+        _ = timeout(
+            if company.is_searching { REVIEW.0 } else { REVIEW.1 },
+            peer.0.partners_changed.notified(),
+        )
+        .await;
+    }
+}
+
+impl Company {
+    /// Returns a dossier that must be loaded to learn its members, and the peers to visit.
+    fn review(&mut self, state: &mut State, me: Key) -> (Option<OpId>, BTreeSet<Key>) {
+        close_unused_connections(state);
+        self.is_searching = false;
+        if state.is_manual {
+            return (None, BTreeSet::new());
+        }
+        let mut slots = Vec::from_iter(&state.dossiers);
+        slots.sort_by_key(|(id, _)| state.focus != Some(**id));
+        let under_way =
+            state.contacts.values().filter(|contact| contact.dialling_since.is_some()).count();
+        let (mut unloaded, mut chosen) = (None, BTreeSet::new());
+        for (&id, slot) in slots {
+            match &slot.summary {
+                Some(summary) => {
+                    let room = limits::DIALS.saturating_sub(under_way + chosen.len());
+                    let picks = self.choose(state, slot, summary, &chosen, me);
+                    chosen.extend(picks.into_iter().take(room));
+                }
+                None if slot.open_worker().is_none() => unloaded = unloaded.or(Some(id)),
+                None => {}
+            }
+        }
+        for &key in &chosen {
+            state.contacts.entry(key).or_default().dialling_since = Some(Instant::now());
+        }
+        (unloaded, chosen)
+    }
+
+    fn choose(
+        &mut self,
+        state: &State,
+        slot: &Slot,
+        summary: &Summary,
+        chosen: &BTreeSet<Key>,
+        me: Key,
+    ) -> Vec<Key> {
+        let ours = || {
+            slot.streams.iter().filter(|(key, stream)| stream.is_ours && summary.is_member(**key))
+        };
+        // A partner is dropped only once its replacement has had time to prove itself.
+        let settled = Vec::from_iter(
+            ours()
+                .map(|(_, stream)| stream)
+                .filter(|stream| stream.since.elapsed() > limits::ROTATION.0),
+        );
+        if settled.len() > limits::PARTNERS && slot.open_worker().is_some() {
+            settled.iter().min_by_key(|stream| stream.since).inspect(|oldest| oldest.close());
+        }
+
+        let is_promising = |key: &&Key| {
+            let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
+            chosen.contains(key) || since.is_some_and(|since| since.elapsed() < limits::DIAL_HOPE)
+        };
+        let missing = limits::PARTNERS.saturating_sub(ours().count());
+        let rotates = self.is_time_to_rotate(summary.id, slot.open_worker().is_some());
+        if (missing == 0 || slot.streams.len() >= limits::ENOUGH_STREAMS) && !rotates {
+            return Vec::new();
+        }
+        let wanted = missing
+            .saturating_sub(summary.members.iter().filter(is_promising).count())
+            .max(rotates.into());
+        let is_findable = |key: &Key| {
+            *key != me
+                && !slot.streams.contains_key(key)
+                && (state.has_relay || state.book.knows(*key))
+        };
+        let findable = Vec::from_iter(summary.named.iter().copied().filter(is_findable));
+        self.is_searching |= findable
+            .iter()
+            .any(|&key| summary.is_member(key) && !is_long_absent(state.contacts.get(&key)));
+
+        let draw = |members: bool, count| {
+            let is_due = |key: &Key| {
+                summary.is_member(*key) == members && is_due(state.contacts.get(key), members)
+            };
+            findable.iter().copied().filter(is_due).choose_multiple(&mut rand::rng(), count)
+        };
+        // A former member may bring the other half of a duel, so one is tried when members run out.
+        let mut picks = draw(true, wanted);
+        if picks.len() < wanted || (rotates && rand::rng().random_ratio(1, 8)) {
+            picks.extend(draw(false, 1));
+        }
+        picks
+    }
+
+    fn is_time_to_rotate(&mut self, id: OpId, is_open: bool) -> bool {
+        let period = if is_open { limits::ROTATION.0 } else { limits::ROTATION.1 };
+        // Peers that started together must not rotate together.
+        let next = || Instant::now() + period.mul_f64(rand::rng().random_range(0.5..1.5));
+        let due = self.rotations.entry(id).or_insert_with(next);
+        let is_due = *due <= Instant::now();
+        if is_due || *due > Instant::now() + 2 * period {
+            *due = next();
+        }
+        is_due
+    }
+}
+
+fn is_long_absent(contact: Option<&Contact>) -> bool {
+    contact
+        .and_then(|contact| contact.failures)
+        .is_some_and(|(count, _)| count >= limits::LONG_ABSENCE.0)
+}
+
+fn is_due(contact: Option<&Contact>, is_member: bool) -> bool {
+    let Some(Contact { dialling_since, failures, .. }) = contact else { return true };
+    let longest = if is_member && !is_long_absent(contact) {
+        limits::RETRY.1
+    } else {
+        limits::LONG_ABSENCE.1
+    };
+    let has_waited = |(count, last): (u32, Instant)| {
+        last.elapsed() >= longest.min(limits::RETRY.0 * (1 << count.min(10)))
+    };
+    dialling_since.is_none() && failures.is_none_or(has_waited)
+}
+
+fn close_unused_connections(state: &mut State) {
+    let used = BTreeSet::from_iter(
+        state.dossiers.values().flat_map(|slot| slot.streams.values().map(|stream| stream.link)),
+    );
+    for contact in state.contacts.values_mut().filter(|contact| contact.dialling_since.is_none()) {
+        contact.close("unused", |link| {
+            !used.contains(&link.since) && link.since.elapsed() > limits::UNUSED_CONNECTION
+        });
+    }
+}
+
+async fn visit(peer: Peer, key: Key) {
+    let connected = peer.connect(key).await;
+    if let Ok(link) = &connected {
+        peer.open_shared_streams(link, key);
+        // Until the streams have registered, this peer must not be drawn again.
+        sleep(PAUSE).await;
+    }
+    let mut state = peer.state();
+    let contact = state.contacts.entry(key).or_default();
+    contact.dialling_since = None;
+    if connected.is_err() {
+        contact.fail();
+    }
+    peer.reconsider_partners();
+}
+
+impl Peer {
+    /// Opens a stream for each dossier that is shared with a connected peer and has none to it yet.
+    pub(crate) fn open_shared_streams(&self, link: &crate::network::Link, key: Key) {
+        let state = self.state();
+        let mut slots = Vec::from_iter(
+            state.dossiers.iter().filter(|(_, slot)| !slot.streams.contains_key(&key)),
+        );
+        slots.sort_by_key(|(id, _)| state.focus != Some(**id));
+        for (&id, summary) in slots.into_iter().map(|(id, slot)| (id, slot.summary.clone())) {
+            let (peer, link) = (self.clone(), link.clone());
+            tokio::spawn(async move {
+                let is_shared = match summary {
+                    Some(summary) => summary.names(key),
+                    None => {
+                        peer.background_worker(id).await.is_ok()
+                            && peer
+                                .with(id, move |open| open.summary().names(key))
+                                .await
+                                .unwrap_or(false)
+                    }
+                };
+                if is_shared {
+                    stream::open(peer.clone(), link, id, Opening::Chosen).await;
+                    // However it ended, opening another at once could become a busy loop.
+                    peer.state().contacts.entry(key).or_default().fail();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! A peer and its dossiers, which open on demand and close when idle.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    time::{Instant, SystemTime, UNIX_EPOCH},
+};
+
+use tideline_core::{Charter, Dossier, Key, Op, OpId, Refusal, Signer};
+use tideline_net::Endpoint;
+use tideline_store::{Durability, LockedHome};
+use tideline_sync::Millis;
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
+
+use crate::{
+    Error, OpenDossier, Summary,
+    addresses::AddressBook,
+    limits,
+    network::Contact,
+    stream::Stream,
+    worker::{Job, Urgency, Worker},
+};
+
+const ADDRESSES: &str = "addresses";
+const FOCUS: &str = "focus";
+
+/// One person's Tideline on one device. Clones are the same peer.
+#[derive(Clone)]
+pub struct Peer(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    home: LockedHome,
+    pub seed: [u8; 32],
+    signer: Signer,
+    started: Instant,
+    state: Mutex<State>,
+    pub endpoint: OnceLock<Endpoint>,
+    loads: Arc<Semaphore>,
+    pub partners_changed: Notify,
+    /// Changes whenever a dossier begins to open, which streams of closed dossiers wait for.
+    pub openings: watch::Sender<()>,
+}
+
+/// All that tasks share. It is never held across I/O.
+#[derive(Default)]
+pub(crate) struct State {
+    pub dossiers: BTreeMap<OpId, Slot>,
+    pub contacts: BTreeMap<Key, Contact>,
+    pub book: AddressBook,
+    pub focus: Option<OpId>,
+    pub is_manual: bool,
+    /// Whether peers can be dialled by key alone.
+    pub has_relay: bool,
+    pub is_shutting_down: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Slot {
+    /// Absent until the dossier has been loaded, if it was not closed properly.
+    pub summary: Option<Arc<Summary>>,
+    worker: Option<Worker>,
+    pub streams: BTreeMap<Key, Stream>,
+}
+
+impl Slot {
+    pub fn open_worker(&self) -> Option<&Worker> {
+        self.worker.as_ref().filter(|worker| !worker.is_stopping())
+    }
+
+    /// Its summary, if it is closed and so nothing can be changing that.
+    pub fn dormant(&self) -> Option<Arc<Summary>> {
+        self.summary.clone().filter(|summary| self.worker.is_none() && summary.complete)
+    }
+}
+
+impl State {
+    pub fn summary(&self, id: OpId) -> Option<Arc<Summary>> {
+        self.dossiers.get(&id)?.summary.clone()
+    }
+}
+
+impl Peer {
+    /// Takes over a home. The peer is offline, and no dossier is loaded yet.
+    pub fn open(home: LockedHome) -> Result<Self, Error> {
+        let seed = home.seed()?;
+        let slot =
+            |id| (id, Slot { summary: Summary::load(&home, id).map(Arc::new), ..Slot::default() });
+        let dossiers = home.dossiers()?.into_iter().map(OpId).map(slot).collect();
+        let book =
+            home.records().get(ADDRESSES)?.and_then(|bytes| AddressBook::decode(&bytes).ok());
+        Ok(Self(Arc::new(Shared {
+            state: Mutex::new(State {
+                dossiers,
+                book: book.unwrap_or_default(),
+                ..State::default()
+            }),
+            signer: Signer::from_seed(seed),
+            seed,
+            home,
+            started: Instant::now(),
+            endpoint: OnceLock::new(),
+            loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
+            partners_changed: Notify::new(),
+            openings: watch::Sender::new(()),
+        })))
+    }
+
+    /// Its public key.
+    pub fn key(&self) -> Key {
+        self.0.signer.key()
+    }
+
+    /// Its secret key.
+    pub fn signer(&self) -> &Signer {
+        &self.0.signer
+    }
+
+    /// Its home.
+    pub fn home(&self) -> &LockedHome {
+        &self.0.home
+    }
+
+    /// The ids of its dossiers.
+    pub fn dossiers(&self) -> Vec<OpId> {
+        let ids = Vec::from_iter(self.state().dossiers.keys().copied());
+        ids.into_iter().filter(|id| self.home().log_path(&id.0).exists()).collect()
+    }
+
+    /// Every dossier at a glance. This loads only those that were not closed properly.
+    pub async fn summaries(&self) -> Result<Vec<Summary>, Error> {
+        let mut summaries = Vec::new();
+        for id in self.dossiers() {
+            let dormant = self.state().dossiers.get(&id).and_then(Slot::dormant);
+            summaries.push(match dormant {
+                Some(summary) => Summary::clone(&summary),
+                None => self.with(id, |open| open.summary()).await?,
+            });
+        }
+        Ok(summaries)
+    }
+
+    /// Makes a dossier. The charter's first admin must be this peer.
+    pub async fn create(&self, charter: Charter) -> Result<OpId, Error> {
+        let dossier = Dossier::create(charter, self.signer(), unix_seconds())?;
+        let block = dossier.graph().block(Op(0)..Op(1)).ok_or(Refusal::Unproven)?;
+        self.expect(dossier.id());
+        self.with(dossier.id(), move |open| open.import(&block.pack).map(|_| open.complete()))
+            .await??;
+        Ok(dossier.id())
+    }
+
+    /// Makes room for a dossier that is about to be imported. If nothing is, nothing is kept.
+    pub fn expect(&self, id: OpId) {
+        self.state().dossiers.entry(id).or_default();
+    }
+
+    /// Runs `work` with a dossier to itself, on that dossier's thread, loading it if need be.
+    pub async fn with<T: Send + 'static>(
+        &self,
+        id: OpId,
+        work: impl FnOnce(&mut OpenDossier) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let mut work = Some(work);
+        self.until(id, move |open| work.take().map(|work| work(open))).await
+    }
+
+    /// Runs `check` now and after everything that happens to a dossier, until it gives an answer or
+    /// this future is dropped.
+    pub async fn until<T: Send + 'static>(
+        &self,
+        id: OpId,
+        mut check: impl FnMut(&mut OpenDossier) -> Option<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (answer, answered) = oneshot::channel();
+        let mut answer = Some(answer);
+        let mut job: Job = Box::new(move |open| {
+            let outcome = open.map(&mut check).transpose();
+            match (outcome, answer.take()) {
+                (Some(outcome), Some(answer)) => _ = answer.send(outcome),
+                (None, Some(waiting)) if !waiting.is_closed() => answer = Some(waiting),
+                _ => {}
+            }
+            answer.is_none()
+        });
+        while let Err(returned) = self.worker(id, ())?.submit(Urgency::User, job) {
+            job = returned;
+        }
+        answered.await.unwrap_or(Err(Error::ShuttingDown))
+    }
+
+    /// The user is looking at this dossier: it is loaded now, kept open, synced first, and loaded
+    /// ahead of time by [`Peer::resume`].
+    pub fn focus(&self, id: OpId) -> Result<(), Error> {
+        self.worker(id, ())?;
+        if self.state().focus.replace(id) != Some(id) {
+            _ = self.home().records().put(FOCUS, &id.0, Durability::Cache);
+        }
+        Ok(())
+    }
+
+    /// Starts loading the dossier that the user last looked at.
+    pub fn resume(&self) {
+        let last = self.home().records().get(FOCUS).ok().flatten();
+        if let Some(id) = last.and_then(|bytes| bytes.try_into().ok()) {
+            _ = self.worker(OpId(id), ());
+        }
+    }
+
+    /// Closes every connection and dossier. Nothing is lost by not calling this, only time.
+    pub async fn shut_down(&self) {
+        let workers = {
+            let mut state = self.state();
+            state.is_shutting_down = true;
+            Vec::from_iter(state.dossiers.values().filter_map(|slot| slot.worker.clone()))
+        };
+        self.reconsider_partners();
+        workers.iter().for_each(Worker::stop);
+        if let Some(endpoint) = self.0.endpoint.get() {
+            endpoint.close().await;
+        }
+        self.save_addresses();
+        for worker in workers {
+            worker.stopped().await;
+        }
+    }
+
+    /// The thread of a dossier, started if need be. `permit` is held while it loads.
+    pub(crate) fn worker(&self, id: OpId, permit: impl Send + 'static) -> Result<Worker, Error> {
+        let mut state = self.state();
+        if state.is_shutting_down {
+            return Err(Error::ShuttingDown);
+        }
+        let slot = state.dossiers.get_mut(&id).ok_or(Error::UnknownDossier(id))?;
+        if let Some(worker) = slot.open_worker() {
+            return Ok(worker.clone());
+        }
+        let worker = Worker::start(self.clone(), id, slot.worker.take(), permit);
+        slot.worker = Some(worker.clone());
+        self.0.openings.send_replace(());
+        Ok(worker)
+    }
+
+    /// As [`Peer::worker`], but waits its turn, so that many stale dossiers do not slow the user's.
+    pub(crate) async fn background_worker(&self, id: OpId) -> Result<Worker, Error> {
+        let is_open = self.state().dossiers.get(&id).and_then(Slot::open_worker).is_some();
+        let permit = if is_open { None } else { self.0.loads.clone().acquire_owned().await.ok() };
+        self.worker(id, permit)
+    }
+
+    pub(crate) fn set_summary(&self, summary: Summary) {
+        let id = summary.id;
+        self.state().dossiers.entry(id).or_default().summary = Some(Arc::new(summary));
+        self.reconsider_partners();
+    }
+
+    /// A dossier's thread has closed it.
+    pub(crate) fn closed(&self, summary: Summary, has_log: bool) {
+        let (id, mut state) = (summary.id, self.state());
+        let Some(slot) = state.dossiers.get_mut(&id).filter(|slot| slot.open_worker().is_none())
+        else {
+            return;
+        };
+        (slot.summary, slot.worker) = (Some(Arc::new(summary)), None);
+        if !has_log {
+            state.dossiers.remove(&id);
+        }
+    }
+
+    pub(crate) fn save_addresses(&self) {
+        let unsaved = {
+            let book = &mut self.state().book;
+            std::mem::take(&mut book.is_unsaved).then(|| book.encode())
+        };
+        if let Some(Err(error)) =
+            unsaved.map(|bytes| self.home().records().put(ADDRESSES, &bytes, Durability::Cache))
+        {
+            tracing::debug!(%error, "addresses could not be saved");
+        }
+    }
+
+    pub(crate) fn reconsider_partners(&self) {
+        self.0.partners_changed.notify_one();
+    }
+
+    pub(crate) fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn now(&self) -> Millis {
+        self.0.started.elapsed().as_millis() as Millis
+    }
+}
+
+pub(crate) fn unix_seconds() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs() as u32)
+}

@@ -1,0 +1,169 @@
+//! Syncs that the user asks for, and waits on.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use tideline_core::{Key, OpId};
+use tideline_sync::{Decline, Opening, Progress};
+use tokio::{sync::Notify, task::JoinSet, time::timeout};
+
+use crate::{
+    Error, OpenDossier, Peer, Ticket, limits,
+    stream::{self, Ending},
+};
+
+/// Told how a sync is going, on the dossier's thread.
+type Observer = Arc<dyn Fn(&Progress) + Send + Sync>;
+
+impl Peer {
+    /// Syncs a dossier with a peer, and returns once each has stored all that the other had for it.
+    /// For a dossier that is not here, this fetches a first copy. The two then stay connected, and
+    /// sync their other common dossiers too.
+    pub async fn sync(
+        &self,
+        id: OpId,
+        key: Key,
+        addresses: &[SocketAddr],
+        observe: impl Fn(&Progress) + Send + Sync + 'static,
+    ) -> Result<Progress, Error> {
+        self.expect(id);
+        // The dossier loads while the handshake is under way.
+        let worker = self.worker(id, ())?;
+        self.redirect(key, addresses);
+        let observe: Observer = Arc::new(observe);
+        let mut outcome = Err(Error::Interrupted);
+        for _ in 0..limits::SYNC_ATTEMPTS {
+            outcome = self.sync_once(id, key, observe.clone()).await;
+            if !matches!(outcome, Err(Error::Interrupted | Error::NotShared)) {
+                break;
+            }
+        }
+        if outcome.is_err() && !self.dossiers().contains(&id) {
+            worker.stop();
+            worker.stopped().await;
+        }
+        outcome
+    }
+
+    /// Fetches a first copy from whichever peer on a ticket can give one.
+    pub async fn join(
+        &self,
+        ticket: &Ticket,
+        observe: impl Fn(&Progress) + Send + Sync + 'static,
+    ) -> Result<OpId, Error> {
+        let (mut dials, observe) = (JoinSet::new(), Arc::new(observe));
+        for (key, addresses) in ticket.peers.iter().filter(|(key, _)| *key != self.key()).cloned() {
+            self.redirect(key, &addresses);
+            let peer = self.clone();
+            dials.spawn(async move { peer.connect(key).await.map(|_| key) });
+        }
+        let mut failure = None;
+        while let Some(Ok(dialled)) = dials.join_next().await {
+            let observe = observe.clone();
+            let copied = async {
+                self.sync(ticket.dossier, dialled?, &[], move |progress| observe(progress)).await?;
+                self.with(ticket.dossier, |open| open.is_complete())
+                    .await?
+                    .then_some(())
+                    .ok_or(Error::NotShared)
+            };
+            match copied.await {
+                Ok(()) => return Ok(ticket.dossier),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        Err(failure.unwrap_or(Error::NotShared))
+    }
+
+    /// A ticket to a dossier, naming this peer and members that it is connected to.
+    pub fn ticket(&self, id: OpId) -> Ticket {
+        let mut peers = vec![(self.key(), self.addresses())];
+        let state = self.state();
+        if let Some(slot) = state.dossiers.get(&id) {
+            let is_member =
+                |key: &&Key| slot.summary.as_ref().is_some_and(|summary| summary.is_member(**key));
+            let others = slot.streams.keys().filter(is_member).take(Ticket::PEERS - 1);
+            peers.extend(others.map(|&key| (key, state.book.of(key))));
+        }
+        Ticket { dossier: id, peers }
+    }
+
+    /// Believes the user about where a peer is, over a connection that leads elsewhere.
+    fn redirect(&self, key: Key, addresses: &[SocketAddr]) {
+        let mut state = self.state();
+        state.book.hint(key, addresses);
+        let leads_elsewhere =
+            |address: SocketAddr| !addresses.is_empty() && !addresses.contains(&address);
+        let mut has_moved = false;
+        state.contacts.entry(key).or_default().close("redialling", |link| {
+            let is_stale = link.connection.remote_address().is_some_and(leads_elsewhere);
+            has_moved |= is_stale;
+            is_stale
+        });
+        for slot in state.dossiers.values_mut().filter(|_| has_moved) {
+            slot.streams.remove(&key).inspect(stream::Stream::close);
+        }
+    }
+
+    async fn sync_once(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
+        let link = self.connect(key).await?;
+        let has_stream =
+            self.state().dossiers.get(&id).is_some_and(|slot| slot.streams.contains_key(&key));
+        // A session left over from an earlier stream must not be mistaken for the new one.
+        self.with(id, move |open| {
+            let now = open.peer.now();
+            if has_stream {
+                open.replica.resync(key, now);
+            } else if open.outlets.remove(&key).inspect(|outlet| outlet.close()).is_some() {
+                open.replica.detach(key, now);
+            }
+        })
+        .await?;
+        let stream = (!has_stream).then(|| {
+            tokio::spawn(stream::open(self.clone(), link.clone(), id, Opening::Requested))
+        });
+        let ending = async {
+            match stream {
+                Some(stream) => stream.await.unwrap_or(Ending::Other),
+                None => {
+                    link.connection.closed().await;
+                    Ending::Other
+                }
+            }
+        };
+        let progress = tokio::select! {
+            biased;
+            progress = self.caught_up(id, key, observe) => progress?,
+            ending = ending => return Err(if ending == Ending::Unanswered { Error::NotShared } else { Error::Interrupted }),
+        };
+        self.open_shared_streams(&link, key);
+        Ok(progress)
+    }
+
+    async fn caught_up(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
+        let (moved, mut last) = (Arc::new(Notify::new()), None::<Progress>);
+        let has_moved = moved.clone();
+        let check = move |open: &mut OpenDossier| {
+            let Some(progress) = open.replica.progress(key) else {
+                return last.is_some().then_some(Err(Error::Interrupted));
+            };
+            if last.as_ref() != Some(&progress) {
+                observe(&progress);
+                has_moved.notify_one();
+            }
+            let declines = [progress.declined_by_us, progress.declined_by_them];
+            let is_done = progress.is_caught_up && !declines.contains(&Some(Decline::Rate));
+            let outcome = if declines.contains(&Some(Decline::Disk)) {
+                Some(Err(Error::Stuck(Decline::Disk)))
+            } else {
+                is_done.then(|| Ok(progress.clone()))
+            };
+            last = Some(progress);
+            outcome
+        };
+        let stalled = async { while timeout(limits::STALL, moved.notified()).await.is_ok() {} };
+        tokio::select! {
+            outcome = self.until(id, check) => outcome?,
+            () = stalled => Err(Error::Interrupted),
+        }
+    }
+}

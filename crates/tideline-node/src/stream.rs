@@ -1,0 +1,337 @@
+//! One dossier's stream to one peer. While the dossier is closed and both digests agree, the stream
+//! is *parked*: it stays open and costs nothing, and news from either side wakes the dossier.
+
+use std::time::{Duration, Instant};
+
+use tideline_core::{Key, OpId};
+use tideline_net::{FrameReceiver, FrameSender};
+use tideline_sync::{
+    Hello, Incoming, Message, Millis, Notice, Opening,
+    limits::{FRAME_BYTES, HELLO_BYTES},
+};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, sleep_until, timeout},
+};
+
+use crate::{
+    OpenDossier, Peer, gossip::Gossip, limits, network::Link, outlet::Outlet, peer::Slot,
+    worker::Worker,
+};
+
+/// A stream, as the rest of the peer knows it.
+pub(crate) struct Stream {
+    outlet: Outlet,
+    /// Whether we opened it.
+    pub is_ours: bool,
+    pub since: Instant,
+    /// The identity of its connection.
+    pub link: Instant,
+}
+
+impl Stream {
+    pub fn close(&self) {
+        self.outlet.close();
+    }
+}
+
+/// How a stream ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// The peer ended it without a word.
+    Unanswered,
+    Other,
+}
+
+/// Opens a stream, and runs it to its end.
+pub(crate) async fn open(peer: Peer, link: Link, dossier: OpId, opening: Opening) -> Ending {
+    let Ok((sender, receiver)) = link.connection.open_stream().await else { return Ending::Other };
+    Task::run(peer, link, dossier, (sender, receiver), opening, None).await
+}
+
+/// Answers a stream that a peer opened, and runs it to its end.
+pub(crate) async fn answer(
+    peer: Peer,
+    link: Link,
+    (sender, mut receiver): (FrameSender, FrameReceiver),
+) {
+    let Ok(Ok(Some(frame))) = timeout(limits::HELLO_PATIENCE, receiver.receive(HELLO_BYTES)).await
+    else {
+        return;
+    };
+    let refusal = sleep(limits::REFUSAL_DELAY);
+    match Hello::decode(&frame) {
+        Ok(hello) if is_heard(&peer, Key(link.connection.remote_key()), &hello).await => {
+            peer.adopt(&link);
+            Task::run(
+                peer,
+                link,
+                hello.dossier,
+                (sender, receiver),
+                Opening::Accepted,
+                Some(frame),
+            )
+            .await;
+        }
+        _ => refusal.await,
+    }
+}
+
+/// Turns strangers away without troubling, or loading, the dossier.
+async fn is_heard(peer: &Peer, remote: Key, hello: &Hello) -> bool {
+    let Some(summary) = peer.state().dossiers.get(&hello.dossier).map(|slot| slot.summary.clone())
+    else {
+        return false;
+    };
+    if summary.as_ref().is_some_and(|summary| summary.names(remote))
+        || Notice::chain_names(hello.dossier, &hello.credentials, remote)
+    {
+        return true;
+    }
+    summary.is_none()
+        && peer.with(hello.dossier, move |open| open.summary().names(remote)).await.unwrap_or(false)
+}
+
+struct Task {
+    peer: Peer,
+    dossier: OpId,
+    remote: Key,
+    round_trip: Millis,
+    receiver: FrameReceiver,
+    outlet: Outlet,
+    gossip: Gossip,
+    /// When to offer addresses, until that has been done.
+    gossip_at: Option<Instant>,
+    has_heard: bool,
+    has_ended_cleanly: bool,
+    worker: Option<Worker>,
+}
+
+impl Task {
+    async fn run(
+        peer: Peer,
+        link: Link,
+        dossier: OpId,
+        (sender, receiver): (FrameSender, FrameReceiver),
+        opening: Opening,
+        hello: Option<Vec<u8>>,
+    ) -> Ending {
+        sender.set_priority(
+            (opening == Opening::Requested || peer.state().focus == Some(dossier)).into(),
+        );
+        let (remote, (outlet, writing)) = (Key(link.connection.remote_key()), Outlet::new(sender));
+        let mut task = Self {
+            gossip: Gossip::new(peer.clone(), dossier, remote),
+            gossip_at: Some(Instant::now() + limits::GOSSIP_DELAY),
+            round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
+            outlet: outlet.clone(),
+            has_heard: hello.is_some(),
+            has_ended_cleanly: false,
+            worker: None,
+            peer,
+            dossier,
+            remote,
+            receiver,
+        };
+        if task.register(&link, opening != Opening::Accepted) {
+            // The reader learns how the peer ended the stream, so a failed write does not end it.
+            let writing = async { (writing.await, sleep(limits::REFUSAL_DELAY).await) };
+            tokio::select! {
+                _ = task.converse(opening, hello) => {}
+                _ = writing => {}
+                () = outlet.closed() => {}
+            }
+        }
+        if task.has_ended_cleanly && !task.has_heard { Ending::Unanswered } else { Ending::Other }
+    }
+
+    /// Makes this the one stream to its peer about its dossier, unless another has the better claim.
+    fn register(&self, link: &Link, is_ours: bool) -> bool {
+        let mut state = self.peer.state();
+        let Some(slot) = state.dossiers.get_mut(&self.dossier) else { return false };
+        if let Some(other) = slot.streams.get(&self.remote) {
+            // If both sides open one at once, both keep that of the lower key.
+            let crossing = limits::CROSSING + Duration::from_millis(2 * self.round_trip);
+            if other.is_ours != is_ours
+                && other.since.elapsed() < crossing
+                && other.is_ours == (self.peer.key() < self.remote)
+            {
+                return false;
+            }
+            other.close();
+        }
+        let stream = Stream {
+            outlet: self.outlet.clone(),
+            is_ours,
+            since: Instant::now(),
+            link: link.since,
+        };
+        slot.streams.insert(self.remote, stream);
+        true
+    }
+
+    async fn converse(&mut self, opening: Opening, hello: Option<Vec<u8>>) -> Option<()> {
+        let (opening, unhandled) =
+            match self.dormant_hello(hello.as_deref()).filter(|_| opening != Opening::Requested) {
+                Some(ours) => (Opening::Woken, self.park(ours, hello).await?),
+                None => (opening, hello),
+            };
+        let worker = self.peer.background_worker(self.dossier).await.ok()?;
+        let (remote, outlet, round_trip) = (self.remote, self.outlet.clone(), self.round_trip);
+        worker.post(move |open| {
+            open.outlets.insert(remote, outlet).inspect(Outlet::close);
+            open.replica.attach(remote, opening, round_trip, open.peer.now());
+        });
+        self.worker = Some(worker.clone());
+        let outlet = self.outlet.clone();
+        let refilling = async {
+            loop {
+                outlet.room_again().await;
+                worker.post(|_| {});
+            }
+        };
+        tokio::select! {
+            ending = self.relay_frames(&worker, unhandled) => ending,
+            () = worker.clone().stopped() => None,
+            never = refilling => never,
+        }
+    }
+
+    /// What to say without loading the dossier, if it is closed and nothing calls for opening it.
+    fn dormant_hello(&self, theirs: Option<&[u8]>) -> Option<Hello> {
+        let summary = self.peer.state().dossiers.get(&self.dossier).and_then(Slot::dormant)?;
+        let agrees = theirs.is_none_or(|frame| {
+            Hello::decode(frame).is_ok_and(|hello| hello.digest == summary.hello.digest)
+        });
+        (agrees && summary.is_member(self.remote)).then(|| summary.hello.clone())
+    }
+
+    /// Waits until either side has news, and returns the frame that brought it, if one did.
+    async fn park(&mut self, ours: Hello, theirs: Option<Vec<u8>>) -> Option<Option<Vec<u8>>> {
+        let mut openings = self.peer.0.openings.subscribe();
+        self.outlet.send(Message::Hello(ours));
+        if theirs.is_none() {
+            let reply = Hello::decode(&self.next_frame(HELLO_BYTES).await?).ok()?;
+            (reply.dossier == self.dossier).then_some(())?;
+        }
+        while self.peer.state().dossiers.get(&self.dossier)?.dormant().is_some() {
+            tokio::select! {
+                _ = openings.changed() => {}
+                frame = self.next_frame(FRAME_BYTES) => match frame? {
+                    frame if Message::can_be_ignored_while_dormant(&frame) => {}
+                    frame => return Some(Some(frame)),
+                }
+            }
+        }
+        Some(None)
+    }
+
+    /// Checks each frame while the dossier's thread is still busy with the one before.
+    async fn relay_frames(
+        &mut self,
+        worker: &Worker,
+        mut unhandled: Option<Vec<u8>>,
+    ) -> Option<()> {
+        let mut handled = None::<oneshot::Receiver<Option<Millis>>>;
+        loop {
+            let frame = match unhandled.take() {
+                Some(frame) => frame,
+                None => {
+                    self.next_frame(if self.has_heard { FRAME_BYTES } else { HELLO_BYTES }).await?
+                }
+            };
+            let (dossier, remote, outlet) = (self.dossier, self.remote, self.outlet.clone());
+            let checked = if frame.len() < limits::HEAVY_FRAME_BYTES {
+                Incoming::check(dossier, &frame)
+            } else {
+                tokio::task::spawn_blocking(move || Incoming::check(dossier, &frame)).await.ok()?
+            };
+            let (done, is_done) = oneshot::channel();
+            let deaf_until = match handled.replace(is_done) {
+                Some(earlier) => earlier.await.ok()?,
+                None => None,
+            };
+            if let Some(until) = deaf_until {
+                sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
+            }
+            worker.post(move |open| {
+                _ = open.hear(remote, &outlet, checked).map(|deaf_until| done.send(deaf_until))
+            });
+        }
+    }
+
+    /// The next frame of the sync protocol. Gossip is dealt with on the way. Cancel-safe.
+    async fn next_frame(&mut self, limit_bytes: usize) -> Option<Vec<u8>> {
+        loop {
+            let gossip_at = self.gossip_at.filter(|_| self.has_heard);
+            let received = tokio::select! {
+                received = self.receiver.receive(limit_bytes) => received.ok()?,
+                () = sleep_until(gossip_at.unwrap_or_else(Instant::now).into()), if gossip_at.is_some() => {
+                    self.gossip_at = None;
+                    self.gossip.offer(false).into_iter().for_each(|frame| self.outlet.send_frame(frame));
+                    continue;
+                }
+                () = sleep(limits::HELLO_PATIENCE), if !self.has_heard => return None,
+            };
+            self.has_ended_cleanly = received.is_none();
+            let frame = received?;
+            if !std::mem::replace(&mut self.has_heard, true) {
+                self.peer.state().contacts.entry(self.remote).or_default().failures = None;
+            } else if Gossip::is_gossip(&frame) {
+                self.gossip
+                    .hear(&frame)
+                    .ok()?
+                    .into_iter()
+                    .for_each(|answer| self.outlet.send_frame(answer));
+                continue;
+            }
+            return Some(frame);
+        }
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        let (remote, outlet) = (self.remote, self.outlet.clone());
+        if let Some(slot) = self.peer.state().dossiers.get_mut(&self.dossier)
+            && slot.streams.get(&remote).is_some_and(|stream| stream.outlet.is(&outlet))
+        {
+            slot.streams.remove(&remote);
+        }
+        if let Some(worker) = &self.worker {
+            worker.post(move |open| open.hang_up(remote, &outlet));
+        }
+        self.peer.reconsider_partners();
+    }
+}
+
+impl OpenDossier {
+    /// Handles a frame, and says when to read the next; or ends the stream.
+    fn hear(
+        &mut self,
+        remote: Key,
+        outlet: &Outlet,
+        checked: Result<Incoming, tideline_core::Refusal>,
+    ) -> Option<Option<Millis>> {
+        self.outlets.get(&remote).filter(|current| current.is(outlet))?;
+        let now = self.peer.now();
+        let frame = checked.inspect_err(|_| self.replica.handle_bad_frame(remote, now));
+        if let Err(violation) = frame
+            .map_err(Into::into)
+            .and_then(|frame| self.replica.handle_frame(remote, frame, now))
+        {
+            tracing::info!(peer = ?remote, %violation, "a stream was closed");
+            self.hang_up(remote, outlet);
+            return None;
+        }
+        Some(self.replica.deaf_until(remote, now))
+    }
+
+    fn hang_up(&mut self, remote: Key, outlet: &Outlet) {
+        outlet.close();
+        if self.outlets.get(&remote).is_some_and(|current| current.is(outlet)) {
+            self.outlets.remove(&remote);
+            self.replica.detach(remote, self.peer.now());
+        }
+    }
+}

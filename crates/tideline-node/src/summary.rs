@@ -1,0 +1,108 @@
+//! What is remembered of a closed dossier, so that it can be listed, and found to be in sync with a
+//! partner, without being loaded.
+
+use std::{path::Path, time::UNIX_EPOCH};
+
+use tideline_core::{
+    Key, Malformed, OpId, Role,
+    codec::{Put, Reader},
+};
+use tideline_store::{Durability, Home};
+use tideline_sync::{Disk, Hello, Message, Replica};
+
+const RECORD: &str = "summary";
+
+/// A dossier at a glance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Its id.
+    pub id: OpId,
+    /// Its name.
+    pub title: Option<String>,
+    /// This peer's role, unless it is no member.
+    pub role: Option<Role>,
+    /// How many operations are here.
+    pub operations: u32,
+    /// Whether the first copy is complete.
+    pub complete: bool,
+    /// The members, by key.
+    pub members: Vec<Key>,
+    /// Everyone whom a chain of admin grants has ever named, by key.
+    pub(crate) named: Vec<Key>,
+    pub(crate) hello: Hello,
+}
+
+impl Summary {
+    pub(crate) fn of<D: Disk>(replica: &Replica<D>, me: Key) -> Self {
+        let dossier = replica.dossier();
+        Self {
+            id: dossier.id(),
+            title: dossier.now().title().map(String::from),
+            role: dossier.roster().role(me),
+            operations: dossier.graph().end().0,
+            complete: replica.is_complete(),
+            members: dossier.roster().members().map(|(key, _)| key).collect(),
+            named: replica.named().collect(),
+            hello: Hello { dormant: true, ..replica.hello() },
+        }
+    }
+
+    /// Whether `key` is a member.
+    pub fn is_member(&self, key: Key) -> bool {
+        self.members.binary_search(&key).is_ok()
+    }
+
+    pub(crate) fn names(&self, key: Key) -> bool {
+        self.named.binary_search(&key).is_ok()
+    }
+
+    /// Saves it, once the log is closed.
+    pub(crate) fn save(&self, home: &Home) -> Result<(), tideline_store::Error> {
+        let mut out = Vec::new();
+        out.put_bytes(&stamp(&home.log_path(&self.id.0)));
+        out.put_bytes(&Message::Hello(self.hello.clone()).encode());
+        out.put_option(self.title.as_ref(), |title, out| out.put_bytes(title.as_bytes()));
+        out.put_option(self.role, |role, out| out.put_bytes(role.as_str().as_bytes()));
+        out.put_number(self.operations);
+        out.put_byte(self.complete.into());
+        for keys in [&self.members, &self.named] {
+            out.put_list(keys, |key, out| out.put(&key.0));
+        }
+        home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
+    }
+
+    /// Reads it back, unless the log has been touched since: a stale digest could pass for being in
+    /// sync while saved edits went unsent.
+    pub(crate) fn load(home: &Home, id: OpId) -> Option<Self> {
+        let bytes = home.dossier_records(&id.0).get(RECORD).ok()??;
+        let from = &mut Reader::new(&bytes);
+        let is_current = from.bytes(usize::MAX, "a stamp").ok()? == stamp(&home.log_path(&id.0));
+        is_current.then(|| Self::decode(id, from).ok())?
+    }
+
+    fn decode(id: OpId, from: &mut Reader) -> Result<Self, Malformed> {
+        const WHAT: &str = "a summary";
+        Ok(Self {
+            id,
+            hello: Hello::decode(from.bytes(usize::MAX, WHAT)?)?,
+            title: from.option(|from| from.text(usize::MAX, WHAT).map(String::from))?,
+            role: from.option(|from| from.text(usize::MAX, WHAT)?.parse())?,
+            operations: from.number()?,
+            complete: from.flag()?,
+            members: from.list(usize::MAX, WHAT, Key::decode)?,
+            named: from.list(usize::MAX, WHAT, Key::decode)?,
+        })
+    }
+}
+
+/// The size and age of a log's file and of its write-ahead log.
+fn stamp(log: &Path) -> Vec<u8> {
+    let files = [log.to_owned(), log.with_extension("db-wal")];
+    let mut stamp = Vec::new();
+    for file in files.iter().filter_map(|path| path.metadata().ok()).filter(|file| file.len() > 0) {
+        let modified = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        stamp.put(&file.len().to_le_bytes());
+        stamp.put(&modified.unwrap_or_default().as_nanos().to_le_bytes());
+    }
+    stamp
+}

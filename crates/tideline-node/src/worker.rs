@@ -1,0 +1,245 @@
+//! The thread that owns one open dossier. It runs jobs one at a time, the user's first, and between
+//! them sends whatever has become sendable.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use tideline_core::OpId;
+use tokio::sync::watch;
+
+use crate::{Error, Event, OpenDossier, Peer, limits};
+
+/// Something to do with the dossier, or with the reason that it could not be loaded. If it returns
+/// false it is run again after every later job.
+pub(crate) type Job = Box<dyn FnMut(Result<&mut OpenDossier, Error>) -> bool + Send>;
+
+/// On whose behalf a job runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    User,
+    Network,
+}
+
+#[derive(Default)]
+struct Queue {
+    user: VecDeque<Job>,
+    network: VecDeque<Job>,
+    is_stopping: bool,
+}
+
+/// A handle to the thread.
+#[derive(Clone)]
+pub(crate) struct Worker {
+    queue: Arc<(Mutex<Queue>, Condvar)>,
+    /// Its sender is dropped when the thread has closed the log.
+    running: watch::Receiver<()>,
+}
+
+impl Worker {
+    /// Starts loading a dossier once `predecessor`, which may still be closing it, has finished.
+    pub fn start(
+        peer: Peer,
+        id: OpId,
+        predecessor: Option<Self>,
+        permit: impl Send + 'static,
+    ) -> Self {
+        let (is_running, running) = watch::channel(());
+        let worker = Self { queue: Arc::default(), running };
+        let (own, runtime) = (worker.clone(), tokio::runtime::Handle::current());
+        std::thread::spawn(move || {
+            let _until_closed = (StopOnExit(own.clone()), is_running);
+            if let Some(predecessor) = predecessor {
+                runtime.block_on(predecessor.stopped());
+            }
+            let loaded = OpenDossier::load(peer.clone(), id);
+            drop(permit);
+            match loaded {
+                Ok(open) => own.run(open),
+                Err(error) => own.fail(error, || OpenDossier::load(peer.clone(), id).err()),
+            }
+        });
+        worker
+    }
+
+    /// Queues a job, or gives it back if the dossier is closing.
+    pub fn submit(&self, urgency: Urgency, job: Job) -> Result<(), Job> {
+        let mut queue = self.queue();
+        match urgency {
+            _ if queue.is_stopping => return Err(job),
+            Urgency::User => queue.user.push_back(job),
+            Urgency::Network => queue.network.push_back(job),
+        }
+        self.queue.1.notify_one();
+        Ok(())
+    }
+
+    /// Runs `work` on the network's behalf, unless the dossier closes first.
+    pub fn post(&self, work: impl FnOnce(&mut OpenDossier) + Send + 'static) {
+        let mut work = Some(work);
+        let job = move |open: Result<&mut OpenDossier, Error>| {
+            open.ok().zip(work.take()).into_iter().for_each(|(open, work)| work(open));
+            true
+        };
+        _ = self.submit(Urgency::Network, Box::new(job));
+    }
+
+    /// Has the thread finish the jobs that it has, and close the dossier.
+    pub fn stop(&self) {
+        self.queue().is_stopping = true;
+        self.queue.1.notify_one();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.queue().is_stopping
+    }
+
+    pub async fn stopped(mut self) {
+        while self.running.changed().await.is_ok() {}
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Gives each waiting job an error of its own, which means trying the load again for each.
+    fn fail(&self, first: Error, mut again: impl FnMut() -> Option<Error>) {
+        tracing::warn!(error = %first, "a dossier could not be opened");
+        self.stop();
+        let (jobs, mut first) = (std::mem::take(&mut self.queue().user), Some(first));
+        for mut job in jobs {
+            job(Err(first.take().or_else(&mut again).unwrap_or(Error::Interrupted)));
+        }
+    }
+
+    fn run(&self, mut open: OpenDossier) {
+        open.peer.set_summary(open.summary());
+        let (mut waiting, mut last_used) = (Vec::<Job>::new(), Instant::now());
+        loop {
+            let operations = open.dossier().graph().end();
+            match self.next_job(open.patience(last_used)) {
+                Some((urgency, mut job)) => {
+                    if !job(Ok(&mut open)) {
+                        waiting.push(job);
+                    }
+                    if urgency == Urgency::User || open.dossier().graph().end() != operations {
+                        last_used = Instant::now();
+                    }
+                    if urgency == Urgency::Network {
+                        _ = open.events.send(Event::Sync);
+                    }
+                }
+                None if self.is_stopping() => return open.close(),
+                None if last_used.elapsed() < limits::IDLE => open.tidy(),
+                None if waiting.is_empty() && !open.is_wanted() => self.stop(),
+                None => last_used = Instant::now(),
+            }
+            open.keep_time();
+            waiting.retain_mut(|job| !job(Ok(&mut open)));
+            // A keystroke that has come meanwhile goes ahead of making packs.
+            open.pump(|| self.queue().user.is_empty());
+        }
+    }
+
+    fn next_job(&self, patience: Duration) -> Option<(Urgency, Job)> {
+        let is_idle = |queue: &mut Queue| {
+            queue.user.is_empty() && queue.network.is_empty() && !queue.is_stopping
+        };
+        let (mut queue, _) = self
+            .queue
+            .1
+            .wait_timeout_while(self.queue(), patience, is_idle)
+            .unwrap_or_else(PoisonError::into_inner);
+        let users = queue.user.pop_front().map(|job| (Urgency::User, job));
+        users.or_else(|| Some((Urgency::Network, queue.network.pop_front()?)))
+    }
+}
+
+/// However the thread ends, nobody is left waiting on it.
+struct StopOnExit(Worker);
+
+impl Drop for StopOnExit {
+    fn drop(&mut self) {
+        let abandoned = std::mem::replace(
+            &mut *self.0.queue(),
+            Queue { is_stopping: true, ..Queue::default() },
+        );
+        drop(abandoned);
+    }
+}
+
+/// What the thread does between jobs.
+impl OpenDossier {
+    /// How long it may sleep if no job comes.
+    fn patience(&self, last_used: Instant) -> Duration {
+        let now = self.peer.now();
+        let timeout = self
+            .replica
+            .poll_timeout(now)
+            .map(|due| Duration::from_millis(due.saturating_sub(now)));
+        let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
+            .then_some(limits::TIDY_PAUSE);
+        timeout
+            .into_iter()
+            .chain(tidying)
+            .fold(limits::IDLE.saturating_sub(last_used.elapsed()), Duration::min)
+    }
+
+    fn keep_time(&mut self) {
+        self.replica.handle_timeout(self.peer.now());
+        if self.replica.disk().met_damage && self.replica.store_afresh().is_ok() {
+            self.replica.disk_mut().met_damage = false;
+        }
+        // Under traffic that never pauses, tidying cannot wait for a pause.
+        if self.replica.is_cluttered() {
+            self.tidy();
+        }
+        self.publish();
+    }
+
+    /// Sends what there is to send, a message to each peer in turn. After the first round it goes on
+    /// only while `may_go_on`.
+    fn pump(&mut self, may_go_on: impl Fn() -> bool) {
+        loop {
+            let mut has_sent = false;
+            for (&key, outlet) in self.outlets.iter().filter(|(_, outlet)| outlet.has_room()) {
+                if let Some(message) = self.replica.poll_message(key, self.peer.now()) {
+                    outlet.send(message);
+                    has_sent = true;
+                }
+            }
+            if !has_sent || !may_go_on() {
+                return;
+            }
+        }
+    }
+
+    fn tidy(&mut self) {
+        if self.replica.is_untidy()
+            && let Err(error) = self.replica.tidy()
+        {
+            tracing::debug!(%error, "small blocks could not be joined");
+        }
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.events.receiver_count() > 0 || self.peer.state().focus == Some(self.dossier().id())
+    }
+
+    fn close(mut self) {
+        let (peer, summary) = (self.peer.clone(), self.summary());
+        std::mem::take(&mut self.outlets).values().for_each(|outlet| outlet.close());
+        let has_log = peer.home().log_path(&summary.id.0).exists();
+        if !has_log {
+            // A first copy that never began leaves nothing behind.
+            _ = self.forget_incompleteness();
+        }
+        drop(self);
+        if has_log && let Err(error) = summary.save(peer.home()) {
+            tracing::debug!(%error, "a dossier will have to be loaded to be listed");
+        }
+        peer.closed(summary, has_log);
+    }
+}
