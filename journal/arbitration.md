@@ -70,12 +70,12 @@ which ignores the endorsements that an attacker can use. That is why such a remo
   attacker seldom hits exactly the removers, from early enough. The deliberate attack takes a dozen lines and works
   every time. A low count from a random search says little about a rule; only a zero is of interest, and it needs an
   argument as well.
-- **The search never found the nudge.** In 169,123 attacks that others built on, void grants did not change one outcome.
-  We then wrote by hand a history in which they decide a duel. It needs two concurrent admin appointments whose holders
-  later fight, which the generator hardly ever makes.
+- **The first search never found the nudge.** In 169,123 attacks that others built on, void grants did not change one
+  outcome, though a history written by hand showed that they can. It takes two concurrent admin appointments whose
+  holders later fight, and the generator hardly ever made those. Once it did, the nudge appeared.
 - **The vectors leave two readings open.** We tried eleven misreadings of the rule in the model, and the 336 vectors
   caught nine. They do not notice if endorsements add to depth, or if a trustee's removal looks only at admin seats.
-  `docs/RULE.md` settles both, and random histories hold the engine to it.
+  `docs/RULE.md` settles both, and a test holds the engine to each.
 
 ## Trying to break it
 
@@ -84,9 +84,9 @@ On 300,000 random histories, every finally removed person attacked
 
 | Attacks | Tried | Changed anything |
 |---|---|---|
-| With no trustee's vote | 171,769 | 0 |
-| The same, with others building on them unaware | 169,123 | 0 |
-| With a trustee's vote | 3,354 | 20 |
+| With no trustee's vote | 263,003 | 0 |
+| The same, with others building on them unaware | 258,762 | 9, each with a changed order of appointments |
+| With a trustee's vote | 3,098 | 17 |
 
 The vote is an exception that the rule states, but it is worth more than it sounds. Contesting a removal leaves a
 trustee's endorsement lying about for ever, and with three trustees that is half a quorum. A third trustee, finally

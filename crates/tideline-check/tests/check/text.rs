@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +16,8 @@ use tideline_model::random;
 use tideline_model::scenario::{Act, History, Operation};
 
 use crate::seeds;
+
+const SHORT_BURST: usize = 24;
 
 /// Any well-formed change to the text in a history. Unlike an editor, this hangs text on anchors
 /// that are taken, deleted or excluded, and deletes what is already gone.
@@ -56,10 +58,10 @@ fn wild_edit(dice: &mut ChaCha8Rng, graph: &Graph, links: &[Op]) -> Edit {
 }
 
 /// An unruly history in which every edit has become a burst of them, each following the last.
-fn with_bursts(history: History, dice: &mut ChaCha8Rng) -> History {
+fn with_bursts(history: History, longest: usize, dice: &mut ChaCha8Rng) -> History {
     let mut operations = Vec::new();
     for mut operation in history.operations {
-        for index in 0..if operation.act == Act::Edit { dice.random_range(0..24) } else { 0 } {
+        for index in 0..if operation.act == Act::Edit { dice.random_range(0..longest) } else { 0 } {
             let id = format!("{}.{index}", operation.id);
             let (prev, after) =
                 (operation.prev.replace(id.clone()), std::mem::take(&mut operation.after));
@@ -76,11 +78,31 @@ fn with_bursts(history: History, dice: &mut ChaCha8Rng) -> History {
     History { name: history.name, operations }
 }
 
-fn wild_dossier(seed: u64, dice: &mut ChaCha8Rng) -> Result<Dossier> {
-    let history = with_bursts(random::history(seed, 10 + seed as usize % 40), dice);
+fn wild_dossier(seed: u64, longest_burst: usize, dice: &mut ChaCha8Rng) -> Result<Dossier> {
+    let history = with_bursts(random::history(seed, 10 + seed as usize % 40), longest_burst, dice);
     let salt = dice.random();
     let mut content = |graph: &Graph, links: &[Op]| wild_edit(dice, graph, links);
     Ok(Enactment::with_content(&history, salt, &mut content)?.dossier)
+}
+
+/// Sends a new replica everything in a random order and batching, and checks what it shows.
+fn deliver_jumbled(source: &Dossier, dice: &mut ChaCha8Rng) -> Result<()> {
+    let mut packs = random_packs(source.graph(), dice);
+    jumble(&mut packs, dice);
+    let (mut replica, mut screen) = (Dossier::new(source.id()), Screen::default());
+    let mut followed = Ok(());
+    deliver(&mut replica, &packs, |replica, update| {
+        if followed.is_ok() {
+            followed = screen.follow(&update.text, &replica.now());
+        }
+    })?;
+    followed?;
+    oracle::check_text(&replica.now())?;
+    // This replica has only the signatures that its packs needed, and must relay with those.
+    let relayed = copy(&replica, &replica.graph().whole())?;
+    let digests = |dossier: &Dossier| (dossier.now().digest(), dossier.now().essentials_digest());
+    ensure!([&replica, &relayed].map(digests) == [digests(source); 2], "the replicas differ");
+    Ok(())
 }
 
 #[test]
@@ -88,31 +110,21 @@ fn every_order_and_batching_shows_the_models_bytes_and_lists_the_changes_that_le
 -> Result<()> {
     for seed in seeds(60) {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
-        let source = wild_dossier(seed, &mut dice)?;
+        let source = wild_dossier(seed, SHORT_BURST, &mut dice)?;
         oracle::check(&source.now()).with_context(|| format!("seed {seed}"))?;
         for _ in 0..3 {
-            let mut packs = random_packs(source.graph(), &mut dice);
-            jumble(&mut packs, &mut dice);
-            let (mut replica, mut screen) = (Dossier::new(source.id()), Screen::default());
-            let mut followed = Ok(());
-            deliver(&mut replica, &packs, |replica, update| {
-                if followed.is_ok() {
-                    followed = screen.follow(&update.text, &replica.now());
-                }
-            })?;
-            followed
-                .and_then(|()| oracle::check_text(&replica.now()))
-                .with_context(|| format!("seed {seed}"))?;
-            assert_eq!(replica.now().digest(), source.now().digest(), "seed {seed}");
-            assert_eq!(
-                replica.now().essentials_digest(),
-                source.now().essentials_digest(),
-                "seed {seed}"
-            );
-            // This replica has only the signatures that its packs needed, and must relay with those.
-            let relayed = copy(&replica, &replica.graph().whole())?;
-            assert_eq!(relayed.now().digest(), source.now().digest(), "seed {seed}");
+            deliver_jumbled(&source, &mut dice).with_context(|| format!("seed {seed}"))?;
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_text_in_thousands_of_fragments_shows_the_models_bytes_too() -> Result<()> {
+    for seed in seeds(1).map(|seed| 39 + 40 * seed) {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let source = wild_dossier(seed, 800, &mut dice)?;
+        deliver_jumbled(&source, &mut dice).with_context(|| format!("seed {seed}"))?;
     }
     Ok(())
 }
@@ -121,7 +133,7 @@ fn every_order_and_batching_shows_the_models_bytes_and_lists_the_changes_that_le
 fn a_past_version_shows_what_a_replica_that_held_only_it_would() -> Result<()> {
     for seed in seeds(40) {
         let mut dice = ChaCha8Rng::seed_from_u64(!seed);
-        let source = wild_dossier(seed, &mut dice)?;
+        let source = wild_dossier(seed, SHORT_BURST, &mut dice)?;
         let graph = source.graph();
         for _ in 0..4 {
             let version = graph.history([(); 2].map(|()| Op(dice.random_range(0..graph.end().0))));
@@ -136,7 +148,7 @@ fn a_past_version_shows_what_a_replica_that_held_only_it_would() -> Result<()> {
 #[test]
 fn the_essentials_and_their_past_decide_all_that_is_shown() -> Result<()> {
     for seed in seeds(40) {
-        let source = wild_dossier(seed, &mut ChaCha8Rng::seed_from_u64(seed))?;
+        let source = wild_dossier(seed, SHORT_BURST, &mut ChaCha8Rng::seed_from_u64(seed))?;
         let (view, graph) = (source.now(), source.graph());
         let lean = copy(&source, &graph.history(view.essentials().tips(graph)))?;
         assert_eq!(lean.now().digest(), view.digest(), "seed {seed}");
