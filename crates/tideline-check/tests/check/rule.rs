@@ -82,6 +82,22 @@ fn depth_counts_grants_and_revocations_even_void_ones_and_nothing_else() -> Resu
 }
 
 #[test]
+fn a_revocation_reaches_further_back_once_it_is_carried() -> Result<()> {
+    let mut history: History = serde_json::from_value(json!({"ops": [
+        {"id": "root", "by": "ann", "do": "create"},
+        {"id": "dee", "by": "ann", "do": "grant", "who": "dee", "role": "editor", "prev": "root"},
+        {"id": "early", "by": "dee", "do": "edit", "after": ["dee"]},
+        {"id": "bob", "by": "ann", "do": "grant", "who": "bob", "role": "admin", "after": ["early"]},
+        {"id": "out", "by": "bob", "do": "revoke", "who": "dee", "after": ["bob"]},
+        {"id": "carried", "by": "ann", "do": "endorse", "motion": "out"},
+    ]}))?;
+    assert_eq!(judge_as_the_model_does(&history, 4, 0)?.outcome.excluded, ["early"]);
+    history.operations.pop();
+    assert!(judge_as_the_model_does(&history, 4, 0)?.outcome.excluded.is_empty());
+    Ok(())
+}
+
+#[test]
 fn a_trustee_whose_later_seat_no_quorum_closed_is_not_finally_removed() -> Result<()> {
     let founders = ["ann", "bob", "cy"];
     let history = serde_json::from_value(json!({"ops": [
