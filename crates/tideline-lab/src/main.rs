@@ -8,6 +8,8 @@ use clap::Parser;
 #[derive(Debug, Parser)]
 #[command(version)]
 enum Command {
+    /// Runs a benchmark
+    Bench(tideline_lab::bench::Arguments),
     /// Decides histories in the scenario form with the real engine, in several orders of arrival
     Judge(tideline_lab::judge::Arguments),
     /// Replays an editing trace as signed operations
@@ -18,6 +20,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Bench(arguments) => tideline_lab::bench::run(&arguments),
         Command::Judge(arguments) => tideline_lab::judge::run(&arguments),
         Command::Trace(arguments) => tideline_lab::trace::run(&arguments),
         Command::Histories(arguments) => tideline_lab::histories::run(&arguments),

@@ -1,0 +1,98 @@
+//! Thousands of revocations and re-grants, half of them concurrent.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tideline_core::{Key, Role, graph::Cut};
+
+use super::Stopwatch;
+use crate::{
+    bench::{
+        measure::milliseconds,
+        newsroom::{History, Newsroom},
+    },
+    output::print_line,
+    world::Bulk,
+};
+
+/// The keystrokes that each pair of revocations excludes.
+const EXCLUDED_PER_ROUND: usize = 40;
+/// Two concurrent revocations, then two grants, one after the other.
+const CHANGES_PER_ROUND: usize = 4;
+
+/// The history, and how much its roster changes.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    history: History,
+    /// The revocations and re-grants
+    #[arg(long, default_value_t = 3000)]
+    changes: usize,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let mut newsroom = arguments.history.newsroom()?;
+    let admins = [newsroom.founder(), newsroom.authors[1]];
+    newsroom.world.grant(admins[0], admins[1], Role::Admin)?;
+    newsroom.share();
+    let (before, start) = (newsroom.world.dossier().clone(), newsroom.world.graph().whole());
+
+    let rounds = arguments.changes / CHANGES_PER_ROUND;
+    let editors = newsroom.authors[2..].to_vec();
+    let mut recording = Recording { newsroom, sent: start.clone(), packs: Vec::new() };
+    for pair in editors.chunks_exact(2).cycle().take(rounds) {
+        recording.round(admins, [pair[0], pair[1]])?;
+    }
+    let world = &mut recording.newsroom.world;
+    let together = world.packs(&start, &recording.sent)?;
+
+    for (arriving, packs) in [("together", together), ("one at a time", recording.packs)] {
+        let (replica, _) = Stopwatch::replay(&before, &packs)?;
+        let now = replica.dossier.now();
+        ensure!(now.digest() == before.now().digest(), "the text or the roster has changed");
+        ensure!(now.excluded_count() == rounds * EXCLUDED_PER_ROUND, "the wrong edits count");
+        print_line(&json!({
+            "bench": "churn",
+            "seed": arguments.history.seed,
+            "changes": rounds * CHANGES_PER_ROUND,
+            "arriving": arriving,
+            "packs": packs.len(),
+            "verifying_ms": milliseconds(replica.verifying),
+            "ms": milliseconds(replica.applying),
+        }))?;
+    }
+    Ok(())
+}
+
+/// A newsroom, and a pack for each thing that has happened in it.
+struct Recording {
+    newsroom: Newsroom,
+    sent: Cut,
+    packs: Vec<Vec<u8>>,
+}
+
+impl Recording {
+    /// Two editors type while each is removed by a different admin. Then both are let back in.
+    fn round(&mut self, admins: [Key; 2], editors: [Key; 2]) -> Result<()> {
+        self.newsroom.world.deliver(&self.sent, &editors);
+        self.newsroom.write(&editors, Bulk { ops: EXCLUDED_PER_ROUND, ..self.newsroom.typing })?;
+        self.record()?;
+        for (admin, editor) in admins.into_iter().zip(editors) {
+            self.newsroom.world.revoke(admin, editor)?;
+            self.record()?;
+        }
+        for (admin, editor) in admins.into_iter().zip(editors) {
+            self.newsroom.world.deliver(&self.sent, &[admin]);
+            self.newsroom.world.grant(admin, editor, Role::Editor)?;
+            self.record()?;
+        }
+        self.newsroom.world.deliver(&self.sent, &admins);
+        Ok(())
+    }
+
+    fn record(&mut self) -> Result<()> {
+        let everything = self.newsroom.world.graph().whole();
+        self.packs.extend(self.newsroom.world.packs(&self.sent, &everything)?);
+        self.sent = everything;
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! The standard dossier: two million keystrokes by three hundred authors.
+
+use anyhow::{Result, ensure};
+use tideline_core::{Charter, Key, Role};
+
+use crate::world::{self, Bulk, World};
+
+/// The history that a benchmark starts from.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct History {
+    /// Repeats an earlier run [default: a fresh one, which is printed]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// The edits in the history
+    #[arg(long, default_value_t = 2_000_000)]
+    pub history: usize,
+    /// How many people made them
+    #[arg(long, default_value_t = 300)]
+    pub authors: usize,
+    /// How many adjacent keystrokes an author makes at a time
+    #[arg(long, default_value_t = Bulk::default().run)]
+    pub run: usize,
+}
+
+/// A dossier of which everyone holds everything.
+#[derive(Clone)]
+pub struct Newsroom {
+    pub world: World,
+    /// The busiest first. The first of all is the founder.
+    pub authors: Vec<Key>,
+    /// Two more editors, who have written nothing. Theirs are the real peers.
+    pub laptops: [Key; 2],
+    /// Ordinary typing, with the run asked for.
+    pub typing: Bulk,
+    seed: u64,
+}
+
+impl History {
+    /// The first dossier of this seed.
+    pub fn newsroom(&self) -> Result<Newsroom> {
+        self.nth_newsroom(0)
+    }
+
+    /// Another history, by the same people.
+    pub fn nth_newsroom(&self, number: u64) -> Result<Newsroom> {
+        ensure!(self.authors >= 30, "a benchmark needs at least 30 authors");
+        eprintln!("making {} edits from seed {}", self.history, self.seed);
+        let secret = |name: &str| world::secret(self.seed, name);
+        let founder = secret("author 0");
+        let salt = secret(&format!("dossier {number}"));
+        let mut world = World::create(Charter::sole(world::key(founder), salt), founder)?;
+        let names = (0..self.authors).map(|rank| format!("author {rank}"));
+        let authors = Vec::from_iter(names.map(|name| world.enrol(secret(&name))));
+        let laptops = ["here", "there"].map(|name| world.enrol(secret(name)));
+        for &editor in authors[1..].iter().chain(&laptops) {
+            world.grant(authors[0], editor, Role::Editor)?;
+        }
+        let seed = self.seed.wrapping_add(number << 48);
+        let typing = Bulk { run: self.run, seed, ..Bulk::default() };
+        let mut newsroom = Newsroom { world, authors, laptops, typing, seed };
+        newsroom.share();
+        newsroom.write(&newsroom.authors.clone(), Bulk { ops: self.history, ..typing })?;
+        newsroom.share();
+        Ok(newsroom)
+    }
+}
+
+impl Newsroom {
+    pub fn founder(&self) -> Key {
+        self.authors[0]
+    }
+
+    /// Enrols someone new.
+    pub fn recruit(&mut self, name: &str) -> Key {
+        self.world.enrol(world::secret(self.seed, name))
+    }
+
+    /// Gives the authors and the laptops everything.
+    pub fn share(&mut self) {
+        let everything = self.world.graph().whole();
+        self.world.deliver(&everything, &self.authors);
+        self.world.deliver(&everything, &self.laptops);
+    }
+
+    /// Makes what is written from now on differ from what a clone of this newsroom would write.
+    pub fn reseed(&mut self, seed: u64) {
+        self.seed = seed;
+    }
+
+    /// A bulk, with a seed of its own.
+    pub fn write(&mut self, authors: &[Key], bulk: Bulk) -> Result<()> {
+        self.seed = self.seed.wrapping_add(1 << 32);
+        self.world.bulk(authors, &Bulk { seed: self.seed, ..bulk })
+    }
+}
