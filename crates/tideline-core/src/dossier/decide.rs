@@ -68,10 +68,10 @@ impl Dossier {
         let mut affected = BTreeSet::from_iter(
             graph.branches().skip(since.branches).map(|(_, branch)| branch.author),
         );
+        text.place_all(graph, update.added.clone());
         for piece in graph.pieces(update.added.clone()) {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.weight();
-            text.place(graph, &effect);
             update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
             if let Effect::Permission { entry, .. } = effect {
                 let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };

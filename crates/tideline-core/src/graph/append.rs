@@ -49,7 +49,7 @@ impl Graph {
         for (id, end) in Vec::from_iter(undone).into_iter().rev() {
             let branch = &mut self.branches[id.index()];
             branch.seqs.end = end;
-            branch.runs.pop_if(|&mut (start, _)| start >= end);
+            branch.runs.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
             while branch.claims.pop_if(|&mut (_, from)| from >= end).is_some() {}
         }
         for branch in self.branches.drain(mark.branches..) {
@@ -211,7 +211,9 @@ impl Graph {
 
     fn push_run(&mut self, id: OpId, branch: BranchId, after: Option<SetId>, body: Body) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
-        self.branches[branch.index()].runs.push((seq, first));
+        let along = &mut self.branches[branch.index()];
+        along.runs.push((seq, first));
+        along.run_of_seq.start(seq - along.seqs.start);
         self.run_of_op.start(first.0);
         self.runs.push(Run { first, branch, seq, after, body });
         self.extend_last_run([id]);

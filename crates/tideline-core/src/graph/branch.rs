@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Graph;
-use crate::{Key, Log, Op};
+use crate::{Key, Log, Op, bits::Groups};
 
 /// A branch in one replica's graph. A branch's parent always has a lower number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +33,9 @@ pub struct Branch {
     pub(crate) claims: Vec<(Op, u32)>,
     /// The seq and handle at the start of each of its runs.
     pub(super) runs: Vec<(u32, Op)>,
+    /// Which run each seq is in, counting from its first. Every link in a pack asks this, and a
+    /// binary search would wait on memory at each step.
+    pub(super) run_of_seq: Groups,
     /// A skew-binary shortcut up the tree, so that forks of forks of forks stay logarithmic.
     pub(super) jump: BranchId,
     pub(super) depth: u32,
@@ -58,10 +61,7 @@ impl Branch {
     }
 
     pub(super) fn run_at(&self, seq: u32) -> usize {
-        match self.runs.last() {
-            Some(&(start, _)) if start <= seq => self.runs.len() - 1,
-            _ => self.runs.partition_point(|&(start, _)| start <= seq) - 1,
-        }
+        self.run_of_seq.of(seq - self.seqs.start)
     }
 }
 
@@ -102,9 +102,9 @@ impl Graph {
     /// Starts a branch after `prev`. The caller puts an operation on it at once.
     pub(super) fn start_branch(&mut self, author: Key, log: Log, prev: Option<Op>) -> BranchId {
         let id = BranchId(self.branches.len() as u32);
-        let (claims, runs) = Default::default();
+        let (claims, runs, run_of_seq) = Default::default();
         let mut branch =
-            Branch { author, log, parent: None, seqs: 0..0, claims, runs, jump: id, depth: 0 };
+            Branch { author, log, parent: None, seqs: 0..0, claims, runs, run_of_seq, jump: id, depth: 0 };
         if let Some((parent_id, seq)) = prev.map(|prev| self.position(prev)) {
             let parent = self.branch(parent_id);
             let far = self.branch(parent.jump);

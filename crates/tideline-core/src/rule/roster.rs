@@ -51,7 +51,8 @@ impl Roster {
         let mut roster = Self { sweeps: Sweeps::run(ledger, present), people: BTreeMap::new() };
         let (mut members, mut removed) = (Vec::new(), Vec::new());
         for (&who, person) in &ledger.people {
-            let open = person.seats.iter().filter(|seat| roster.is_open(ledger, seat));
+            let is_open = |seat: &&Seat| roster.sweeps.is_open(ledger, seat, &person.revocations);
+ let open = person.seats.iter().filter(is_open);
             if let Some(role) = open.map(|seat| seat.role).max() {
                 members.push((who, Standing::Member(role)));
             } else if person.seats.iter().any(|seat| roster.passed(seat.grant)) {
@@ -138,7 +139,7 @@ impl Roster {
 
     /// Whether the seat's grant stands and no standing revocation closes it.
     pub fn is_open(&self, ledger: &Ledger, seat: &Seat) -> bool {
-        self.stands(seat.grant) && self.closers(ledger, seat).next().is_none()
+        self.sweeps.is_open(ledger, seat, ledger.revocations_of(seat.holder))
     }
 
     /// Whether this is an admin seat whose grant passed, and which no standing revocation both

@@ -116,7 +116,18 @@ impl Sweeps {
     /// The passed revocations that close `seat`.
     pub fn closers(&self, ledger: &Ledger, seat: &Seat) -> impl Iterator<Item = Entry> {
         let naming = ledger.revocations_of(seat.holder).iter().copied();
-        naming.filter(move |&revocation| self.passed(revocation) && ledger.closes(revocation, seat))
+        naming.filter(move |&revocation| self.closes(ledger, revocation, seat))
+    }
+
+    /// Whether a seat is open, given the revocations that name its holder. The latest of those is
+    /// tried first, since it usually closes every earlier seat.
+    pub fn is_open(&self, ledger: &Ledger, seat: &Seat, naming: &[Entry]) -> bool {
+        self.stands.get(seat.grant.index()) == Some(&true)
+            && !naming.iter().rev().any(|&revocation| self.closes(ledger, revocation, seat))
+    }
+
+    fn closes(&self, ledger: &Ledger, revocation: Entry, seat: &Seat) -> bool {
+        self.passed(revocation) && ledger.closes(revocation, seat)
     }
 
     pub fn outranks(&self, revocation: Entry, seat: Authority) -> bool {

@@ -13,11 +13,11 @@ mod visibility;
 
 use std::{collections::BTreeMap, ops::Range};
 
-use order::{Gap, Order};
+use order::{FETCH_CHARS, Gap, Order};
 pub(crate) use visibility::Visibility;
 
 use crate::{
-    Anchor, Char, OpId, Side,
+    Anchor, Char, Op, OpId, Side,
     bits::{Bits, stretches},
     graph::{Effect, Graph},
 };
@@ -45,8 +45,21 @@ pub(crate) struct Text {
 
 /// Taking in operations.
 impl Text {
-    /// Finds a place for the characters that an effect makes, if any. They start hidden.
-    pub fn place(&mut self, graph: &Graph, effect: &Effect) {
+    /// Finds a place for the characters that these operations make. They start hidden.
+    pub fn place_all(&mut self, graph: &Graph, ops: Range<Op>) {
+        let mut ahead = graph.pieces(ops.clone()).map(|piece| match piece.effect() {
+            Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => Some(anchor.char),
+            _ => None,
+        });
+        for (index, piece) in graph.pieces(ops).enumerate() {
+            if index % FETCH_CHARS == 0 {
+                self.order.fetch(ahead.by_ref().take(FETCH_CHARS).flatten());
+            }
+            self.place(graph, &piece.effect());
+        }
+    }
+
+    fn place(&mut self, graph: &Graph, effect: &Effect) {
         match effect {
             Effect::NewDocument { root, .. } => {
                 self.order.insert(Gap::End, *root..root + 1, [0, 0])
@@ -119,6 +132,7 @@ impl Text {
     pub fn refresh(&mut self, graph: &Graph, mut changes: Option<&mut Vec<TextChange>>) {
         for word in self.visibility.take_touched() {
             let (old, new) = (self.order.shown().word(word), self.visibility.word(word));
+            self.order.fetch(stretches(old ^ new, word * 64).flatten());
             for (bits, show) in [(old & !new, false), (new & !old, true)] {
                 for mut chars in stretches(bits, word * 64) {
                     while !chars.is_empty() {

@@ -15,6 +15,9 @@ const FANOUT: usize = 32;
 /// So that one word says which characters of a span are shown.
 const SPAN_CHARS: u32 = 64;
 
+/// The most characters for one [`Order::fetch`].
+pub(crate) const FETCH_CHARS: usize = 64;
+
 /// Left and right edges from the root, indexed by [`Side`].
 pub(super) type Depth = [u32; 2];
 
@@ -214,6 +217,18 @@ impl Order {
         let in_document = later.take_while(|span| span.depth != [0, 0]).map(Span::chars);
         let rest = from + 1..self.spans(leaf)[slot].chars().end;
         (!rest.is_empty()).then_some(rest).into_iter().chain(in_document)
+    }
+
+    /// Brings the leaves of these characters into the processor's cache. Scattered edits spend most
+    /// of their time waiting on memory, and here the waits overlap.
+    pub fn fetch(&self, chars: impl Iterator<Item = Char>) {
+        const SPANS_PER_CACHE_LINE: usize = 64 / size_of::<Span>();
+        let leaves = chars.filter_map(|char| self.leaf_of.get(char as usize).copied());
+        let leaves = ArrayVec::<u32, FETCH_CHARS>::from_iter(leaves.take(FETCH_CHARS));
+        let leaves = ArrayVec::<_, FETCH_CHARS>::from_iter(leaves.iter().map(|&leaf| self.spans(leaf)));
+        for span in leaves.iter().flat_map(|spans| spans.iter().step_by(SPANS_PER_CACHE_LINE)) {
+            std::hint::black_box(span.start);
+        }
     }
 
     fn spans(&self, leaf: u32) -> &[Span] {
