@@ -103,8 +103,17 @@ impl Graph {
     pub(super) fn start_branch(&mut self, author: Key, log: Log, prev: Option<Op>) -> BranchId {
         let id = BranchId(self.branches.len() as u32);
         let (claims, runs, run_of_seq) = Default::default();
-        let mut branch =
-            Branch { author, log, parent: None, seqs: 0..0, claims, runs, run_of_seq, jump: id, depth: 0 };
+        let mut branch = Branch {
+            author,
+            log,
+            parent: None,
+            seqs: 0..0,
+            claims,
+            runs,
+            run_of_seq,
+            jump: id,
+            depth: 0,
+        };
         if let Some((parent_id, seq)) = prev.map(|prev| self.position(prev)) {
             let parent = self.branch(parent_id);
             let far = self.branch(parent.jump);

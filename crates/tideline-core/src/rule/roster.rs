@@ -52,7 +52,7 @@ impl Roster {
         let (mut members, mut removed) = (Vec::new(), Vec::new());
         for (&who, person) in &ledger.people {
             let is_open = |seat: &&Seat| roster.sweeps.is_open(ledger, seat, &person.revocations);
- let open = person.seats.iter().filter(is_open);
+            let open = person.seats.iter().filter(is_open);
             if let Some(role) = open.map(|seat| seat.role).max() {
                 members.push((who, Standing::Member(role)));
             } else if person.seats.iter().any(|seat| roster.passed(seat.grant)) {

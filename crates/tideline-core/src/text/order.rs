@@ -225,7 +225,8 @@ impl Order {
         const SPANS_PER_CACHE_LINE: usize = 64 / size_of::<Span>();
         let leaves = chars.filter_map(|char| self.leaf_of.get(char as usize).copied());
         let leaves = ArrayVec::<u32, FETCH_CHARS>::from_iter(leaves.take(FETCH_CHARS));
-        let leaves = ArrayVec::<_, FETCH_CHARS>::from_iter(leaves.iter().map(|&leaf| self.spans(leaf)));
+        let leaves =
+            ArrayVec::<_, FETCH_CHARS>::from_iter(leaves.iter().map(|&leaf| self.spans(leaf)));
         for span in leaves.iter().flat_map(|spans| spans.iter().step_by(SPANS_PER_CACHE_LINE)) {
             std::hint::black_box(span.start);
         }

@@ -3,6 +3,7 @@
 mod engine;
 mod measure;
 mod newsroom;
+mod report;
 
 use anyhow::Result;
 use newsroom::History;

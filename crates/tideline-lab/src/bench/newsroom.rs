@@ -5,6 +5,8 @@ use tideline_core::{Charter, Key, Role};
 
 use crate::world::{self, Bulk, World};
 
+const LAPTOPS: [&str; 2] = ["here", "there"];
+
 /// The history that a benchmark starts from.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct History {
@@ -51,7 +53,7 @@ impl History {
         let mut world = World::create(Charter::sole(world::key(founder), salt), founder)?;
         let names = (0..self.authors).map(|rank| format!("author {rank}"));
         let authors = Vec::from_iter(names.map(|name| world.enrol(secret(&name))));
-        let laptops = ["here", "there"].map(|name| world.enrol(secret(name)));
+        let laptops = LAPTOPS.map(|name| world.enrol(secret(name)));
         for &editor in authors[1..].iter().chain(&laptops) {
             world.grant(authors[0], editor, Role::Editor)?;
         }
@@ -80,11 +82,6 @@ impl Newsroom {
         let everything = self.world.graph().whole();
         self.world.deliver(&everything, &self.authors);
         self.world.deliver(&everything, &self.laptops);
-    }
-
-    /// Makes what is written from now on differ from what a clone of this newsroom would write.
-    pub fn reseed(&mut self, seed: u64) {
-        self.seed = seed;
     }
 
     /// A bulk, with a seed of its own.

@@ -10,11 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use tideline_core::{Dossier, OpId, graph::Cut};
 use tideline_store::{Block, Home};
 
-use super::Stopwatch;
+use super::{Stopwatch, report};
 use crate::{
     bench::{
         measure::{megabytes, memory, milliseconds, on_cores, timed},
@@ -56,7 +55,7 @@ pub fn run(history: &History, stored: bool) -> Result<()> {
         let replayed: Replayed = serde_json::from_slice(&output.stdout).context("no replay")?;
         let expected = newsroom.world.dossier().now().digest();
         ensure!(replayed.digest == expected.to_string(), "the replica shows something else");
-        print_line(&json!({
+        report! {
             "bench": if stored { "load" } else { "apply" },
             "seed": history.seed,
             "operations": newsroom.world.graph().end().0,
@@ -66,7 +65,7 @@ pub fn run(history: &History, stored: bool) -> Result<()> {
             "verifying_ms": replayed.verifying_ms,
             "peak_mb": replayed.peak_mb,
             "ms": replayed.ms,
-        }))?;
+        }?;
     }
     Ok(())
 }

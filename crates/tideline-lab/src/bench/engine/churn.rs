@@ -1,16 +1,14 @@
 //! Thousands of revocations and re-grants, half of them concurrent.
 
 use anyhow::{Result, ensure};
-use serde_json::json;
 use tideline_core::{Key, Role, graph::Cut};
 
-use super::Stopwatch;
+use super::{Stopwatch, report};
 use crate::{
     bench::{
         measure::milliseconds,
         newsroom::{History, Newsroom},
     },
-    output::print_line,
     world::Bulk,
 };
 
@@ -50,7 +48,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let now = replica.dossier.now();
         ensure!(now.digest() == before.now().digest(), "the text or the roster has changed");
         ensure!(now.excluded_count() == rounds * EXCLUDED_PER_ROUND, "the wrong edits count");
-        print_line(&json!({
+        report! {
             "bench": "churn",
             "seed": arguments.history.seed,
             "changes": rounds * CHANGES_PER_ROUND,
@@ -58,7 +56,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             "packs": packs.len(),
             "verifying_ms": milliseconds(replica.verifying),
             "ms": milliseconds(replica.applying),
-        }))?;
+        }?;
     }
     Ok(())
 }

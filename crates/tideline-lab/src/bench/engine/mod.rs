@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tideline_core::{Dossier, Pack, Update};
 
-use super::measure::timed;
+use super::{measure::timed, report::report};
 
 /// A replica that times what it receives.
 struct Stopwatch {

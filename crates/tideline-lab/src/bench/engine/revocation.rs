@@ -2,16 +2,14 @@
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use serde_json::json;
 use tideline_core::{Key, Op, Role};
 
-use super::Stopwatch;
+use super::{Stopwatch, report};
 use crate::{
     bench::{
         measure::{milliseconds, rounded},
         newsroom::{History, Newsroom},
     },
-    output::print_line,
     world::{Bulk, Spot},
 };
 
@@ -51,20 +49,18 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             let [small, middle, large] = bulks.map(|bulk| measure(newsroom.clone(), kind, bulk));
             let ms = [small?, middle?, large?];
             let growth = [ms[1] / ms[0], ms[2] / ms[1]].map(rounded);
-            print_line(
-                &json!({"kind": kind, "run": run, "sizes": sizes, "growth": growth, "ms": ms}),
-            )?;
+            report! {"kind": kind, "run": run, "sizes": sizes, "growth": growth, "ms": ms}?;
             worst_ms = worst_ms.max(ms[1]);
             worst_growth = worst_growth.max(growth[0]).max(growth[1]);
         }
     }
-    print_line(&json!({
+    report! {
         "bench": "revocation",
         "seed": arguments.history.seed,
         "excluded": arguments.excluded,
         "worst_growth": worst_growth,
         "worst_ms": worst_ms,
-    }))
+    }
 }
 
 /// The milliseconds to decide the revocation and list the changes to the text, signatures aside.

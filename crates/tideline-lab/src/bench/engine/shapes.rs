@@ -2,13 +2,11 @@
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use serde_json::json;
 use tideline_core::{Anchor, Author, Char, Charter, Edit, Refusal, Side};
 
-use super::Stopwatch;
+use super::{Stopwatch, report};
 use crate::{
     bench::measure::{milliseconds, rounded},
-    output::print_line,
     world::{self, World},
 };
 
@@ -49,11 +47,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             let sizes = [size / 4, size];
             let ms = [measure(shape, sizes[0])?, measure(shape, sizes[1])?];
             let growth = rounded(ms[1] / ms[0]);
-            print_line(&json!({"shape": shape, "sizes": sizes, "ms": ms, "growth": growth}))?;
+            report! {"shape": shape, "sizes": sizes, "ms": ms, "growth": growth}?;
             worst_growth = worst_growth.max(growth);
         }
     }
-    print_line(&json!({"bench": "shapes", "worst_growth": worst_growth}))
+    report! {"bench": "shapes", "worst_growth": worst_growth}
 }
 
 fn measure(shape: Shape, size: usize) -> Result<f64> {
