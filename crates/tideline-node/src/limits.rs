@@ -26,7 +26,9 @@ pub const CONNECTIONS_PER_PEER: usize = 2;
 /// How long a sync that the user asked for may go with no progress.
 pub const STALL: Duration = Duration::from_secs(60);
 /// How many streams it may try.
-pub const SYNC_ATTEMPTS: usize = 3;
+pub const SYNC_ATTEMPTS: u32 = 6;
+/// How much longer it waits before each.
+pub const SYNC_RETRY: Duration = Duration::from_millis(20);
 
 /// How many partners a peer chooses for each dossier. About as many again choose it.
 pub const PARTNERS: usize = 4;

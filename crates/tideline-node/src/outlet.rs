@@ -106,6 +106,11 @@ impl Outlet {
         self.shared.is_closed.notified().await;
     }
 
+    /// Waits until the task that writes the stream has gone.
+    pub async fn ended(&self) {
+        self.items.closed().await;
+    }
+
     pub fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.shared, &other.shared)
     }

@@ -126,6 +126,16 @@ impl Peer {
         ids.into_iter().filter(|id| self.home().log_path(&id.0).exists()).collect()
     }
 
+    /// The ids of those that are in memory.
+    pub fn open_dossiers(&self) -> Vec<OpId> {
+        self.state()
+            .dossiers
+            .iter()
+            .filter(|(_, slot)| slot.open_worker().is_some())
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
     /// Every dossier at a glance. This loads only those that were not closed properly.
     pub async fn summaries(&self) -> Result<Vec<Summary>, Error> {
         let mut summaries = Vec::new();

@@ -4,7 +4,11 @@ use std::{net::SocketAddr, sync::Arc};
 
 use tideline_core::{Key, OpId};
 use tideline_sync::{Decline, Opening, Progress};
-use tokio::{sync::Notify, task::JoinSet, time::timeout};
+use tokio::{
+    sync::Notify,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Error, OpenDossier, Peer, Ticket, limits,
@@ -31,10 +35,16 @@ impl Peer {
         self.redirect(key, addresses);
         let observe: Observer = Arc::new(observe);
         let mut outcome = Err(Error::Interrupted);
-        for _ in 0..limits::SYNC_ATTEMPTS {
+        for attempt in 0..limits::SYNC_ATTEMPTS {
             outcome = self.sync_once(id, key, observe.clone()).await;
-            if !matches!(outcome, Err(Error::Interrupted | Error::NotShared)) {
-                break;
+            match outcome {
+                // Our stream went unanswered because it crossed one of theirs.
+                Err(Error::NotShared) if self.stream_ending(id, key).is_some() => {}
+                Err(Error::NotShared) if attempt > 0 => break,
+                Err(Error::Interrupted | Error::NotShared) => {
+                    sleep(limits::SYNC_RETRY * attempt).await
+                }
+                _ => break,
             }
         }
         if outcome.is_err() && !self.dossiers().contains(&id) {
@@ -106,8 +116,8 @@ impl Peer {
 
     async fn sync_once(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
         let link = self.connect(key).await?;
-        let has_stream =
-            self.state().dossiers.get(&id).is_some_and(|slot| slot.streams.contains_key(&key));
+        let existing = self.stream_ending(id, key);
+        let has_stream = existing.is_some();
         // A session left over from an earlier stream must not be mistaken for the new one.
         self.with(id, move |open| {
             let now = open.peer.now();
@@ -118,17 +128,13 @@ impl Peer {
             }
         })
         .await?;
-        let stream = (!has_stream).then(|| {
-            tokio::spawn(stream::open(self.clone(), link.clone(), id, Opening::Requested))
-        });
         let ending = async {
-            match stream {
-                Some(stream) => stream.await.unwrap_or(Ending::Other),
-                None => {
-                    link.connection.closed().await;
-                    Ending::Other
-                }
+            if let Some(ending) = existing {
+                ending.await;
+                return Ending::Other;
             }
+            let stream = stream::open(self.clone(), link.clone(), id, Opening::Requested);
+            tokio::spawn(stream).await.unwrap_or(Ending::Other)
         };
         let progress = tokio::select! {
             biased;
@@ -139,13 +145,16 @@ impl Peer {
         Ok(progress)
     }
 
+    /// Resolves when the present stream to a peer ends, if there is one.
+    fn stream_ending(&self, id: OpId, key: Key) -> Option<impl Future<Output = ()> + use<>> {
+        Some(self.state().dossiers.get(&id)?.streams.get(&key)?.ending())
+    }
+
     async fn caught_up(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
         let (moved, mut last) = (Arc::new(Notify::new()), None::<Progress>);
         let has_moved = moved.clone();
         let check = move |open: &mut OpenDossier| {
-            let Some(progress) = open.replica.progress(key) else {
-                return last.is_some().then_some(Err(Error::Interrupted));
-            };
+            let progress = open.replica.progress(key)?;
             if last.as_ref() != Some(&progress) {
                 observe(&progress);
                 has_moved.notify_one();

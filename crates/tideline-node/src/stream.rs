@@ -33,6 +33,11 @@ impl Stream {
     pub fn close(&self) {
         self.outlet.close();
     }
+
+    pub fn ending(&self) -> impl Future<Output = ()> + use<> {
+        let outlet = self.outlet.clone();
+        async move { outlet.ended().await }
+    }
 }
 
 /// How a stream ended.

@@ -1,0 +1,181 @@
+//! Peers in one process, with real sockets and real disks.
+#![allow(clippy::unwrap_used)]
+
+use std::{path::PathBuf, time::Duration};
+
+use tempfile::TempDir;
+use tideline_core::{Anchor, Charter, Deed, OpId, Role};
+use tideline_node::{Error, Network, OpenDossier, Peer};
+use tideline_store::Home;
+use tokio::time::{sleep, timeout};
+
+/// Only so that a failure ends. Nothing here is timed.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Laptop {
+    peer: Peer,
+    home: PathBuf,
+}
+
+impl Laptop {
+    async fn start(home: PathBuf, roaming: bool) -> Self {
+        let peer = Peer::open(Home::open(&home).unwrap().lock(PATIENCE).unwrap()).unwrap();
+        peer.set_roaming(roaming);
+        peer.go_online(Network::on("127.0.0.1:0".parse().unwrap())).await.unwrap();
+        Self { peer, home }
+    }
+
+    async fn stop(self) -> PathBuf {
+        self.peer.shut_down().await;
+        self.home
+    }
+
+    async fn append(&self, id: OpId, text: &'static str) {
+        let append = move |open: &mut OpenDossier| {
+            let root = open.dossier().now().documents()[0].root;
+            let end = open.dossier().splice(root, open.dossier().length(root), 0).unwrap();
+            open.sign(|author| author.replace(&end, text)).unwrap();
+        };
+        self.peer.with(id, append).await.unwrap();
+    }
+
+    async fn sync_with(&self, id: OpId, other: &Self) -> Result<tideline_node::Progress, Error> {
+        self.peer.sync(id, other.peer.key(), &other.peer.addresses(), |_| {}).await
+    }
+
+    async fn text(&self, id: OpId) -> String {
+        self.peer.with(id, |open| text(open)).await.unwrap()
+    }
+
+    async fn comes_to_show(&self, id: OpId, token: &'static str) {
+        let shown = self.peer.until(id, move |open| text(open).contains(token).then_some(()));
+        timeout(PATIENCE, shown).await.unwrap().unwrap();
+    }
+}
+
+fn text(open: &OpenDossier) -> String {
+    let now = open.dossier().now();
+    now.documents().iter().map(|document| now.text(document.root)).collect()
+}
+
+/// The first laptop makes a dossier, and the others join it as editors.
+async fn newsroom(count: usize, roaming: bool) -> (TempDir, OpId, Vec<Laptop>) {
+    let (homes, mut laptops) = (tempfile::tempdir().unwrap(), Vec::new());
+    for index in 0..count {
+        laptops.push(Laptop::start(homes.path().join(index.to_string()), roaming).await);
+    }
+    let founder = &laptops[0].peer;
+    let id = founder.create(Charter::sole(founder.key(), [1; 32])).await.unwrap();
+    let editors = Vec::from_iter(laptops[1..].iter().map(|laptop| laptop.peer.key()));
+    let begin = move |open: &mut OpenDossier| {
+        open.sign(|author| {
+            let root = author.new_document("notes")?;
+            author.insert(Anchor::after(root), "start")?;
+            editors
+                .iter()
+                .try_for_each(|&key| author.deed(&Deed::Grant(key, Role::Editor)).map(drop))
+        })
+    };
+    founder.with(id, begin).await.unwrap().unwrap();
+    for laptop in &laptops[1..] {
+        laptop.peer.join(&founder.ticket(id), |_| {}).await.unwrap();
+    }
+    (homes, id, laptops)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_find_each_other_and_do_without_whoever_invited_them() {
+    let (_homes, id, mut laptops) = newsroom(7, true).await;
+    while laptops[1..].iter().any(|laptop| laptop.peer.connected().len() < 4) {
+        sleep(Duration::from_millis(50)).await;
+    }
+    laptops.remove(0).stop().await;
+    laptops[0].append(id, " alone").await;
+    for laptop in &laptops {
+        laptop.comes_to_show(id, " alone").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_peer_reconnects_unasked_and_brings_its_offline_work() {
+    let (_homes, id, mut laptops) = newsroom(2, true).await;
+    let away = Laptop::start(laptops.remove(1).stop().await, false).await;
+    away.append(id, " offline").await;
+    let home = away.stop().await;
+    laptops[0].append(id, " meanwhile").await;
+
+    let back = Laptop::start(home, true).await;
+    laptops[0].comes_to_show(id, " offline").await;
+    back.comes_to_show(id, " meanwhile").await;
+    assert_eq!(back.text(id).await, laptops[0].text(id).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closed_dossiers_that_agree_stay_closed_until_one_has_news() {
+    let (_homes, id, laptops) = newsroom(2, false).await;
+    let mut restarted = Vec::new();
+    for laptop in laptops {
+        restarted.push(Laptop::start(laptop.stop().await, true).await);
+    }
+    let [ann, dee] = &restarted[..] else { unreachable!() };
+    dee.peer.introduce(ann.peer.key(), &ann.peer.addresses());
+    while ann.peer.connected().is_empty() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    sleep(Duration::from_millis(300)).await;
+    assert!(ann.peer.open_dossiers().is_empty() && dee.peer.open_dossiers().is_empty());
+
+    ann.append(id, " news").await;
+    while dee.peer.open_dossiers().is_empty() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    dee.comes_to_show(id, " news").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn syncs_requested_from_both_ends_at_once_both_finish() {
+    let (_homes, id, laptops) = newsroom(2, false).await;
+    let [ann, dee] = &laptops[..] else { unreachable!() };
+    for _ in 0..20 {
+        ann.peer.disconnect_all();
+        dee.peer.disconnect_all();
+        tokio::join!(ann.append(id, "a"), dee.append(id, "d"));
+        let (anns, dees) = tokio::join!(ann.sync_with(id, dee), dee.sync_with(id, ann));
+        assert!(anns.unwrap().is_caught_up && dees.unwrap().is_caught_up);
+        assert_eq!(ann.text(id).await, dee.text(id).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_is_refused_as_if_the_dossier_were_not_there_and_keeps_nothing() {
+    let (homes, id, laptops) = newsroom(1, false).await;
+    let stranger = Laptop::start(homes.path().join("stranger"), false).await;
+    for dossier in [id, OpId([9; 32])] {
+        assert!(matches!(stranger.sync_with(dossier, &laptops[0]).await, Err(Error::NotShared)));
+    }
+    assert!(stranger.peer.summaries().await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_block_is_fetched_again_and_the_unsent_edit_after_it_survives() {
+    let (_homes, id, mut laptops) = newsroom(2, false).await;
+    laptops[0].append(id, " DAMAGED-IN-STORAGE").await;
+    laptops[1].comes_to_show(id, "STORAGE").await;
+    laptops[1].peer.disconnect_all();
+    laptops[1].append(id, " unsent").await;
+    let home = laptops.remove(1).stop().await;
+    // The store's own tests show that damage comes to this: a block that is no longer given.
+    let mut log = Home::open(&home).unwrap().lock(PATIENCE).unwrap().log(&id.0).unwrap();
+    let mut positions = Vec::new();
+    log.load(|position, _| positions.push(position)).unwrap();
+    let lost = positions[positions.len() - 2];
+    log.remove(lost..=lost).unwrap();
+    drop(log);
+
+    let dee = Laptop::start(home, false).await;
+    assert_eq!(dee.text(id).await, "start");
+    assert_eq!(dee.peer.with(id, |open| open.report().stranded).await.unwrap(), 1);
+    dee.sync_with(id, &laptops[0]).await.unwrap();
+    assert_eq!(dee.text(id).await, "start DAMAGED-IN-STORAGE unsent");
+    laptops[0].comes_to_show(id, " unsent").await;
+}
