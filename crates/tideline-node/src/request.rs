@@ -37,15 +37,10 @@ impl Peer {
         let mut outcome = Err(Error::Interrupted);
         for attempt in 0..limits::SYNC_ATTEMPTS {
             outcome = self.sync_once(id, key, observe.clone()).await;
-            match outcome {
-                // Our stream went unanswered because it crossed one of theirs.
-                Err(Error::NotShared) if self.stream_ending(id, key).is_some() => {}
-                Err(Error::NotShared) if attempt > 0 => break,
-                Err(Error::Interrupted | Error::NotShared) => {
-                    sleep(limits::SYNC_RETRY * attempt).await
-                }
-                _ => break,
+            if !matches!(outcome, Err(Error::Interrupted)) {
+                break;
             }
+            sleep(limits::SYNC_RETRY * attempt).await;
         }
         if outcome.is_err() && !self.dossiers().contains(&id) {
             worker.stop();
@@ -139,7 +134,7 @@ impl Peer {
         let progress = tokio::select! {
             biased;
             progress = self.caught_up(id, key, observe) => progress?,
-            ending = ending => return Err(if ending == Ending::Unanswered { Error::NotShared } else { Error::Interrupted }),
+            ending = ending => return Err(if ending == Ending::Refused { Error::NotShared } else { Error::Interrupted }),
         };
         self.open_shared_streams(&link, key);
         Ok(progress)

@@ -19,6 +19,9 @@ use crate::{
     worker::Worker,
 };
 
+/// All that a stranger is ever sent, and all that anyone is about a dossier that is not here.
+const REFUSAL: &[u8] = &[];
+
 /// A stream, as the rest of the peer knows it.
 pub(crate) struct Stream {
     outlet: Outlet,
@@ -43,8 +46,8 @@ impl Stream {
 /// How a stream ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ending {
-    /// The peer ended it without a word.
-    Unanswered,
+    /// The peer lacks the dossier, or does not know us.
+    Refused,
     Other,
 }
 
@@ -58,7 +61,7 @@ pub(crate) async fn open(peer: Peer, link: Link, dossier: OpId, opening: Opening
 pub(crate) async fn answer(
     peer: Peer,
     link: Link,
-    (sender, mut receiver): (FrameSender, FrameReceiver),
+    (mut sender, mut receiver): (FrameSender, FrameReceiver),
 ) {
     let Ok(Ok(Some(frame))) = timeout(limits::HELLO_PATIENCE, receiver.receive(HELLO_BYTES)).await
     else {
@@ -78,7 +81,10 @@ pub(crate) async fn answer(
             )
             .await;
         }
-        _ => refusal.await,
+        _ => {
+            refusal.await;
+            _ = sender.send(REFUSAL).await;
+        }
     }
 }
 
@@ -108,7 +114,7 @@ struct Task {
     /// When to offer addresses, until that has been done.
     gossip_at: Option<Instant>,
     has_heard: bool,
-    has_ended_cleanly: bool,
+    ending: Ending,
     worker: Option<Worker>,
 }
 
@@ -131,7 +137,7 @@ impl Task {
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
             outlet: outlet.clone(),
             has_heard: hello.is_some(),
-            has_ended_cleanly: false,
+            ending: Ending::Other,
             worker: None,
             peer,
             dossier,
@@ -147,7 +153,7 @@ impl Task {
                 () = outlet.closed() => {}
             }
         }
-        if task.has_ended_cleanly && !task.has_heard { Ending::Unanswered } else { Ending::Other }
+        task.ending
     }
 
     /// Makes this the one stream to its peer about its dossier, unless another has the better claim.
@@ -278,9 +284,11 @@ impl Task {
                 }
                 () = sleep(limits::HELLO_PATIENCE), if !self.has_heard => return None,
             };
-            self.has_ended_cleanly = received.is_none();
             let frame = received?;
-            if !std::mem::replace(&mut self.has_heard, true) {
+            if frame == REFUSAL {
+                self.ending = Ending::Refused;
+                return None;
+            } else if !std::mem::replace(&mut self.has_heard, true) {
                 self.peer.state().contacts.entry(self.remote).or_default().failures = None;
             } else if Gossip::is_gossip(&frame) {
                 self.gossip
