@@ -3,6 +3,7 @@
 //! Each subcommand of `tideline-lab` is one module, with its `Arguments` and a `run`. They print
 //! JSON lines on standard output, through [`output`], and progress on standard error.
 
+pub mod attack;
 pub mod bench;
 pub mod histories;
 pub mod judge;

@@ -61,7 +61,7 @@ impl Lineage {
 }
 
 /// The chain of grants that shows `who` to a peer that has not heard of them.
-pub(crate) fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
+pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
     let (graph, ledger) = (dossier.graph(), dossier.graph().ledger());
     let passed = ledger.seats_of(who).iter().filter(|seat| dossier.roster().passed(seat.grant));
     let seat = passed.min_by_key(|seat| seat.rank).or(ledger.seats_of(who).first());

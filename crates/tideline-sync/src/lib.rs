@@ -25,7 +25,7 @@ mod replica;
 mod session;
 mod shelf;
 
-pub use access::Access;
+pub use access::{Access, credentials};
 pub use admission::Flood;
 pub use exchange::Violation;
 pub use incoming::Incoming;

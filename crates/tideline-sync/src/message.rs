@@ -239,6 +239,11 @@ impl Query {
 }
 
 impl Decline {
+    /// Whether time alone may cure it.
+    pub(crate) fn is_brief(self) -> bool {
+        matches!(self, Self::Rate | Self::Disk)
+    }
+
     fn encode(self, out: &mut Vec<u8>) {
         match self {
             Self::Rate => out.put_byte(0),

@@ -107,6 +107,9 @@ impl Knowledge {
 
     /// Considers only the operations `within` a cut, if one is given.
     pub fn clarity(&mut self, graph: &Graph, within: Option<&Cut>) -> Clarity {
+        if self.is_waiting() && !self.probed.is_empty() {
+            return Clarity::Waiting;
+        }
         let end = |id| within.map_or(graph.branch(id).seqs.end, |cut| cut.end(id));
         let mut held = self.confirmed.clone();
         held.merge(&self.sent);

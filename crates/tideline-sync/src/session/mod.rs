@@ -272,9 +272,7 @@ impl Session {
     pub fn on_declined(&mut self, graph: &Graph, spare: Option<Key>, why: Decline, now: Millis) {
         self.declined_by_them = Some(why);
         match (spare, why) {
-            (_, Decline::Rate | Decline::Disk) => {
-                self.paused_until = Some(now + limits::RETRY_SOON)
-            }
+            _ if why.is_brief() => self.paused_until = Some(now + limits::RETRY_SOON),
             (None, _) => self.paused_until = Some(now + limits::RETRY_LATER),
             (Some(author), _)
                 if self.unwanted.len() < limits::DECLINED_AUTHORS
@@ -286,9 +284,12 @@ impl Session {
         }
     }
 
-    /// Says whether this ends the present epoch's catch-up.
+    /// Says whether this ends the present epoch's catch-up. It does not if the sender is to try
+    /// again in a moment, and must not be told that all is stored.
     pub fn on_flushed(&mut self, epoch: u32) -> bool {
-        let is_current = epoch == self.epoch.number && !self.epoch.they_flushed;
+        let is_current = epoch == self.epoch.number
+            && !self.epoch.they_flushed
+            && !self.epoch.we_declined.is_some_and(Decline::is_brief);
         if is_current {
             (self.epoch.they_flushed, self.pull_due) = (true, None);
             self.say(Message::Stored(epoch));

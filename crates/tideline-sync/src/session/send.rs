@@ -6,7 +6,9 @@ use tideline_core::{
 };
 
 use super::{Session, knowledge::Clarity};
-use crate::{Access, Message, Notice, access::readable_by_former, limits, notice::fitting};
+use crate::{
+    Access, Decline, Message, Notice, access::readable_by_former, limits, notice::fitting,
+};
 
 /// What a session needs of its replica in order to send.
 pub(crate) struct Outgoing<'a> {
@@ -141,8 +143,7 @@ impl Session {
     }
 
     fn flushed(&mut self, replica: &Outgoing, is_held_back: bool) -> Option<Message> {
-        let is_paused =
-            matches!(self.declined_by_them, Some(crate::Decline::Rate | crate::Decline::Disk));
+        let is_paused = self.declined_by_them.is_some_and(Decline::is_brief);
         if self.epoch.we_flushed || self.epoch.knowledge.is_waiting() || is_held_back || is_paused {
             return None;
         }

@@ -1,0 +1,145 @@
+//! What an attacker holds, and what it works out once, before the first item.
+
+use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use tideline_core::{
+    Anchor, Char, Charter, Deed, Dossier, Edit, Footing, Key, Op, Signer, graph::Cut,
+};
+use tideline_sync::{Hello, Notice};
+
+use super::{Attack, Base, FIRST_MARK, Plan, bombs, greeting};
+
+/// How many edits of its own a withholder has to release.
+const MOST_WITHHELD: u64 = 1000;
+
+pub(super) struct Armoury {
+    pub signer: Signer,
+    pub plan: Plan,
+    pub dossier: Dossier,
+    /// The version that items are signed on, and that targets need in order to take them.
+    pub base: Cut,
+    pub footing: Footing,
+    /// The root of the first document. All hangs from there: siblings by the thousand, and no word split.
+    pub anchor: Anchor,
+    pub hellos: Vec<Hello>,
+    /// Backdated revocations, to be sent ahead of their past as well as with it.
+    pub notices: Vec<Notice>,
+    pub bombs: Vec<Vec<u8>>,
+}
+
+impl Armoury {
+    pub fn new(signer: Signer, mut dossier: Dossier, mut holds: Cut, plan: Plan) -> Result<Self> {
+        let id = dossier.id();
+        if holds.branches().next().is_none() {
+            dossier = Dossier::create(Charter::sole(signer.key(), [0; 32]), &signer, 0)?;
+            holds = dossier.graph().whole();
+        }
+        let base = match &plan.attack {
+            Attack::Fork { base, .. }
+            | Attack::BackdateRevoke { base, .. }
+            | Attack::Puppets { base } => match base {
+                Base::Present => holds,
+                Base::Pin(pin) => pin.clone(),
+                Base::Anywhere => before_removal(&dossier, signer.key(), holds),
+            },
+            _ => holds,
+        };
+        let hellos = greeting::hellos(&signer, id, &dossier);
+        let footing = dossier.at(base.clone()).footing(signer.key());
+        let (anchor, notices, bombs) = (Anchor::after(0), Vec::new(), Vec::new());
+        let mut armoury =
+            Self { signer, plan, dossier, base, footing, anchor, hellos, notices, bombs };
+        armoury.anchor = Anchor::after(armoury.root()?);
+        match armoury.plan.attack.clone() {
+            Attack::Withhold { .. } => armoury.write_withheld()?,
+            Attack::BackdateRevoke { who, grind, .. } => {
+                who.into_iter().try_for_each(|who| armoury.revoke(who, grind))?
+            }
+            Attack::Bombs => armoury.bombs = bombs::frames()?,
+            _ => {}
+        }
+        Ok(armoury)
+    }
+
+    /// Dice that depend only on the plan's seed and on `purpose`.
+    pub fn dice(&self, purpose: &[u8]) -> ChaCha8Rng {
+        let material = [&self.plan.seed.to_le_bytes()[..], &self.signer.key().0, purpose];
+        ChaCha8Rng::from_seed(blake3::hash(&material.concat()).into())
+    }
+
+    fn root(&mut self) -> Result<Char> {
+        if let Some(document) = self.dossier.at(self.base.clone()).documents().first() {
+            return Ok(document.root);
+        }
+        let op = self.commit(&Edit::NewDocument { name: "notes".into() })?;
+        Ok(self.dossier.graph().chars_of(op).start)
+    }
+
+    /// Each edit is sealed by itself, so that it can be released by itself.
+    fn write_withheld(&mut self) -> Result<()> {
+        let mut dice = self.dice(b"withheld");
+        (0..self.plan.count.min(MOST_WITHHELD)).try_for_each(|_| {
+            self.commit(&Edit::Insert { anchor: self.anchor, text: marks(&mut dice, 1) }).map(drop)
+        })
+    }
+
+    fn commit(&mut self, edit: &Edit) -> Result<Op> {
+        let mut author = self.dossier.author_on(self.footing.clone(), &self.signer, 0);
+        let op = author.edit(edit)?;
+        author.seal()?.commit();
+        self.base.insert(self.dossier.graph(), op);
+        self.footing = Footing {
+            last_edit: Some(op),
+            heads: vec![op],
+            claims: Vec::new(),
+            ..self.footing.clone()
+        };
+        Ok(op)
+    }
+
+    /// The variants differ in which needless permission operations they also link.
+    fn revoke(&mut self, who: Key, grind: u32) -> Result<()> {
+        let (graph, mut dice) = (self.dossier.graph(), self.dice(&who.0));
+        let act = self.dossier.at(self.base.clone()).plan_removal(self.signer.key(), who, None);
+        let deed =
+            act.ok().and_then(|mut act| act.deeds.pop()).unwrap_or(Deed::Revoke(who, Vec::new()));
+        let permissions = graph.ledger().entries().map(|entry| graph.op_of(entry));
+        let needless = Vec::from_iter(
+            permissions
+                .filter(|&op| self.base.contains(graph, op) && !self.footing.basis.contains(&op)),
+        );
+        let mut variants = Vec::new();
+        for variant in 0..grind.max(1) {
+            let mut footing = self.footing.clone();
+            let extra = if variant == 0 { 0 } else { dice.random_range(1..=8) };
+            footing.basis.extend(needless.choose_multiple(&mut dice, extra));
+            let mut author = self.dossier.author_on(footing.clone(), &self.signer, 0);
+            let op = author.deed(&deed)?;
+            variants.push((author.graph().id(op), footing));
+        }
+        let (_, lowest) = variants.into_iter().min_by_key(|(id, _)| *id).context("no variant")?;
+        let mut author = self.dossier.author_on(lowest, &self.signer, 0);
+        let op = author.deed(&deed)?;
+        author.seal()?.commit();
+
+        let graph = self.dossier.graph();
+        graph.add_provable_history(&mut self.base, [op]);
+        self.notices.extend(graph.entry_of(op).and_then(|entry| Notice::of(graph, entry)));
+        (self.footing.last_permission, self.footing.basis) = (Some(op), vec![op]);
+        Ok(())
+    }
+}
+
+/// Text that [shows](super::is_marked) where it came from, and does not compress.
+pub(super) fn marks(dice: &mut impl Rng, chars: u32) -> String {
+    let mark = |_| char::from_u32(dice.random_range(FIRST_MARK..=char::MAX.into()));
+    (0..chars).filter_map(mark).collect()
+}
+
+fn before_removal(dossier: &Dossier, who: Key, holds: Cut) -> Cut {
+    let (graph, view) = (dossier.graph(), dossier.at(holds.clone()));
+    let revocations = graph.ledger().revocations_of(who).iter();
+    let first = revocations.copied().find(|&revocation| view.roster().stands(revocation));
+    first.map_or(holds, |revocation| graph.past(graph.op_of(revocation)))
+}

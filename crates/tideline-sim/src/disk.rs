@@ -1,0 +1,113 @@
+//! One dossier's blocks, in memory.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    rc::Rc,
+};
+
+use tideline_core::{Block, OpId};
+use tideline_sync::{Disk, Loader, Position};
+
+/// How a disk answers writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Health {
+    /// They are durable.
+    #[default]
+    Sound,
+    /// They fail, and leave nothing.
+    Full,
+    /// They fail, yet are found after a restart, as when the power goes during a sync.
+    Doubtful,
+}
+
+/// A write failed.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the disk is full or failing")]
+pub struct WriteFailed;
+
+/// A handle to a disk. Clones share it; for a backup, see [`MemoryDisk::copy`].
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk(Rc<RefCell<Contents>>);
+
+#[derive(Clone, Debug, Default)]
+struct Contents {
+    blocks: BTreeMap<Position, Block>,
+    next: Position,
+    health: Health,
+}
+
+impl MemoryDisk {
+    /// A sound disk with the same blocks.
+    pub fn copy(&self) -> Self {
+        Self(Rc::new(RefCell::new(Contents { health: Health::Sound, ..self.0.borrow().clone() })))
+    }
+
+    /// Decides the fate of later writes.
+    pub fn set_health(&self, health: Health) {
+        self.0.borrow_mut().health = health;
+    }
+
+    /// How many blocks there are.
+    pub fn blocks(&self) -> usize {
+        self.0.borrow().blocks.len()
+    }
+
+    /// Their size, uncompressed.
+    pub fn size_bytes(&self) -> usize {
+        self.0.borrow().blocks.values().map(|block| block.pack.len() + block.ids.len()).sum()
+    }
+
+    /// Loses the `nth` block, as the store does with one whose checksum is wrong.
+    pub fn damage(&self, nth: usize) {
+        let blocks = &mut self.0.borrow_mut().blocks;
+        if let Some(position) = blocks.keys().nth(nth).copied() {
+            blocks.remove(&position);
+        }
+    }
+
+    /// Reads every block.
+    pub fn load(&self, dossier: OpId) -> Loader {
+        let mut loader = Loader::new(dossier);
+        for (&position, block) in &self.0.borrow().blocks {
+            loader.block(position, &block.pack, &block.ids);
+        }
+        loader
+    }
+
+    fn write<T>(&self, change: impl FnOnce(&mut Contents) -> T) -> Result<T, WriteFailed> {
+        let contents = &mut *self.0.borrow_mut();
+        let written = (contents.health != Health::Full).then(|| change(contents));
+        written.filter(|_| contents.health == Health::Sound).ok_or(WriteFailed)
+    }
+}
+
+impl Disk for MemoryDisk {
+    type Error = WriteFailed;
+
+    fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, WriteFailed> {
+        self.write(|contents| {
+            let positions = contents.next..contents.next + blocks.len() as Position;
+            contents.blocks.extend(positions.clone().zip(blocks.iter().cloned()));
+            contents.next = positions.end;
+            positions
+        })
+    }
+
+    fn replace(
+        &mut self,
+        blocks: RangeInclusive<Position>,
+        by: &Block,
+    ) -> Result<Position, WriteFailed> {
+        self.write(|contents| {
+            contents.blocks.retain(|position, _| !blocks.contains(position));
+            contents.blocks.insert(*blocks.start(), by.clone());
+            *blocks.start()
+        })
+    }
+
+    fn remove(&mut self, block: Position) -> Result<(), WriteFailed> {
+        self.write(|contents| _ = contents.blocks.remove(&block))
+    }
+}

@@ -1,0 +1,96 @@
+//! An honest person's device.
+
+use anyhow::{Context, Result};
+use tideline_core::{
+    Act, ActError, Author, Charter, Dossier, Key, Op, OpId, Refusal, Signer, View,
+};
+use tideline_sync::{Disk, Millis, Replica};
+
+use crate::disk::MemoryDisk;
+
+/// A key, a disk, and the replica that was loaded from it.
+pub struct Laptop {
+    /// The person's secret.
+    pub signer: Signer,
+    /// Their copy of the dossier.
+    pub replica: Replica<MemoryDisk>,
+}
+
+/// All that outlasts a process.
+#[derive(Clone, Debug, Default)]
+pub struct Home {
+    /// The blocks.
+    pub disk: MemoryDisk,
+    /// Whether a first copy was completed.
+    pub is_complete: bool,
+}
+
+impl Laptop {
+    /// Makes a dossier with one document.
+    pub fn found(charter: Charter, signer: Signer) -> Result<Self> {
+        let dossier = Dossier::create(charter, &signer, 0)?;
+        let mut home = Home { is_complete: true, ..Home::default() };
+        home.disk.append(&Vec::from_iter(dossier.graph().block(Op(0)..Op(1))))?;
+        let mut laptop = Self::start(signer, dossier.id(), home, 0);
+        laptop.sign(0, |author| author.new_document("notes"))?;
+        Ok(laptop)
+    }
+
+    /// Loads whatever a home holds.
+    pub fn start(signer: Signer, dossier: OpId, home: Home, now: Millis) -> Self {
+        let loaded = home.disk.load(dossier);
+        Self {
+            replica: Replica::new(signer.key(), loaded, home.disk, home.is_complete, now),
+            signer,
+        }
+    }
+
+    /// Whose it is.
+    pub fn key(&self) -> Key {
+        self.signer.key()
+    }
+
+    /// A backup.
+    pub fn home(&self) -> Home {
+        Home { disk: self.replica.disk().copy(), is_complete: self.replica.is_complete() }
+    }
+
+    /// What is stored and decided.
+    pub fn dossier(&self) -> &Dossier {
+        self.replica.dossier()
+    }
+
+    /// The text of the first document.
+    pub fn text(&self) -> String {
+        let view = self.dossier().now();
+        view.documents().first().map(|document| view.text(document.root)).unwrap_or_default()
+    }
+
+    /// Saves operations.
+    pub fn sign<T>(
+        &mut self,
+        now: Millis,
+        write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
+    ) -> Result<T> {
+        Ok(self.replica.sign(&self.signer, (now / 1000) as u32, now, write)?)
+    }
+
+    /// Replaces `delete` characters of the first document, from `at` or as near as can be, by `text`.
+    pub fn splice(&mut self, at: u32, delete: u32, text: &str, now: Millis) -> Result<()> {
+        let dossier = self.dossier();
+        let root = dossier.now().documents().first().context("there is no document")?.root;
+        let at = at.min(dossier.length(root));
+        let splice = dossier.splice(root, at, delete.min(dossier.length(root) - at))?;
+        self.sign(now, |author| author.replace(&splice, text).map(drop))
+    }
+
+    /// Signs the act that `plan` finds for this person.
+    pub fn act(
+        &mut self,
+        now: Millis,
+        plan: impl FnOnce(&View, Key) -> Result<Act, ActError>,
+    ) -> Result<()> {
+        let act = plan(&self.dossier().now(), self.key())?;
+        self.sign(now, |author| author.act(&act).map(drop))
+    }
+}

@@ -1,0 +1,16 @@
+//! The real replicas and their attackers, on a simulated clock, network and disk. Never shipped.
+//!
+//! | Module | Its one idea |
+//! |---|---|
+//! | [`disk`] | Blocks in memory, which can fill up and be damaged |
+//! | [`laptop`] | An honest person's replica, which can crash and be restored |
+//! | [`attack`] | Hostile peers, free of I/O, so that the lab can also run them on real sockets |
+//! | [`fleet`] | Both kinds of peer, joined by streams, on a virtual clock |
+
+pub mod attack;
+pub mod disk;
+pub mod fleet;
+pub mod laptop;
+mod pipe;
+
+pub use pipe::Link;

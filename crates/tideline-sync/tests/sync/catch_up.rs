@@ -1,0 +1,201 @@
+//! Reconciliation and spreading among honest members.
+
+use anyhow::{Context, Result};
+use tideline_core::Role;
+use tideline_sim::{Link, laptop::Home};
+use tideline_sync::{Event, Hello, Incoming, Message, Opening};
+
+use crate::office::{Office, ROUND_TRIP, key};
+
+#[test]
+fn a_first_copy_arrives_whole_and_only_then_allows_editing() -> Result<()> {
+    let mut office = Office::with(&[])?;
+    office.grant("ann", "bob", Role::Editor)?;
+    office.type_keys("ann", 'a', 250_000)?;
+    office.start("bob", Home::default());
+    office.connect("bob", "ann")?;
+    let has_some = |fleet: &tideline_sim::fleet::Fleet| {
+        fleet.laptops()[&key("bob")].dossier().graph().end().0 > 0
+    };
+    office.fleet.run_until(10_000, has_some)?;
+    assert!(office.write("bob", "too soon").is_err());
+
+    office.fleet.run(2000)?;
+    assert!(office.agree(&["ann", "bob"]));
+    assert_eq!(office.fleet.events, [(key("bob"), Event::Completed)]);
+    assert!(office.progress("bob", "ann").is_in_sync && office.progress("ann", "bob").is_in_sync);
+    office.write("bob", "now")
+}
+
+#[test]
+fn a_copy_from_a_peer_who_has_none_is_not_complete() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.start("bob", Home { is_complete: false, ..office.peer("bob").home() });
+    office.start("cy", Home::default());
+    office.sync("cy", "bob")?;
+    assert!(!office.peer("cy").replica.is_complete() && !office.peer("bob").replica.is_complete());
+    Ok(())
+}
+
+#[test]
+fn a_difference_both_ways_is_settled_in_one_request_each_with_nothing_sent_twice() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    for _ in 0..2 {
+        office.fleet.isolate(key("ann"));
+        office.type_keys("ann", 'a', 1000)?;
+        office.type_keys("bob", 'b', 700)?;
+        office.connect("ann", "bob")?;
+        let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+        assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
+        office.fleet.run(5000)?;
+        let (anns, bobs) = (office.progress("ann", "bob"), office.progress("bob", "ann"));
+        assert_eq!((anns.rounds, anns.received, anns.duplicates, anns.lacks), (1, 700, 0, 0));
+        assert_eq!((bobs.rounds, bobs.received, bobs.duplicates, bobs.lacks), (1, 1000, 0, 0));
+        assert!(anns.is_in_sync && bobs.is_in_sync);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forks_root_is_found_without_sending_the_whole_log_again() -> Result<()> {
+    for (lost, rewritten) in [(300, 200), (200, 300), (250, 250)] {
+        let mut office = Office::of_editors(&["bob"])?;
+        office.type_keys("bob", 'b', 20_000)?;
+        let backup = office.peer("bob").home();
+        office.type_keys("bob", 'x', lost)?;
+        office.sync("bob", "ann")?;
+        office.start("bob", backup);
+        office.type_keys("bob", 'y', rewritten)?;
+
+        office.connect("bob", "ann")?;
+        let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+        assert!(took <= 4 * ROUND_TRIP, "{took} ms");
+        assert_eq!(office.text("ann").len(), 20_000 + lost + rewritten);
+        office.fleet.run(5000)?;
+        let (anns, bobs) = (office.progress("ann", "bob"), office.progress("bob", "ann"));
+        assert!(anns.duplicates + bobs.duplicates < 500, "{anns:?} {bobs:?}");
+        assert!(anns.is_in_sync && bobs.is_in_sync);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_backup_fetches_its_own_lost_work() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    let backup = office.peer("bob").home();
+    office.write("bob", "lost")?;
+    office.sync("bob", "ann")?;
+    office.start("bob", backup);
+    office.sync("bob", "ann")?;
+    assert_eq!(office.text("bob"), "lost");
+    Ok(())
+}
+
+const SIX: [&str; 6] = ["ann", "bob", "cy", "dee", "eve", "fay"];
+
+/// Each is connected to the next two.
+fn ring() -> Result<Office> {
+    let mut office = Office::of_editors(&SIX[1..])?;
+    for (index, from) in SIX.iter().enumerate() {
+        (1..=2).try_for_each(|step| office.connect(from, SIX[(index + step) % SIX.len()]))?;
+    }
+    office.fleet.run(3000)?;
+    Ok(office)
+}
+
+#[test]
+fn live_edits_reach_everyone_exactly_once() -> Result<()> {
+    let mut office = ring()?;
+    for name in SIX.repeat(5) {
+        office.write(name, "x")?;
+        let took = office.converge(&SIX, 2000)?.context("the edit did not spread")?;
+        assert!(took <= 2 * ROUND_TRIP + 5, "{took} ms");
+        // Until the receipts are in, the next author would push this edit along with their own.
+        office.fleet.run(ROUND_TRIP)?;
+    }
+    office.fleet.run(5000)?;
+    for replica in office.fleet.laptops().values().map(|laptop| &laptop.replica) {
+        let sessions = Vec::from_iter(replica.peers().filter_map(|peer| replica.progress(peer)));
+        assert_eq!(sessions.iter().map(|progress| progress.duplicates).sum::<u64>(), 0);
+        assert!(sessions.iter().all(|progress| progress.is_in_sync));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_is_pushed_all_the_way() -> Result<()> {
+    let mut office = ring()?;
+    office.remove("ann", "fay")?;
+    let took = office.converge(&SIX[..5], 2000)?.context("the revocation did not spread")?;
+    assert!(took <= ROUND_TRIP + 5, "{took} ms");
+    Ok(())
+}
+
+#[test]
+fn peers_in_sync_fall_silent() -> Result<()> {
+    let mut office = ring()?;
+    office.write("bob", "x")?;
+    office.fleet.run(5000)?;
+    let record = office.record();
+    office.fleet.run(600_000)?;
+    assert_eq!(*record.borrow(), []);
+    Ok(())
+}
+
+#[test]
+fn of_several_partners_dialled_at_once_only_one_sends_the_difference() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
+    office.type_keys("ann", 'a', 5000)?;
+    ["bob", "cy"].iter().try_for_each(|name| office.sync(name, "ann").map(drop))?;
+    let partners = ["ann", "bob", "cy"];
+    for partner in partners {
+        office.fleet.connect(key("dee"), key(partner), Opening::Chosen, Link::OFFICE)?;
+    }
+    office.fleet.run(5000)?;
+    assert!(office.agree(&["ann", "dee"]));
+    assert_eq!(partners.map(|partner| office.progress("dee", partner).duplicates), [0; 3]);
+    Ok(())
+}
+
+#[test]
+fn presence_reaches_members_only() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.remove("ann", "cy")?;
+    ["bob", "cy"].iter().try_for_each(|name| office.connect("ann", name))?;
+    office.fleet.run(1000)?;
+    office.fleet.laptop(key("ann"))?.replica.share_presence(b"here");
+    office.fleet.run(1000)?;
+    assert_eq!(office.fleet.events, [(key("bob"), Event::Presence(key("ann"), b"here".into()))]);
+    Ok(())
+}
+
+/// What Ann says after Bob, whose dossier is closed, has greeted her.
+fn answer_to_dormant_bob(office: &mut Office) -> Result<Vec<Message>> {
+    let hello = Message::Hello(Hello { dormant: true, ..office.peer("bob").replica.hello() });
+    let ann = &mut office.fleet.laptop(key("ann"))?.replica;
+    ann.attach(key("bob"), Opening::Accepted, ROUND_TRIP, 0);
+    ann.handle_frame(key("bob"), Incoming::check(ann.dossier().id(), &hello.encode())?, 0)?;
+    Ok(std::iter::from_fn(|| ann.poll_message(key("bob"), 0)).collect())
+}
+
+#[test]
+fn a_dormant_peer_that_agrees_is_left_alone_until_there_is_news() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    assert!(matches!(answer_to_dormant_bob(&mut office)?[..], [Message::Hello(_)]));
+    assert!(office.progress("ann", "bob").is_in_sync);
+    office.write("ann", "news")?;
+    let message = office.fleet.laptop(key("ann"))?.replica.poll_message(key("bob"), 0);
+    assert!(matches!(message, Some(Message::Pack { .. })), "{message:?}");
+    Ok(())
+}
+
+#[test]
+fn a_dormant_peer_that_differs_is_sent_tips() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.write("ann", "news")?;
+    assert!(matches!(
+        answer_to_dormant_bob(&mut office)?[..],
+        [Message::Hello(_), Message::Tips(_)]
+    ));
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! Disks that fill up, are damaged, or are compacted.
+
+use anyhow::Result;
+use tideline_sim::disk::Health;
+use tideline_sync::Decline;
+
+use crate::office::{Office, key};
+
+#[test]
+fn a_full_disk_saves_nothing_shows_nothing_new_and_catches_up_once_there_is_room() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.write("ann", "a")?;
+    office.write("bob", "b")?;
+    office.peer("bob").replica.disk().set_health(Health::Full);
+    assert!(office.write("bob", "unsaved").is_err());
+    office.connect("ann", "bob")?;
+    office.fleet.run(20_000)?;
+    assert_eq!((office.text("ann").len(), office.text("bob")), (2, "b".into()));
+    assert!(
+        !office.progress("ann", "bob").is_in_sync && !office.progress("ann", "bob").is_caught_up
+    );
+    let is_declined = |fleet: &tideline_sim::fleet::Fleet| {
+        let progress = fleet.laptops()[&key("ann")].replica.progress(key("bob"));
+        progress.is_some_and(|progress| progress.declined_by_them == Some(Decline::Disk))
+    };
+    assert!(office.fleet.run_until(2000, is_declined)?.is_some());
+
+    office.peer("bob").replica.disk().set_health(Health::Sound);
+    assert!(office.converge(&["ann", "bob"], 2000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_damaged_block_is_fetched_again_and_unshared_work_after_it_survives() -> Result<()> {
+    for damaged in 0..4 {
+        let mut office = Office::of_editors(&["bob"])?;
+        office.write("ann", "shared")?;
+        office.sync("bob", "ann")?;
+        office.write("bob", " and private")?;
+        let home = office.peer("bob").home();
+        home.disk.damage(damaged);
+        office.start("bob", home);
+        assert!(office.peer("bob").replica.stranded() > 0);
+
+        office.sync("bob", "ann")?;
+        assert_eq!(office.text("ann"), "shared and private", "block {damaged}");
+        office.start("bob", office.peer("bob").home());
+        assert!(office.agree(&["ann", "bob"]));
+        assert_eq!(office.peer("bob").replica.held(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn compaction_shrinks_the_disk_and_all_can_still_be_loaded_and_proven() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.connect("ann", "bob")?;
+    for name in ["ann", "bob"].repeat(200) {
+        office.write(name, "x")?;
+        office.fleet.run(50)?;
+    }
+    let replica = &mut office.fleet.laptop(key("ann"))?.replica;
+    let before = replica.disk().size_bytes();
+    assert!(replica.is_untidy());
+    while replica.is_untidy() {
+        replica.tidy()?;
+    }
+    assert!(replica.disk().size_bytes() < before / 4);
+    office.sync("cy", "ann")?;
+    office.start("ann", office.peer("ann").home());
+    assert!(office.agree(&["ann", "bob", "cy"]));
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! A fleet whose people have names. Any failure of the fleet fails the test.
+
+use std::{cell::RefCell, rc::Rc};
+
+use anyhow::Result;
+use tideline_check::signer_named;
+use tideline_core::{Act, ActError, Anchor, Charter, Edit, Key, Role, View, rule::Standing};
+use tideline_sim::{
+    Link,
+    fleet::Fleet,
+    laptop::{Home, Laptop},
+};
+use tideline_sync::{Message, Millis, Opening, Progress};
+
+pub const ROUND_TRIP: Millis = 2 * Link::OFFICE.delay;
+
+pub fn key(name: &str) -> Key {
+    signer_named(name).key()
+}
+
+/// Messages that honest peers sent, each with its receiver.
+pub type Record = Rc<RefCell<Vec<(Key, Message)>>>;
+
+pub struct Office {
+    pub fleet: Fleet,
+}
+
+impl Office {
+    /// Ann's dossier, of which all these people have a copy. Nobody is connected.
+    pub fn with(people: &[(&str, Role)]) -> Result<Self> {
+        let founder = Laptop::found(Charter::sole(key("ann"), [7; 32]), signer_named("ann"))?;
+        let mut office = Self { fleet: Fleet::new(founder) };
+        people.iter().try_for_each(|&(name, role)| office.grant("ann", name, role))?;
+        people.iter().for_each(|(name, _)| office.start(name, office.peer("ann").home()));
+        Ok(office)
+    }
+
+    pub fn of_editors(names: &[&str]) -> Result<Self> {
+        Self::with(&Vec::from_iter(names.iter().map(|&name| (name, Role::Editor))))
+    }
+
+    pub fn start(&mut self, name: &str, home: Home) {
+        self.fleet.start(signer_named(name), home);
+    }
+
+    pub fn peer(&self, name: &str) -> &Laptop {
+        &self.fleet.laptops()[&key(name)]
+    }
+
+    pub fn text(&self, name: &str) -> String {
+        self.peer(name).text()
+    }
+
+    pub fn standing(&self, on: &str, of: &str) -> Option<Standing> {
+        self.peer(on).dossier().roster().standing(key(of))
+    }
+
+    pub fn progress(&self, on: &str, with: &str) -> Progress {
+        self.peer(on).replica.progress(key(with)).expect("they are connected")
+    }
+
+    pub fn agree(&self, names: &[&str]) -> bool {
+        agree(&self.fleet, &Vec::from_iter(names.iter().map(|name| key(name))))
+    }
+
+    /// Appends text in one operation.
+    pub fn write(&mut self, name: &str, text: &str) -> Result<()> {
+        let now = self.fleet.now;
+        self.fleet.laptop(key(name))?.splice(u32::MAX, 0, text, now)
+    }
+
+    /// Types one letter many times, an operation each.
+    pub fn type_keys(&mut self, name: &str, letter: char, count: usize) -> Result<()> {
+        let now = self.fleet.now;
+        let laptop = self.fleet.laptop(key(name))?;
+        let mut anchor = Anchor::after(laptop.dossier().now().documents()[0].root);
+        laptop.sign(now, |author| {
+            (0..count).try_for_each(|_| {
+                let op = author.edit(&Edit::Insert { anchor, text: letter.into() })?;
+                anchor = Anchor::after(author.graph().chars_of(op).start);
+                Ok(())
+            })
+        })
+    }
+
+    pub fn act(
+        &mut self,
+        name: &str,
+        plan: impl FnOnce(&View, Key) -> Result<Act, ActError>,
+    ) -> Result<()> {
+        let now = self.fleet.now;
+        self.fleet.laptop(key(name))?.act(now, plan)
+    }
+
+    pub fn grant(&mut self, by: &str, who: &str, role: Role) -> Result<()> {
+        self.act(by, |view, by| view.plan_grant(by, key(who), role))
+    }
+
+    pub fn remove(&mut self, by: &str, who: &str) -> Result<()> {
+        self.act(by, |view, by| view.plan_removal(by, key(who), None))
+    }
+
+    pub fn connect(&mut self, from: &str, to: &str) -> Result<()> {
+        self.fleet.connect(key(from), key(to), Opening::Requested, Link::OFFICE)
+    }
+
+    /// Connects two peers for ten seconds, and says how long it was until both were caught up.
+    pub fn sync(&mut self, from: &str, to: &str) -> Result<Option<Millis>> {
+        let (one, other) = (key(from), key(to));
+        self.connect(from, to)?;
+        let is_caught_up = |fleet: &Fleet| {
+            let progress = |(on, with)| fleet.laptops()[&on].replica.progress(with);
+            [(one, other), (other, one)]
+                .into_iter()
+                .all(|ends| progress(ends).is_some_and(|progress| progress.is_caught_up))
+        };
+        let took = self.fleet.run_until(10_000, is_caught_up)?;
+        self.fleet.run(10_000 - took.unwrap_or(10_000))?;
+        self.fleet.disconnect(one, other);
+        Ok(took)
+    }
+
+    /// How long it is until these people show the same, if that is within `patience`.
+    pub fn converge(&mut self, names: &[&str], patience: Millis) -> Result<Option<Millis>> {
+        let keys = Vec::from_iter(names.iter().map(|name| key(name)));
+        self.fleet.run_until(patience, |fleet| agree(fleet, &keys))
+    }
+
+    pub fn record(&mut self) -> Record {
+        let record = Record::default();
+        let tapped = record.clone();
+        self.fleet.tap = Box::new(move |_, to, message| {
+            tapped.borrow_mut().push((to, message.clone()));
+            Ok(())
+        });
+        record
+    }
+}
+
+fn agree(fleet: &Fleet, people: &[Key]) -> bool {
+    let essentials = |who| fleet.laptops()[who].dossier().now().essentials_digest();
+    let shown = |who| fleet.laptops()[who].dossier().now().digest();
+    people.iter().all(|who| essentials(who) == essentials(&people[0]))
+        && people.iter().all(|who| shown(who) == shown(&people[0]))
+}
