@@ -58,16 +58,23 @@ impl<'a> View<'a> {
         let graph = self.graph();
         let mut documents = Vec::new();
         for &op in self.dossier.catalogue.documents.iter().filter(|&&op| self.holds(op)) {
-            let Effect::NewDocument { name, root } = graph.piece(op).effect() else { continue };
+            let root = graph.chars_of(op).start;
             let is_wanted = self.counts(op) || self.shown_chars(root).next().is_some();
             if is_wanted && !self.flag(Subject::DocumentDeleted(op)) {
-                let name = self.name(Subject::DocumentName(op)).unwrap_or(name).to_owned();
+                let name = self.document_name(root).to_owned();
                 documents.push(Document { op, id: graph.id(op), root, name });
             }
         }
         documents.sort_unstable_by(|one, other| (&one.name, one.id).cmp(&(&other.name, other.id)));
         number_namesakes(&mut documents);
         documents
+    }
+
+    /// The name of the document with this root, shown or not, before any numbering.
+    pub fn document_name(&self, root: Char) -> &'a str {
+        let op = self.graph().origin(root).0;
+        let Effect::NewDocument { name, .. } = self.graph().piece(op).effect() else { return "" };
+        self.name(Subject::DocumentName(op)).unwrap_or(name)
     }
 
     /// The document with this name.
