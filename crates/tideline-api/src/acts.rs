@@ -1,0 +1,201 @@
+//! Granting, removing, confirming and contesting: "A person's act" in `docs/RULE.md`.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Act, Op, Preview, Refusal, Setting, rule::Standing};
+use utoipa::ToSchema;
+
+use crate::{
+    Answer, Kind, Problem, Removal, Role, Service, Signed, consequences::Consequences, lookup,
+    service::Desk,
+};
+
+/// Gives someone exactly this role. To lower a role is to revoke, then grant.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Grant {
+    /// Their key; or if the dossier knows them, the start of it or their name.
+    #[serde(alias = "key")]
+    pub who: String,
+    /// The role.
+    pub role: Role,
+    /// What to call them.
+    pub name: Option<String>,
+}
+
+/// Removes someone, keeping what this peer holds of their work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revoke {
+    /// Their key, the start of it, or their name.
+    pub who: String,
+    /// Keep only what is in the past of this operation, and so not the operation itself.
+    pub since: Option<String>,
+}
+
+/// Someone who is to be acted on.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Subject {
+    /// Their key, the start of it, or their name.
+    pub who: String,
+}
+
+/// Any of the acts, to be previewed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Intention {
+    /// See [`Grant`].
+    Grant(Grant),
+    /// See [`Revoke`].
+    Revoke(Revoke),
+    /// Confirms someone's removal, or adopts one that lapsed.
+    Confirm(Subject),
+    /// Contests one's own removal.
+    Contest,
+}
+
+/// A grant that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Granted {
+    /// The grant.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// What its holder needs to join.
+    pub ticket: String,
+}
+
+/// A revocation that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revoked {
+    /// The revocation.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// Whether the person can undo it.
+    pub removal: Removal,
+}
+
+/// What an act would change. Nothing is signed.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/preview",
+    request_body = Intention, responses((status = OK, body = Consequences)))]
+pub(crate) async fn preview(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(intention): Json<Intention>,
+) -> Answer<Consequences> {
+    service.with(&dossier, move |desk| intention.foresee(desk).map(Json)).await
+}
+
+/// Gives someone a role.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/grant",
+    request_body = Grant, responses((status = OK, body = Granted)))]
+pub(crate) async fn grant(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Grant>,
+) -> Answer<Granted> {
+    let ticket = service.peer.ticket(service.find(&dossier).await?).to_string();
+    let carry_out = move |desk: &mut Desk| {
+        let (act, _) = Intention::Grant(request.clone()).plan(desk)?;
+        let view = desk.dossier().now();
+        let who = lookup::person(&view, &request.who)?;
+        let naming = request.name.map(|name| view.set(Setting::PersonName(who, name)));
+        let op = desk.sign(|author| {
+            author.act(&act)?;
+            let grant = Op(author.graph().end().0 - 1);
+            naming.iter().try_for_each(|naming| author.edit(naming).map(drop))?;
+            Ok::<_, Refusal>(grant)
+        })?;
+        Ok(Json(Granted { signed: desk.signed(op), ticket }))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+/// Removes someone.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/revoke",
+    request_body = Revoke, responses((status = OK, body = Revoked)))]
+pub(crate) async fn revoke(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Revoke>,
+) -> Answer<Revoked> {
+    let carry_out = move |desk: &mut Desk| {
+        // Their name may be among the work that is about to be excluded.
+        let who = lookup::person(&desk.dossier().now(), &request.who)?;
+        let signed = Intention::Revoke(request).sign(desk)?;
+        let removal = match desk.dossier().roster().standing(who) {
+            Some(Standing::Removed(removal)) => removal.into(),
+            Some(Standing::Member(_)) => Removal::Contestable,
+            None => Removal::Final,
+        };
+        Ok(Json(Revoked { signed, removal }))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+/// Confirms a removal, or adopts one that lapsed.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/confirm",
+    request_body = Subject, responses((status = OK, body = Signed)))]
+pub(crate) async fn confirm(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Subject>,
+) -> Answer<Signed> {
+    service.with(&dossier, |desk| Intention::Confirm(request).sign(desk).map(Json)).await
+}
+
+/// Contests one's own removal.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/contest",
+    responses((status = OK, body = Signed)))]
+pub(crate) async fn contest(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Signed> {
+    service.with(&dossier, |desk| Intention::Contest.sign(desk).map(Json)).await
+}
+
+impl Intention {
+    pub(crate) fn foresee(&self, desk: &mut Desk) -> Result<Consequences, Problem> {
+        let (act, preview) = self.plan(desk)?;
+        Ok(Consequences::of(&desk.dossier().now(), desk.me(), &act, &preview))
+    }
+
+    fn sign(&self, desk: &mut Desk) -> Result<Signed, Problem> {
+        let (act, _) = self.plan(desk)?;
+        let first = desk.dossier().graph().end();
+        desk.sign(|author| author.act(&act))?;
+        Ok(desk.signed(first))
+    }
+
+    fn plan(&self, desk: &mut Desk) -> Result<(Act, Preview), Problem> {
+        desk.require_complete()?;
+        let act = self.act(desk)?;
+        let preview = desk.preview(&act)?;
+        let has_admin = preview.roster.members().any(|(_, role)| Role::from(role) == Role::Admin);
+        if !has_admin && matches!(self, Self::Revoke(_)) {
+            let cause = "that would remove the last admin, and nobody could ever be invited again";
+            return Err(Kind::Conflict.because(cause, "first make someone else an admin"));
+        }
+        Ok((act, preview))
+    }
+
+    fn act(&self, desk: &Desk) -> Result<Act, Problem> {
+        let (view, me) = (desk.dossier().now(), desk.me());
+        Ok(match self {
+            Self::Grant(Grant { who, role, name }) => {
+                name.as_deref().map_or(Ok(()), lookup::new_name)?;
+                view.plan_grant(me, lookup::person(&view, who)?, (*role).into())?
+            }
+            Self::Revoke(Revoke { who, since }) => {
+                let since = since.as_ref().map(|op| lookup::operation(view.graph(), op));
+                view.plan_removal(me, lookup::person(&view, who)?, since.transpose()?)?
+            }
+            Self::Confirm(Subject { who }) => {
+                view.plan_confirmation(me, lookup::person(&view, who)?)?
+            }
+            Self::Contest => view.plan_contest(me)?,
+        })
+    }
+}

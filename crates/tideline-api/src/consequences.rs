@@ -1,0 +1,122 @@
+//! What an act would change, shown before anything is signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    Act, Deed, Key, Log, Preview, View,
+    graph::{BranchId, Effect},
+};
+use utoipa::ToSchema;
+
+use crate::{Person, Standing, excerpt};
+
+/// What an act would change, as far as this peer knows.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Consequences {
+    /// Everyone whom it names, or whose standing it would change.
+    pub people: Vec<Change>,
+    /// The edits here that would no longer count.
+    pub excluded: Vec<Work>,
+    /// Those that would count again.
+    pub restored: Vec<Work>,
+    /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
+    pub revoked: Vec<LastSeen>,
+}
+
+/// Someone's standing before and after.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    /// Who.
+    pub person: Person,
+    /// Whether this is their peer.
+    pub is_you: bool,
+    /// Their standing now, if they have ever had a seat.
+    pub before: Option<Standing>,
+    /// Their standing afterwards.
+    pub after: Option<Standing>,
+}
+
+/// Some of one person's edits.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Work {
+    /// Whose.
+    pub author: Person,
+    /// How many.
+    pub edits: usize,
+    /// The start of what they insert, in quotes.
+    pub excerpt: Option<String>,
+}
+
+/// How old this peer's view of someone is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LastSeen {
+    /// Who.
+    pub person: Person,
+    /// The time claimed for their latest edit here, in Unix seconds. It is for display only.
+    pub last_edit_at_s: Option<u32>,
+}
+
+type Edits = [(BranchId, std::ops::Range<u32>)];
+
+impl Consequences {
+    pub(crate) fn of(view: &View, me: Key, act: &Act, preview: &Preview) -> Self {
+        let (before, after) = (view.roster(), &preview.roster);
+        let everyone = before.people().chain(after.people()).map(|(who, _)| who);
+        let changed = everyone.filter(|&who| before.standing(who) != after.standing(who));
+        let named = act.deeds.iter().filter_map(|deed| subject(view, deed));
+        let change = |who| Change {
+            person: Person::of(view, who),
+            is_you: who == me,
+            before: before.standing(who).map(Standing::from),
+            after: after.standing(who).map(Standing::from),
+        };
+        let revoked = act.deeds.iter().filter_map(|deed| match deed {
+            Deed::Revoke(who, _) if *who != me => Some(last_seen(view, *who)),
+            _ => None,
+        });
+        Self {
+            people: BTreeSet::from_iter(named.chain(changed)).into_iter().map(change).collect(),
+            excluded: by_author(view, &preview.excluded),
+            restored: by_author(view, &preview.restored),
+            revoked: revoked.collect(),
+        }
+    }
+}
+
+fn subject(view: &View, deed: &Deed) -> Option<Key> {
+    match *deed {
+        Deed::Grant(who, _) | Deed::Revoke(who, _) => Some(who),
+        Deed::Endorse(motion) => view.ledger().get(view.graph().entry_of(motion)?).who(),
+    }
+}
+
+fn last_seen(view: &View, who: Key) -> LastSeen {
+    let graph = view.graph();
+    let tips = graph.branches_of(who, Log::Edits).iter().map(|&branch| graph.branch(branch).tip());
+    let times = tips.filter_map(|tip| graph.proof(tip)).map(|proof| proof.claimed_at_s);
+    LastSeen { person: Person::of(view, who), last_edit_at_s: times.max() }
+}
+
+fn by_author(view: &View, edits: &Edits) -> Vec<Work> {
+    let mut authors = BTreeMap::<Key, Vec<_>>::new();
+    for stretch in edits {
+        authors.entry(view.graph().branch(stretch.0).author).or_default().push(stretch.clone());
+    }
+    authors.into_iter().map(|(author, edits)| work(view, author, &edits)).collect()
+}
+
+fn work(view: &View, author: Key, edits: &Edits) -> Work {
+    let graph = view.graph();
+    let pieces = edits.iter().flat_map(|(branch, seqs)| graph.pieces_on(*branch, seqs.clone()));
+    let inserted = pieces.flat_map(|piece| match piece.effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => graph.chars(chars),
+        _ => &[],
+    });
+    let mut inserted = inserted.copied().peekable();
+    Work {
+        author: Person::of(view, author),
+        edits: edits.iter().map(|(_, seqs)| seqs.len()).sum(),
+        excerpt: inserted.peek().is_some().then(|| excerpt(inserted)),
+    }
+}

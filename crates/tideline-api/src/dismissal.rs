@@ -1,0 +1,82 @@
+//! Removing one person from every dossier, as when they leave the cooperative.
+
+use std::collections::BTreeSet;
+
+use axum::{Json, extract::State};
+use serde::{Deserialize, Serialize};
+use tideline_core::Key;
+use utoipa::ToSchema;
+
+use crate::{
+    Answer, Consequences, Intention, Kind, Problem, Revoke, Service, Subject, Summary, lookup,
+    service::Desk,
+};
+
+/// What removing someone everywhere would change. Each dossier then takes its own revocation.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Dismissal {
+    /// Their whole key.
+    pub key: String,
+    /// The dossiers of which they are a member. Never empty.
+    pub dossiers: Vec<Prospect>,
+}
+
+/// What removing them from one dossier would change, or why it cannot be done.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Prospect {
+    /// The dossier.
+    pub dossier: Summary,
+    /// What would change.
+    pub consequences: Option<Consequences>,
+    /// What is in the way.
+    pub problem: Option<Problem>,
+}
+
+/// What removing someone from all of this peer's dossiers would change. Nothing is signed.
+#[utoipa::path(post, path = "/api/preview-dismissal",
+    request_body = Subject, responses((status = OK, body = Dismissal)))]
+pub(crate) async fn preview_dismissal(
+    State(service): State<Service>,
+    Json(Subject { who }): Json<Subject>,
+) -> Answer<Dismissal> {
+    let key = identify(&service, &who).await?;
+    let mut dossiers = Vec::new();
+    for dossier in service.summaries().await? {
+        let foresee = move |desk: &mut Desk| {
+            let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
+            Ok(desk.dossier().roster().role(key).map(|_| removal.foresee(desk)))
+        };
+        if let Some(outcome) = service.with(&dossier.id, foresee).await? {
+            let (consequences, problem) = (outcome.clone().ok(), outcome.err());
+            dossiers.push(Prospect { dossier, consequences, problem });
+        }
+    }
+    if dossiers.is_empty() {
+        return Err(nowhere(&who));
+    }
+    Ok(Json(Dismissal { key: key.to_string(), dossiers }))
+}
+
+/// A name must mean the same person in every dossier that has it.
+async fn identify(service: &Service, who: &str) -> Result<Key, Problem> {
+    let mut keys = BTreeSet::new();
+    for dossier in service.summaries().await? {
+        let who = who.to_owned();
+        let find = move |desk: &mut Desk| lookup::person(&desk.dossier().now(), &who);
+        match service.with(&dossier.id, find).await {
+            Ok(key) => _ = keys.insert(key),
+            Err(problem) if problem.kind == Kind::NotFound => {}
+            Err(problem) => return Err(problem),
+        }
+    }
+    if keys.len() > 1 {
+        let cause = format!("{who:?} is a different person in different dossiers");
+        return Err(Kind::Invalid.because(cause, "give their key, which `tideline members` shows"));
+    }
+    keys.pop_first().ok_or_else(|| nowhere(who))
+}
+
+fn nowhere(who: &str) -> Problem {
+    let cause = format!("{who:?} is a member of none of your dossiers");
+    Kind::NotFound.because(cause, "`tideline members` lists the people of a dossier")
+}

@@ -1,0 +1,191 @@
+//! Reading and changing text. Positions count Unicode code points.
+
+use std::collections::BTreeMap;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{ActError, Anchor, Author, Char, Dossier, Op, Refusal, Role, Splice};
+use utoipa::ToSchema;
+
+use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk};
+
+/// A document that is shown.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Document {
+    /// The id of the operation that made it.
+    pub id: String,
+    /// Its name, which no other has.
+    pub name: String,
+    /// Its length.
+    pub length: u32,
+}
+
+/// Replaces a stretch of a document, which is made if need be.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    /// The document's name.
+    pub document: String,
+    /// Where the stretch starts.
+    pub at: u32,
+    /// How long it is.
+    #[serde(default)]
+    pub delete: u32,
+    /// What takes its place.
+    #[serde(default)]
+    pub insert: String,
+}
+
+/// Gives documents these texts, all or none, making those that are missing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Import {
+    /// The texts, by document name.
+    pub documents: BTreeMap<String, String>,
+}
+
+/// What an import did.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Imported {
+    /// The documents that were made or changed.
+    pub changed: Vec<String>,
+    /// How many already had their text.
+    pub unchanged: usize,
+}
+
+/// The documents, by name.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/documents",
+    responses((status = OK, body = Vec<Document>)))]
+pub(crate) async fn documents(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Vec<Document>> {
+    let list = |dossier: &Dossier| {
+        let describe = |it: tideline_core::Document| Document {
+            id: it.id.to_string(),
+            name: it.name,
+            length: dossier.length(it.root),
+        };
+        dossier.now().documents().into_iter().map(describe).collect()
+    };
+    service.with(&dossier, move |desk| Ok(Json(list(desk.dossier())))).await
+}
+
+/// The text of one document.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/documents/{name}",
+    responses((status = OK, body = String)))]
+pub(crate) async fn text(
+    State(service): State<Service>,
+    Path((dossier, name)): Path<(String, String)>,
+) -> Result<String, Problem> {
+    let read = move |desk: &mut Desk| {
+        let view = desk.dossier().now();
+        Ok(view.text(lookup::document(&view, &name)?.root))
+    };
+    service.with(&dossier, read).await
+}
+
+/// Signs an edit, and answers once it is durable.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/edit",
+    request_body = Edit, responses((status = OK, body = Signed)))]
+pub(crate) async fn edit(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Edit>,
+) -> Answer<Signed> {
+    let carry_out = move |desk: &mut Desk| {
+        desk.require(Role::Editor)?;
+        let root = desk.dossier().now().document(&request.document).map(|it| it.root);
+        let Some(plan) = request.plan(desk.dossier(), root)? else {
+            let hint = "give some text to insert, or a number of characters to delete";
+            return Err(Kind::Invalid.because("the edit would change nothing", hint));
+        };
+        let op = desk.sign(|author| plan.sign(author))?;
+        Ok(Json(desk.signed(op)))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+/// Brings in whole texts. Of a document that exists, only the stretch that differs is replaced.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/import",
+    request_body = Import, responses((status = OK, body = Imported)))]
+pub(crate) async fn import(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Import>,
+) -> Answer<Imported> {
+    service.with(&dossier, move |desk| request.carry_out(desk).map(Json)).await
+}
+
+impl Import {
+    fn carry_out(self, desk: &mut Desk) -> Result<Imported, Problem> {
+        desk.require(Role::Editor)?;
+        let (view, total) = (desk.dossier().now(), self.documents.len());
+        let roots = BTreeMap::from_iter(view.documents().into_iter().map(|it| (it.name, it.root)));
+        let (mut plans, mut changed) = (Vec::new(), Vec::new());
+        for (name, text) in self.documents {
+            let root = roots.get(&name).copied();
+            let old = root.map(|root| view.text(root)).unwrap_or_default();
+            let edit = Edit::between(name.clone(), &old, &text);
+            if let Some(plan) = edit.plan(desk.dossier(), root)? {
+                plans.push(plan);
+                changed.push(name);
+            }
+        }
+        desk.sign(|author| plans.iter().try_for_each(|plan| plan.sign(author).map(drop)))?;
+        Ok(Imported { unchanged: total - changed.len(), changed })
+    }
+}
+
+impl Edit {
+    /// The shortest single edit that turns `old` into `new`.
+    fn between(document: String, old: &str, new: &str) -> Self {
+        let (old, new) = (Vec::from_iter(old.chars()), Vec::from_iter(new.chars()));
+        let is_same = |(one, other): &(&char, &char)| one == other;
+        let start = old.iter().zip(&new).take_while(is_same).count();
+        let (old, new) = (&old[start..], &new[start..]);
+        let end = old.iter().rev().zip(new.iter().rev()).take_while(is_same).count();
+        let insert = new[..new.len() - end].iter().collect();
+        Self { document, at: start as u32, delete: (old.len() - end) as u32, insert }
+    }
+
+    /// Checks everything before anything is signed. There is no plan if nothing would change.
+    fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Plan>, Problem> {
+        let Self { document, at, delete, insert } = self;
+        let Some(root) = root else {
+            lookup::new_name(&document)?;
+            if (at, delete) != (0, 0) {
+                return Err(ActError::OutOfRange { at, delete, length: 0 }.into());
+            }
+            return Ok(Some(Plan::Make { name: document, text: insert }));
+        };
+        let splice = dossier.splice(root, at, delete)?;
+        Ok((delete > 0 || !insert.is_empty()).then_some(Plan::Replace { splice, text: insert }))
+    }
+}
+
+enum Plan {
+    Make { name: String, text: String },
+    Replace { splice: Splice, text: String },
+}
+
+impl Plan {
+    /// Returns the first operation that changes text, so that a revocation *since* it takes the
+    /// whole edit; or failing that, the one that makes the document.
+    fn sign(&self, author: &mut Author) -> Result<Op, Refusal> {
+        let first = author.graph().end();
+        match self {
+            Self::Make { name, text } if text.is_empty() => {
+                author.new_document(name).map(|_| first)
+            }
+            Self::Make { name, text } => {
+                let root = author.new_document(name)?;
+                author.insert(Anchor::after(root), text).map(|_| Op(first.0 + 1))
+            }
+            Self::Replace { splice, text } => author.replace(splice, text).map(|_| first),
+        }
+    }
+}

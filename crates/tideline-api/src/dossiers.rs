@@ -1,0 +1,171 @@
+//! This peer's person, and their dossiers.
+
+use std::fmt;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+    http::StatusCode,
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Charter, Key, Setting};
+use tideline_store::Durability;
+use utoipa::ToSchema;
+
+use crate::{
+    Answer, Problem, Role, Service, lookup,
+    service::{Desk, random_bytes},
+};
+
+const NAME_RECORD: &str = "name";
+
+/// Whose peer this is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Identity {
+    /// Their key.
+    pub key: String,
+    /// The name that they go by in dossiers that they make.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct OwnName {
+    name: String,
+}
+
+/// A dossier at a glance.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Summary {
+    /// Its id.
+    pub id: String,
+    /// Its name.
+    pub name: Option<String>,
+    /// This person's role, if they are a member.
+    pub role: Option<Role>,
+    /// How many operations are here.
+    pub operations: u32,
+    /// Whether the first copy is complete.
+    pub complete: bool,
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?} ({:.12})", self.name.as_deref().unwrap_or_default(), self.id)
+    }
+}
+
+/// Makes a dossier, whose first admin is this person.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewDossier {
+    /// Its name.
+    pub name: String,
+    /// The keys of further founding admins, from senior to junior.
+    #[serde(default)]
+    pub admins: Vec<String>,
+    /// The keys of the trustees, who are thereby admins too. By default, this person alone.
+    #[serde(default)]
+    pub trustees: Vec<String>,
+    /// How many trustees carry a motion. By default, a majority.
+    pub quorum: Option<u32>,
+}
+
+/// A dossier that is now here.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    /// Its id.
+    pub dossier: String,
+}
+
+/// This peer's key, and its person's name.
+#[utoipa::path(get, path = "/api/identity", responses((status = OK, body = Identity)))]
+pub(crate) async fn identity(State(service): State<Service>) -> Answer<Identity> {
+    Ok(Json(Identity { key: service.peer.key().to_string(), name: service.own_name()? }))
+}
+
+/// Sets the name that this person goes by in dossiers that they make.
+#[utoipa::path(post, path = "/api/identity",
+    request_body = OwnName, responses((status = OK, body = Identity)))]
+pub(crate) async fn rename_self(
+    State(service): State<Service>,
+    Json(OwnName { name }): Json<OwnName>,
+) -> Answer<Identity> {
+    lookup::new_name(&name)?;
+    let records = service.peer.home().records();
+    let save = move || records.put(NAME_RECORD, name.as_bytes(), Durability::Durable);
+    tokio::task::spawn_blocking(save).await.map_err(Problem::unexpected)??;
+    identity(State(service)).await
+}
+
+/// The dossiers, by name.
+#[utoipa::path(get, path = "/api/dossiers", responses((status = OK, body = Vec<Summary>)))]
+pub(crate) async fn list(State(service): State<Service>) -> Answer<Vec<Summary>> {
+    service.summaries().await.map(Json)
+}
+
+/// Makes a dossier.
+#[utoipa::path(post, path = "/api/dossiers",
+    request_body = NewDossier, responses((status = OK, body = Created)))]
+pub(crate) async fn create(
+    State(service): State<Service>,
+    Json(request): Json<NewDossier>,
+) -> Answer<Created> {
+    lookup::new_name(&request.name)?;
+    let (me, own_name) = (service.peer.key(), service.own_name()?);
+    let dossier = service.peer.create(request.charter(me)?).await?.to_string();
+    let give_names = move |desk: &mut Desk| {
+        let own_name = own_name.map(|name| Setting::PersonName(me, name));
+        let settings = [Setting::Title(request.name)].into_iter().chain(own_name);
+        let edits = Vec::from_iter(settings.map(|setting| desk.dossier().now().set(setting)));
+        desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
+    };
+    service.with(&dossier, give_names).await?;
+    Ok(Json(Created { dossier }))
+}
+
+/// Says that the user is looking at a dossier, which is then kept open and synced first. Answers
+/// once it is open.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/focus", responses((status = NO_CONTENT)))]
+pub(crate) async fn focus(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Result<StatusCode, Problem> {
+    service.peer.focus(service.find(&dossier).await?)?;
+    service.with(&dossier, |_| Ok(StatusCode::NO_CONTENT)).await
+}
+
+impl Service {
+    pub(crate) async fn summaries(&self) -> Result<Vec<Summary>, Problem> {
+        let describe = |summary: tideline_node::Summary| Summary {
+            id: summary.id.to_string(),
+            name: summary.title,
+            role: summary.role.map(Role::from),
+            operations: summary.operations,
+            complete: summary.complete,
+        };
+        let mut summaries = Vec::from_iter(self.peer.summaries().await?.into_iter().map(describe));
+        summaries.sort_by(|one, other| one.name.cmp(&other.name));
+        Ok(summaries)
+    }
+
+    fn own_name(&self) -> Result<Option<String>, Problem> {
+        let record = self.peer.home().records().get(NAME_RECORD)?;
+        Ok(record.and_then(|bytes| String::from_utf8(bytes).ok()))
+    }
+}
+
+impl NewDossier {
+    fn charter(&self, me: Key) -> Result<Charter, Problem> {
+        let add = |mut keys: Vec<Key>, typed: &String| {
+            let key = lookup::key(typed)?;
+            keys.extend((!keys.contains(&key)).then_some(key));
+            Ok::<_, Problem>(keys)
+        };
+        let admins = self.admins.iter().chain(&self.trustees).try_fold(vec![me], add)?;
+        let by_default = Vec::from_iter(self.trustees.is_empty().then_some(me));
+        let trustees = self.trustees.iter().try_fold(by_default, add)?;
+        let quorum = self.quorum.unwrap_or(trustees.len() as u32 / 2 + 1);
+        Ok(Charter { salt: random_bytes()?, admins, trustees, quorum })
+    }
+}

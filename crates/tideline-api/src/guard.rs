@@ -1,0 +1,73 @@
+//! Who may use the API: a program on this machine that knows the token, and no foreign web page.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use axum::{
+    extract::{Request, State},
+    http::{HeaderValue, header},
+    middleware::Next,
+    response::Response,
+};
+use subtle::ConstantTimeEq;
+
+use crate::{Kind, Problem};
+
+/// Where the API listens, and its secret.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Access {
+    /// An address on loopback.
+    pub address: SocketAddr,
+    /// What follows `Authorization: Bearer`.
+    pub token: String,
+}
+
+impl Access {
+    fn is_own_host(&self, host: &str) -> bool {
+        host == self.address.to_string() || host == format!("localhost:{}", self.address.port())
+    }
+}
+
+/// A foreign `Host` is a page whose name was rebound to loopback, and a foreign `Origin` is a page
+/// that asks outright.
+pub(crate) async fn refuse_foreigners(
+    State(access): State<Arc<Access>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let is_own = |value: &HeaderValue, scheme: &str| {
+        let host = value.to_str().ok().and_then(|value| value.strip_prefix(scheme));
+        host.is_some_and(|host| access.is_own_host(host))
+    };
+    let headers = request.headers();
+    if headers.get(header::HOST).is_some_and(|host| is_own(host, ""))
+        && headers.get(header::ORIGIN).is_none_or(|origin| is_own(origin, "http://"))
+    {
+        return Ok(next.run(request).await);
+    }
+    let hint = format!("use http://{} and nothing else", access.address);
+    Err(Kind::Forbidden.because("the request's Host or Origin is not this peer", hint))
+}
+
+pub(crate) async fn require_token(
+    State(access): State<Arc<Access>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    if offered_token(&request).is_some_and(|it| it.as_bytes().ct_eq(access.token.as_bytes()).into())
+    {
+        return Ok(next.run(request).await);
+    }
+    let hint = "send `Authorization: Bearer TOKEN`, with the token that `tideline up` printed";
+    Err(Kind::Unauthenticated.because("the token is missing or wrong", hint))
+}
+
+fn offered_token(request: &Request) -> Option<&str> {
+    match request.headers().get(header::AUTHORIZATION) {
+        Some(authorization) => authorization.to_str().ok()?.strip_prefix("Bearer "),
+        // A browser cannot put a header on a WebSocket.
+        None if request.headers().contains_key(header::SEC_WEBSOCKET_KEY) => {
+            request.uri().query()?.split('&').find_map(|pair| pair.strip_prefix("token="))
+        }
+        None => None,
+    }
+}

@@ -1,0 +1,252 @@
+//! Going online, joining, and syncing with a chosen peer.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Key, OpId};
+use tideline_node::{Network, Ticket};
+use utoipa::ToSchema;
+
+use crate::{Answer, Created, Kind, Problem, Service, lookup, status::Detail};
+
+/// All that a new member needs to fetch a first copy. It is no secret, and grants nothing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Invitation {
+    /// The dossier, and some members' addresses.
+    pub ticket: String,
+}
+
+/// Whom to sync with.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SyncWith {
+    /// `KEY@IP:PORT`, or just the key of a peer whose address is known.
+    pub with: String,
+}
+
+/// Each peer has stored all that the other had for it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Synced {
+    /// This peer's digest, unless it was not asked for.
+    pub digest: Option<String>,
+    /// How many requests it has made of the other since they connected.
+    pub rounds: u32,
+}
+
+/// How far the joins and syncs that are being waited for have got, in operations.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// Received so far.
+    pub done: u64,
+    /// About how many in all, or 0 if that is not known.
+    pub total: u64,
+}
+
+/// Changes how this peer finds company. It does these in the order listed.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Steering {
+    /// Where some peers may be found.
+    #[serde(default)]
+    peers: Vec<Whereabouts>,
+    /// Whether to choose partners and reconnect unasked.
+    roaming: Option<bool>,
+    /// Closes every connection.
+    #[serde(default)]
+    disconnect: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+struct Whereabouts {
+    key: String,
+    #[schema(value_type = String)]
+    address: SocketAddr,
+}
+
+/// Every peer that this one has talked to since it started.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Contacts {
+    /// By key.
+    pub peers: BTreeMap<String, Contact>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Contact {
+    pub connected: bool,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// What the service is doing on the network.
+#[derive(Default)]
+pub(crate) struct Activity {
+    is_online: AtomicBool,
+    /// Each lasts for as long as its observer does.
+    transfers: Mutex<Vec<Weak<Mutex<Progress>>>>,
+}
+
+impl Activity {
+    pub fn is_online(&self) -> bool {
+        self.is_online.load(Ordering::Relaxed)
+    }
+
+    fn observer(&self) -> impl Fn(&tideline_node::Progress) + use<> {
+        let (transfer, mut transfers) = (Arc::<Mutex<Progress>>::default(), lock(&self.transfers));
+        transfers.retain(|transfer| transfer.strong_count() > 0);
+        transfers.push(Arc::downgrade(&transfer));
+        move |&tideline_node::Progress { received, expected, .. }| {
+            *lock(&transfer) = Progress { done: received, total: received + expected };
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        let transfers = lock(&self.transfers);
+        let each = transfers.iter().filter_map(Weak::upgrade).map(|transfer| *lock(&transfer));
+        each.fold(Progress::default(), |sum, one| Progress {
+            done: sum.done + one.done,
+            total: sum.total + one.total,
+        })
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Service {
+    /// Starts listening for other peers, and returns the socket that was bound.
+    pub async fn go_online(&self, network: Network) -> Result<SocketAddr, Problem> {
+        let listen = self.peer.go_online(network).await?;
+        self.activity.is_online.store(true, Ordering::Relaxed);
+        Ok(listen)
+    }
+
+    /// Puts an offline peer online just far enough to dial these addresses, and no others.
+    async fn reach_for(&self, addresses: &[SocketAddr]) -> Result<(), Problem> {
+        if self.activity.is_online() {
+            return Ok(());
+        }
+        let all = |is: fn(&SocketAddr) -> bool| !addresses.is_empty() && addresses.iter().all(is);
+        let ip: IpAddr = match (all(SocketAddr::is_ipv6), all(|it| it.ip().is_loopback())) {
+            (false, false) => Ipv4Addr::UNSPECIFIED.into(),
+            (false, true) => Ipv4Addr::LOCALHOST.into(),
+            (true, false) => Ipv6Addr::UNSPECIFIED.into(),
+            (true, true) => Ipv6Addr::LOCALHOST.into(),
+        };
+        self.peer.set_roaming(false);
+        self.go_online(Network::on((ip, 0).into())).await.map(drop)
+    }
+
+    pub(crate) fn contacts(&self) -> Contacts {
+        let connected = self.peer.connected();
+        let peers = self.peer.traffic().into_iter().map(|(key, traffic)| {
+            let tideline_node::Traffic { sent_bytes, received_bytes } = traffic;
+            let connected = connected.contains(&key);
+            (key.to_string(), Contact { connected, sent_bytes, received_bytes })
+        });
+        Contacts { peers: peers.collect() }
+    }
+}
+
+/// A ticket to a dossier, with this peer's present addresses.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/ticket",
+    responses((status = OK, body = Invitation)))]
+pub(crate) async fn ticket(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Invitation> {
+    Ok(Json(Invitation { ticket: service.peer.ticket(service.find(&dossier).await?).to_string() }))
+}
+
+/// Fetches a first copy, and answers once that is complete.
+#[utoipa::path(post, path = "/api/join",
+    request_body = Invitation, responses((status = OK, body = Created)))]
+pub(crate) async fn join(
+    State(service): State<Service>,
+    Json(invitation): Json<Invitation>,
+) -> Answer<Created> {
+    let hint = "copy the whole of it, or ask a member to run `tideline ticket`";
+    let ticket: Ticket = invitation.ticket.parse().map_err(|it| Kind::Invalid.because(it, hint))?;
+    let addresses = Vec::from_iter(ticket.peers.iter().flat_map(|(_, at)| at.iter().copied()));
+    service.reach_for(&addresses).await?;
+    let dossier = service.peer.join(&ticket, service.activity.observer()).await?;
+    Ok(Json(Created { dossier: dossier.to_string() }))
+}
+
+/// Syncs with one peer, and answers once both are done. Given the whole id of a dossier that is not
+/// here, it fetches a first copy.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/sync",
+    params(("dossier" = String, Path), Detail),
+    request_body = SyncWith, responses((status = OK, body = Synced)))]
+pub(crate) async fn sync(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(detail): Query<Detail>,
+    Json(request): Json<SyncWith>,
+) -> Answer<Synced> {
+    let id: OpId = service.find_or_await(&dossier).await?;
+    let (key, address) = request.parse(service.peer.key())?;
+    service.reach_for(address.as_slice()).await?;
+    let observer = service.activity.observer();
+    let rounds = service.peer.sync(id, key, address.as_slice(), observer).await?.rounds;
+    let mut digest = None;
+    if detail.wants_digest() {
+        digest = Some(service.peer.with(id, |open| open.dossier().now().digest()).await?);
+    }
+    Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds }))
+}
+
+impl SyncWith {
+    fn parse(&self, me: Key) -> Result<(Key, Option<SocketAddr>), Problem> {
+        let invalid = |cause| Kind::Invalid.because(cause, "give another peer's KEY@IP:PORT");
+        let malformed = || invalid(format!("{:?} is not the address of a peer", self.with));
+        let (key, address) = match self.with.split_once('@') {
+            Some((key, address)) => (key, Some(address.parse().map_err(|_| malformed())?)),
+            None => (self.with.as_str(), None),
+        };
+        match lookup::key(key).map_err(|_| malformed())? {
+            key if key == me => Err(invalid("that is your own key".into())),
+            key => Ok((key, address)),
+        }
+    }
+}
+
+/// The progress of the joins and syncs that are being waited for.
+#[utoipa::path(get, path = "/api/progress", responses((status = OK, body = Progress)))]
+pub(crate) async fn progress(State(service): State<Service>) -> Json<Progress> {
+    Json(service.activity.progress())
+}
+
+/// The other peers, and the traffic with each.
+#[utoipa::path(get, path = "/api/network", responses((status = OK, body = Contacts)))]
+pub(crate) async fn contacts(State(service): State<Service>) -> Json<Contacts> {
+    Json(service.contacts())
+}
+
+/// Changes how this peer finds company.
+#[utoipa::path(post, path = "/api/network",
+    request_body = Steering, responses((status = OK, body = Contacts)))]
+pub(crate) async fn steer(
+    State(service): State<Service>,
+    Json(Steering { peers, roaming, disconnect }): Json<Steering>,
+) -> Answer<Contacts> {
+    let keys = peers.iter().map(|peer| lookup::key(&peer.key)).collect::<Result<Vec<_>, _>>()?;
+    for (key, Whereabouts { address, .. }) in keys.into_iter().zip(peers) {
+        service.peer.introduce(key, &[address]);
+    }
+    roaming.into_iter().for_each(|roaming| service.peer.set_roaming(roaming));
+    if disconnect {
+        service.peer.disconnect_all();
+    }
+    Ok(Json(service.contacts()))
+}

@@ -1,0 +1,122 @@
+//! Who is in a dossier, and what they are called.
+
+use std::collections::BTreeMap;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Setting, View};
+use utoipa::ToSchema;
+
+use crate::{Answer, Person, Removal, Role, Service, Signed, Standing, lookup, service::Desk};
+
+/// The permission state, by key. It is the same on every peer that holds the same operations.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Members {
+    /// The holders of open seats.
+    pub members: BTreeMap<String, Role>,
+    /// Everyone else who has had a seat.
+    pub removed: BTreeMap<String, Removal>,
+}
+
+/// The permission state, for people to read.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct People {
+    /// The admins from senior to junior, then editors, readers and the removed.
+    pub people: Vec<Profile>,
+    /// How many trustees carry a motion.
+    pub quorum: u32,
+}
+
+/// One person's place in a dossier.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Profile {
+    /// Who.
+    pub person: Person,
+    /// Their role, or their removal.
+    pub standing: Standing,
+    /// Whether their endorsements are votes.
+    pub is_trustee: bool,
+    /// Whether this is their peer.
+    pub is_you: bool,
+}
+
+/// Gives someone a name in one dossier.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Naming {
+    /// Their key, the start of it, or their present name.
+    pub who: String,
+    /// The new name.
+    pub name: String,
+}
+
+/// The members and the removed.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/members",
+    responses((status = OK, body = Members)))]
+pub(crate) async fn members(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Members> {
+    let list = |desk: &mut Desk| {
+        let roster = desk.dossier().roster();
+        Ok(Json(Members {
+            members: roster.members().map(|(key, role)| (key.to_string(), role.into())).collect(),
+            removed: roster.removed().map(|(key, how)| (key.to_string(), how.into())).collect(),
+        }))
+    };
+    service.with(&dossier, list).await
+}
+
+/// Everyone, with names, seniority and trustees.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/people",
+    responses((status = OK, body = People)))]
+pub(crate) async fn people(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<People> {
+    service.with(&dossier, |desk| Ok(Json(profiles(&desk.dossier().now(), desk.me())))).await
+}
+
+/// Names someone.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/name",
+    request_body = Naming, responses((status = OK, body = Signed)))]
+pub(crate) async fn name(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Naming>,
+) -> Answer<Signed> {
+    lookup::new_name(&request.name)?;
+    let carry_out = move |desk: &mut Desk| {
+        desk.require(tideline_core::Role::Editor)?;
+        let view = desk.dossier().now();
+        let who = lookup::person(&view, &request.who)?;
+        let edit = view.set(Setting::PersonName(who, request.name));
+        let op = desk.sign(|author| author.edit(&edit))?;
+        Ok(Json(desk.signed(op)))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+fn profiles(view: &View, me: tideline_core::Key) -> People {
+    let (ledger, roster) = (view.ledger(), view.roster());
+    let mut everyone = Vec::from_iter(roster.people());
+    everyone.sort_by_cached_key(|&(who, _)| {
+        let role = roster.role(who);
+        let seats = ledger.seats_of(who).iter();
+        let best = seats.filter(|seat| Some(seat.role) == role && roster.is_open(ledger, seat));
+        (std::cmp::Reverse(role), best.map(|seat| seat.rank).min())
+    });
+    let describe = |(who, standing): (_, tideline_core::rule::Standing)| Profile {
+        person: Person::of(view, who),
+        standing: standing.into(),
+        is_trustee: ledger.trustees().contains(&who),
+        is_you: who == me,
+    };
+    People {
+        people: everyone.into_iter().map(describe).collect(),
+        quorum: ledger.charter().map_or(0, |charter| charter.quorum),
+    }
+}

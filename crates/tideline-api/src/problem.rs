@@ -1,0 +1,192 @@
+//! Every failure, as a person should meet it: what went wrong, and what to do about it.
+
+use std::error::Error;
+
+use axum::{
+    Json,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{ActError, Malformed, Refusal};
+use tideline_net::BindError;
+use utoipa::ToSchema;
+
+/// Why a request failed. One that fails changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{cause}")]
+pub struct Problem {
+    /// The class of failure, for programs.
+    pub kind: Kind,
+    /// What went wrong.
+    pub cause: String,
+    /// What to try.
+    pub hint: String,
+}
+
+/// A class of failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// The request makes no sense.
+    Invalid,
+    /// The token is missing or wrong.
+    Unauthenticated,
+    /// The person, or the web page that asked, may not do this.
+    Forbidden,
+    /// What it names is not here.
+    NotFound,
+    /// It cannot be done as things stand.
+    Conflict,
+    /// Another peer could not be reached, or would not talk.
+    Unreachable,
+    /// There is no room on the disk.
+    DiskFull,
+    /// This machine failed in some other way.
+    Failed,
+}
+
+impl Kind {
+    /// A problem of this kind.
+    pub fn because(self, cause: impl ToString, hint: impl ToString) -> Problem {
+        Problem { kind: self, cause: cause.to_string(), hint: hint.to_string() }
+    }
+
+    fn status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::Conflict => StatusCode::CONFLICT,
+            Self::Unreachable => StatusCode::BAD_GATEWAY,
+            Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+            Self::Failed => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+}
+
+impl Problem {
+    /// A failure that nothing the user did explains.
+    pub fn unexpected(error: impl Error) -> Self {
+        Kind::Failed.because(with_sources(&error), "try again, and report this if it persists")
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.kind.status(), Json(self)).into_response()
+    }
+}
+
+/// Puts the framework's own refusals, such as of bad JSON or an unknown path, in the same form.
+pub(crate) async fn explain_rejection(response: Response) -> Response {
+    const REJECTION_BYTES: usize = 4096;
+    let (status, content_type) = (response.status(), response.headers().get(header::CONTENT_TYPE));
+    if !status.is_client_error() || content_type.is_some_and(|it| it == "application/json") {
+        return response;
+    }
+    let body = axum::body::to_bytes(response.into_body(), REJECTION_BYTES).await;
+    let body = body.ok().filter(|body| !body.is_empty());
+    let cause = body.map_or(status.to_string(), |body| String::from_utf8_lossy(&body).into());
+    let kind = if status == StatusCode::NOT_FOUND { Kind::NotFound } else { Kind::Invalid };
+    (status, Json(kind.because(cause, "/openapi.json describes every request"))).into_response()
+}
+
+/// An error's message, followed by those of its causes.
+fn with_sources(error: &dyn Error) -> String {
+    let chain = std::iter::successors(Some(error), |&error| error.source());
+    let mut message = String::new();
+    for part in chain.map(ToString::to_string) {
+        if message.is_empty() {
+            message = part;
+        } else if !message.contains(&part) {
+            message = format!("{message}: {part}");
+        }
+    }
+    message
+}
+
+impl From<ActError> for Problem {
+    fn from(error: ActError) -> Self {
+        let (kind, hint) = match error {
+            ActError::NotAllowed { .. } => {
+                (Kind::Forbidden, "ask an admin of the dossier; `tideline members` lists them")
+            }
+            ActError::OutOfRange { .. } => {
+                (Kind::Invalid, "positions count Unicode code points, starting from 0")
+            }
+            ActError::Stranger => (Kind::NotFound, "`tideline members` lists its people"),
+            ActError::SelfDemotion => (Kind::Conflict, "ask another admin to grant you that role"),
+            ActError::NothingToConfirm => {
+                (Kind::Conflict, "`tideline status` lists the removals that are in doubt")
+            }
+            ActError::NothingToContest => {
+                (Kind::Conflict, "a final removal is undone only by a new grant from an admin")
+            }
+        };
+        kind.because(error, hint)
+    }
+}
+
+impl From<Malformed> for Problem {
+    fn from(error: Malformed) -> Self {
+        Kind::Invalid.because(error, "correct that and try again; nothing was changed")
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(error: Refusal) -> Self {
+        match error {
+            Refusal::Malformed(malformed) => malformed.into(),
+            _ => Kind::Invalid.because(error, "ask the sender for a fresh, whole copy"),
+        }
+    }
+}
+
+impl From<tideline_store::Error> for Problem {
+    fn from(error: tideline_store::Error) -> Self {
+        use tideline_store::Error::{DiskFull, InUse, Io, KeyDamaged, NewerFormat};
+        let (kind, hint) = match error {
+            DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
+            InUse(_) => (Kind::Conflict, "wait for that process to end, or stop it"),
+            KeyDamaged(_) => (Kind::Failed, "put back the file `key` from a backup of the home"),
+            NewerFormat { .. } => (Kind::Failed, "install the newer version"),
+            Io { .. } => (Kind::Failed, "check that the home is a folder that you may write to"),
+            _ => return Self::unexpected(error),
+        };
+        kind.because(with_sources(&error), hint)
+    }
+}
+
+impl From<tideline_node::Error> for Problem {
+    fn from(error: tideline_node::Error) -> Self {
+        use tideline_node::Error;
+        let (kind, hint) = match error {
+            Error::Store(error) => return error.into(),
+            Error::Refused(refusal) => return refusal.into(),
+            Error::UnknownDossier(_) => (Kind::NotFound, "`tideline list` shows those that are"),
+            Error::Incomplete => {
+                (Kind::Conflict, "finish it with `tideline join` or `tideline sync`")
+            }
+            Error::Bind(BindError::PortBusy(_)) => {
+                (Kind::Conflict, "give --listen another port; port 0 picks a free one")
+            }
+            Error::Bind(_) => (Kind::Failed, "check the addresses given to `tideline up`"),
+            Error::Offline | Error::ShuttingDown => (Kind::Unreachable, "start `tideline up`"),
+            Error::Dial(_) => (
+                Kind::Unreachable,
+                "check that their `tideline up` is running, with that key and at that address; \
+                 `tideline ticket` there gives a fresh ticket",
+            ),
+            Error::NotShared => (
+                Kind::Forbidden,
+                "check that they have the dossier, and that an admin granted the key that your \
+                 `tideline id` prints",
+            ),
+            Error::Interrupted => (Kind::Unreachable, "try again; it carries on where it stopped"),
+            Error::Stuck(_) => (Kind::Conflict, "`tideline status` on each side says more"),
+        };
+        kind.because(with_sources(&error), hint)
+    }
+}

@@ -1,0 +1,161 @@
+//! The routes, and the socket on loopback that serves them.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use axum::{
+    Json, Router,
+    extract::DefaultBodyLimit,
+    middleware::{from_fn_with_state, map_response},
+    routing::get,
+    serve::ListenerExt,
+};
+use tideline_store::{Durability, Home};
+use tokio::net::TcpListener;
+use utoipa::{
+    Modify, OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    Access, Kind, Problem, Service, acts, changes, dismissal, documents, dossiers, excluded, guard,
+    log, metrics, network, people, problem, service, status, transfer, verify, why,
+};
+
+/// Room for a bundle of the largest dossier, many times over.
+const BODY_BYTES: usize = 2 << 30;
+const TOKEN_RECORD: &str = "token";
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tideline", description = "The local API of one peer."),
+    components(schemas(Problem)),
+    security(("token" = []))
+)]
+struct Description;
+
+fn routes() -> OpenApiRouter<Service> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(dossiers::identity, dossiers::rename_self))
+        .routes(routes!(dossiers::list, dossiers::create))
+        .routes(routes!(dossiers::focus))
+        .routes(routes!(status::status))
+        .routes(routes!(changes::changes))
+        .routes(routes!(documents::documents))
+        .routes(routes!(documents::text))
+        .routes(routes!(documents::edit))
+        .routes(routes!(documents::import))
+        .routes(routes!(excluded::excluded))
+        .routes(routes!(excluded::restore))
+        .routes(routes!(people::members))
+        .routes(routes!(people::people))
+        .routes(routes!(people::name))
+        .routes(routes!(acts::preview))
+        .routes(routes!(acts::grant))
+        .routes(routes!(acts::revoke))
+        .routes(routes!(acts::confirm))
+        .routes(routes!(acts::contest))
+        .routes(routes!(dismissal::preview_dismissal))
+        .routes(routes!(log::log))
+        .routes(routes!(why::why))
+        .routes(routes!(verify::verify_dossier))
+        .routes(routes!(verify::verify_bundle))
+        .routes(routes!(transfer::write_bundle, transfer::read_bundle))
+        .routes(routes!(transfer::missing))
+        .routes(routes!(transfer::await_operations))
+        .routes(routes!(network::ticket))
+        .routes(routes!(network::join))
+        .routes(routes!(network::sync))
+        .routes(routes!(network::progress))
+        .routes(routes!(network::contacts, network::steer))
+        .routes(routes!(metrics::metrics))
+}
+
+/// The API with no guard on it, for a caller in the same process.
+pub fn router(service: Service) -> Router {
+    Router::from(routes())
+        .layer(DefaultBodyLimit::max(BODY_BYTES))
+        .layer(map_response(problem::explain_rejection))
+        .layer(from_fn_with_state(service.clone(), metrics::measure))
+        .with_state(service)
+}
+
+/// Built when asked for, so that an idle peer does not hold it.
+async fn describe() -> Json<openapi::OpenApi> {
+    let mut description = routes().into_openapi();
+    Conventions.modify(&mut description);
+    Json(description)
+}
+
+/// What is true of every request: it needs the token, and fails with a [`Problem`].
+struct Conventions;
+
+impl Modify for Conventions {
+    fn modify(&self, description: &mut openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        description.components.get_or_insert_default().add_security_scheme("token", bearer);
+        let problem = ResponseBuilder::new()
+            .description("Why it failed, and what to try")
+            .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
+            .build();
+        let items = description.paths.paths.values_mut();
+        for operation in items.flat_map(|item| item.get.iter_mut().chain(&mut item.post)) {
+            operation.responses.responses.insert("default".into(), problem.clone().into());
+        }
+    }
+}
+
+/// A socket that is bound, and does not answer yet.
+pub struct Server {
+    listener: TcpListener,
+    access: Access,
+}
+
+impl Server {
+    /// Binds an address, which must be on loopback. The token stays the same from run to run, so
+    /// that an open editor outlives a restart.
+    pub async fn bind(home: &Home, address: SocketAddr) -> Result<Self, Problem> {
+        if !address.ip().is_loopback() {
+            let cause = format!("the API would be open to other machines at {address}");
+            return Err(Kind::Invalid.because(cause, "give --api an address on 127.0.0.1 or [::1]"));
+        }
+        let listener = TcpListener::bind(address).await.map_err(|error| {
+            let is_busy = error.kind() == io::ErrorKind::AddrInUse;
+            let kind = if is_busy { Kind::Conflict } else { Kind::Failed };
+            let cause = format!("the API cannot listen on {address}: {error}");
+            kind.because(cause, "give --api another port; port 0 picks a free one")
+        })?;
+        let address = listener.local_addr().map_err(Problem::unexpected)?;
+        Ok(Self { listener, access: Access { address, token: token(home)? } })
+    }
+
+    /// What a client needs.
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    /// Answers until the future is dropped.
+    pub async fn serve(self, service: Service) -> Result<(), Problem> {
+        let access = Arc::new(self.access);
+        let guarded = router(service)
+            .layer(from_fn_with_state(access.clone(), guard::require_token))
+            .route("/openapi.json", get(describe))
+            .layer(from_fn_with_state(access, guard::refuse_foreigners));
+        // Without it an answer is merely slower.
+        let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
+        axum::serve(listener, guarded).await.map_err(Problem::unexpected)
+    }
+}
+
+fn token(home: &Home) -> Result<String, Problem> {
+    if let Some(secret) = home.records().get(TOKEN_RECORD)? {
+        return Ok(hex::encode(secret));
+    }
+    let secret = service::random_bytes()?;
+    // On a full disk it lasts for this run alone.
+    _ = home.records().put(TOKEN_RECORD, &secret, Durability::Cache);
+    Ok(hex::encode(secret))
+}

@@ -1,0 +1,144 @@
+//! What is saved, which peers hold it, and why anything is held or stuck.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::View;
+use tideline_node::{Access, Progress};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Alert, Answer, Concern, Person, Service, Standing, alerts, service::Desk};
+
+/// How one dossier stands on this peer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// Of every document's bytes and the permission state, unless it was not asked for.
+    pub digest: Option<String>,
+    /// How many operations are saved.
+    pub operations: u32,
+    /// How many of those are excluded.
+    pub excluded: usize,
+    /// How many more are held, and not applied, for want of an ancestor.
+    pub held: usize,
+    /// The dossier's id.
+    pub dossier: String,
+    /// Its name.
+    pub name: Option<String>,
+    /// Where this person stands in it.
+    pub standing: Option<Standing>,
+    /// Whether the first copy is complete. Until it is, nothing can be signed.
+    pub complete: bool,
+    /// What was wrong with its file when that was last opened.
+    pub damage: Option<String>,
+    /// Whether the last write found the disk full.
+    pub disk_full: bool,
+    /// Whether this peer is listening for others.
+    pub online: bool,
+    /// The peers with which it is being synced.
+    pub peers: Vec<Partner>,
+    /// What needs attention.
+    pub alerts: Vec<Alert>,
+}
+
+/// A peer with which a dossier is being synced.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Partner {
+    /// Whose it is.
+    pub person: Person,
+    /// How that is going.
+    pub state: SyncState,
+    /// How many of the operations here it is not known to hold.
+    pub lacks: usize,
+    /// How many new operations it has sent.
+    pub received: u64,
+    /// How many it has sent that were not new.
+    pub duplicates: u64,
+    /// About how many more it has.
+    pub expected: u64,
+    /// How many requests it has taken.
+    pub rounds: u32,
+    /// Why operations are being turned away, in either direction.
+    pub stuck: Option<String>,
+}
+
+/// How syncing with one peer is going.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncState {
+    /// Both show the same.
+    InSync,
+    /// Operations are still to come or go.
+    Syncing,
+    /// Its person is no member, and is sent nothing new.
+    Removed,
+    /// It does not take this person for a member, and sends nothing new.
+    Unwelcome,
+}
+
+/// The digest reads all of the text, which a caller in a hurry can forgo.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Detail {
+    /// `false` leaves out the digest.
+    digest: Option<bool>,
+}
+
+impl Detail {
+    pub fn wants_digest(self) -> bool {
+        self.digest != Some(false)
+    }
+}
+
+/// How a dossier stands.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/status",
+    params(("dossier" = String, Path), Detail), responses((status = OK, body = Status)))]
+pub(crate) async fn status(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(detail): Query<Detail>,
+) -> Answer<Status> {
+    let online = service.activity.is_online();
+    service.with(&dossier, move |desk| Ok(Json(survey(desk, detail, online)))).await
+}
+
+fn survey(desk: &Desk, detail: Detail, online: bool) -> Status {
+    let (view, report) = (desk.dossier().now(), desk.open.report());
+    let mut alerts = alerts::of_permissions(&view, desk.me());
+    let flooders = report.floods.iter().map(|flood| flood.author);
+    let flooders = flooders.filter(|&author| view.roster().role(author).is_some());
+    alerts.extend(flooders.map(|author| Concern::Flood.about(&view, author)));
+    Status {
+        digest: detail.wants_digest().then(|| view.digest().to_string()),
+        operations: view.graph().end().0,
+        excluded: view.excluded_count(),
+        held: report.held,
+        dossier: desk.dossier().id().to_string(),
+        name: view.title().map(String::from),
+        standing: view.roster().standing(desk.me()).map(Standing::from),
+        complete: report.complete,
+        damage: report.damage,
+        disk_full: report.disk_full,
+        online,
+        peers: report.peers.iter().map(|progress| partner(&view, progress)).collect(),
+        alerts,
+    }
+}
+
+fn partner(view: &View, progress: &Progress) -> Partner {
+    let &Progress { lacks, received, duplicates, expected, rounds, .. } = progress;
+    let state = if progress.access != Access::Member {
+        SyncState::Removed
+    } else if progress.is_welcome == Some(false) {
+        SyncState::Unwelcome
+    } else if progress.is_in_sync {
+        SyncState::InSync
+    } else {
+        SyncState::Syncing
+    };
+    let theirs = progress.declined_by_them.map(|why| format!("they turn operations away: {why}"));
+    let ours = progress.declined_by_us.map(|why| format!("you turn operations away: {why}"));
+    let (person, stuck) = (Person::of(view, progress.peer), theirs.or(ours));
+    Partner { person, state, lacks, received, duplicates, expected, rounds, stuck }
+}

@@ -1,0 +1,125 @@
+//! The words of the rule, as they appear in requests and replies. Keys and ids are hexadecimal.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Key, View, rule};
+use utoipa::ToSchema;
+
+/// What a seat allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Receives the dossier.
+    Reader,
+    /// Also edits it.
+    Editor,
+    /// Also grants and revokes.
+    Admin,
+}
+
+impl From<tideline_core::Role> for Role {
+    fn from(role: tideline_core::Role) -> Self {
+        [Self::Reader, Self::Editor, Self::Admin][role as usize]
+    }
+}
+
+impl From<Role> for tideline_core::Role {
+    fn from(role: Role) -> Self {
+        Self::ALL[role as usize]
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        tideline_core::Role::from(*self).fmt(formatter)
+    }
+}
+
+/// Whether a removed person can undo their removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Removal {
+    /// Nothing that they sign can.
+    Final,
+    /// They can, until a senior or the trustees confirm it.
+    Contestable,
+}
+
+impl From<rule::Removal> for Removal {
+    fn from(removal: rule::Removal) -> Self {
+        match removal {
+            rule::Removal::Final => Self::Final,
+            rule::Removal::Contestable => Self::Contestable,
+        }
+    }
+}
+
+/// Where someone stands: a member's role, or how finally they are removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Standing {
+    /// They hold an open seat.
+    Member(Role),
+    /// They hold none.
+    Removed(Removal),
+}
+
+impl From<rule::Standing> for Standing {
+    fn from(standing: rule::Standing) -> Self {
+        match standing {
+            rule::Standing::Member(role) => Self::Member(role.into()),
+            rule::Standing::Removed(removal) => Self::Removed(removal.into()),
+        }
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Member(role) => role.fmt(formatter),
+            Self::Removed(Removal::Final) => formatter.pad("removed (final)"),
+            Self::Removed(Removal::Contestable) => formatter.pad("removed (contestable)"),
+        }
+    }
+}
+
+/// Someone, as one dossier knows them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Person {
+    /// Their key.
+    pub key: String,
+    /// Their name. Any editor can change it, so it is never shown without the start of the key.
+    pub name: Option<String>,
+}
+
+impl Person {
+    pub(crate) fn of(view: &View, key: Key) -> Self {
+        Self { key: key.to_string(), name: view.person_name(key).map(String::from) }
+    }
+}
+
+impl fmt::Display for Person {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(&match &self.name {
+            Some(name) => format!("{} ({:.8})", name.replace(char::is_control, " "), self.key),
+            None => format!("{:.8}", self.key),
+        })
+    }
+}
+
+/// `1 edit`, `2 edits`.
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    match number.try_into().unwrap_or(u64::MAX) {
+        1 => format!("1 {noun}"),
+        number => format!("{number} {noun}s"),
+    }
+}
+
+/// The start of a text, on one line and in quotes.
+pub fn excerpt(text: impl IntoIterator<Item = char>) -> String {
+    const EXCERPT_CHARS: usize = 72;
+    let mut chars = text.into_iter().map(|char| if char == '\n' { '¶' } else { char });
+    let start = String::from_iter(chars.by_ref().take(EXCERPT_CHARS));
+    format!("“{start}{}”", if chars.next().is_some() { "…" } else { "" })
+}

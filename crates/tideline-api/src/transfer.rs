@@ -1,0 +1,156 @@
+//! Operations in and out by [bundle](crate::bundle), and waiting for them to come by any way.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    body::Bytes,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    codec::Reader,
+    graph::{Cut, Name},
+};
+use tideline_node::{Error, OpenDossier};
+use utoipa::ToSchema;
+
+use crate::{
+    Answer, Kind, Problem, Service,
+    bundle::{self, Bundle},
+    service::Desk,
+    verify::unsound,
+};
+
+/// What came of reading a bundle.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BundleRead {
+    /// The id of its dossier.
+    pub dossier: String,
+    /// How many operations were new, and are now saved.
+    pub added: u32,
+    /// How many of the dossier's are held for want of an ancestor.
+    pub held: usize,
+}
+
+/// Some operations, each by the `name` that signing it returned.
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct Names {
+    names: Vec<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct Await {
+    #[serde(flatten)]
+    names: Names,
+    /// How long to wait.
+    timeout_ms: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Awaited {
+    /// Whether all of them are saved and decided.
+    held: bool,
+}
+
+/// A bundle of the whole history.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/bundle",
+    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
+pub(crate) async fn write_bundle(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Result<Vec<u8>, Problem> {
+    let pack = |desk: &mut Desk| {
+        // Its reader would take part of a history for the whole.
+        desk.require_complete()?;
+        Ok(bundle::beyond(desk.dossier().graph(), Cut::default()))
+    };
+    service.with(&dossier, pack).await
+}
+
+/// A bundle of all but these operations and their past. Names that are not known here are ignored.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/missing", request_body = Names,
+    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
+pub(crate) async fn missing(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(names): Json<Names>,
+) -> Result<Vec<u8>, Problem> {
+    let names = names.parse()?;
+    let pack = move |desk: &mut Desk| {
+        let graph = desk.dossier().graph();
+        Ok(bundle::beyond(graph, graph.history(names.iter().filter_map(|it| graph.locate(it)))))
+    };
+    service.with(&dossier, pack).await
+}
+
+/// Takes in a bundle, with every check of a sync and none of its budgets. Given the whole id of a
+/// dossier that is not here, it makes a first copy.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/bundle",
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses((status = OK, body = BundleRead)))]
+pub(crate) async fn read_bundle(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    bytes: Bytes,
+) -> Answer<BundleRead> {
+    let id = service.find_or_await(&dossier).await?;
+    if Bundle::decode(&bytes)?.dossier != id {
+        let hint = "send it to the dossier whose id it holds";
+        return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
+    }
+    service.peer.expect(id);
+    service.peer.with(id, move |open| take_in(open, &Bundle::decode(&bytes)?).map(Json)).await?
+}
+
+fn take_in(open: &mut OpenDossier, bundle: &Bundle) -> Result<BundleRead, Problem> {
+    let (before, mut is_whole) = (open.dossier().graph().end(), !bundle.packs.is_empty());
+    for pack in &bundle.packs {
+        is_whole &= open.import(pack).map_err(|error| match error {
+            Error::Refused(refusal) => unsound(refusal),
+            other => other.into(),
+        })?;
+    }
+    if is_whole {
+        open.complete();
+    }
+    let added = open.dossier().graph().end().0 - before.0;
+    Ok(BundleRead { dossier: bundle.dossier.to_string(), added, held: open.report().held })
+}
+
+/// Answers the moment that some operations are all saved and decided here, or when time is up.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/await",
+    request_body = Await, responses((status = OK, body = Awaited)))]
+pub(crate) async fn await_operations(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(Await { names, timeout_ms }): Json<Await>,
+) -> Answer<Awaited> {
+    let (id, mut wanted) = (service.find_or_await(&dossier).await?, names.parse()?);
+    let mut has_all = move |open: &mut OpenDossier| {
+        while wanted.pop_if(|name| open.dossier().graph().locate(name).is_some()).is_some() {}
+        wanted.is_empty()
+    };
+    service.peer.expect(id);
+    // However short the wait, what is here already is found.
+    let (held, mut has_all) = service.peer.with(id, move |open| (has_all(open), has_all)).await?;
+    if held {
+        return Ok(Json(Awaited { held }));
+    }
+    let arrival = service.peer.until(id, move |open| has_all(open).then_some(()));
+    let outcome = tokio::time::timeout(Duration::from_millis(timeout_ms), arrival).await;
+    Ok(Json(Awaited { held: outcome.ok().transpose()?.is_some() }))
+}
+
+impl Names {
+    fn parse(&self) -> Result<Vec<Name>, Problem> {
+        let parse = |text: &String| {
+            let bytes = hex::decode(text).unwrap_or_default();
+            Name::decode(&mut Reader::new(&bytes)).map_err(|_| {
+                let hint = "use the `name` that signing it returned";
+                Kind::Invalid.because(format!("{text:?} is not the name of an operation"), hint)
+            })
+        };
+        self.names.iter().map(parse).collect()
+    }
+}

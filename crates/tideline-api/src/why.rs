@@ -1,0 +1,152 @@
+//! What an operation did, and why it counts or does not, in plain words.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Action, Char, Dossier, Edit, Op, Reason, Setting, View, graph::Effect};
+use utoipa::ToSchema;
+
+use crate::{Answer, Person, Service, count, excerpt, lookup};
+
+/// An operation and its verdict.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    /// Its id.
+    pub op: String,
+    /// Who signed it.
+    pub author: Person,
+    /// What it does, as the rest of a sentence about its author.
+    pub summary: String,
+    /// All the text that it inserts or says.
+    pub text: Option<String>,
+    /// Whether it is excluded.
+    pub excluded: bool,
+    /// Why, back to the grant or revocation that is finally responsible.
+    pub grounds: Vec<Ground>,
+}
+
+/// One step of an explanation.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Ground {
+    /// The step, as a sentence.
+    pub sentence: String,
+    /// The grant or revocation that it speaks of.
+    pub op: Option<String>,
+}
+
+/// Why an operation counts, or does not.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/operations/{op}",
+    responses((status = OK, body = Explanation)))]
+pub(crate) async fn why(
+    State(service): State<Service>,
+    Path((dossier, op)): Path<(String, String)>,
+) -> Answer<Explanation> {
+    let find = move |dossier: &Dossier| lookup::operation(dossier.graph(), &op);
+    service
+        .with(&dossier, move |desk| Ok(Json(explain(desk.dossier(), find(desk.dossier())?))))
+        .await
+}
+
+pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    Explanation {
+        op: graph.id(op).to_string(),
+        author: Person::of(&view, graph.author(op)),
+        summary: summary(dossier, op),
+        text: match graph.piece(op).edit() {
+            Some(
+                Edit::Insert { text, .. } | Edit::Comment { text, .. } | Edit::Reply { text, .. },
+            ) => Some(text),
+            _ => None,
+        },
+        excluded: view.is_excluded(op),
+        grounds: grounds(&view, op),
+    }
+}
+
+pub(crate) fn grounds(view: &View, op: Op) -> Vec<Ground> {
+    /// An attacker's chain of puppets can be any length.
+    const STEPS: usize = 16;
+    let fallen = std::iter::successors(Some(op), |&op| match view.reason(op) {
+        Reason::GrantFell { grant } => Some(grant),
+        _ => None,
+    });
+    fallen.take(STEPS).map(|op| ground(view, op)).collect()
+}
+
+fn ground(view: &View, op: Op) -> Ground {
+    let graph = view.graph();
+    let by = |op| Person::of(view, graph.author(op));
+    let author = by(op);
+    let (sentence, cause) = match view.reason(op) {
+        Reason::Create => ("It made the dossier, and always stands.".into(), None),
+        Reason::Carried => ("A quorum of the trustees has endorsed it.".into(), None),
+        Reason::Seat { grant } => {
+            (format!("It is covered by a seat that {} gave.", by(grant)), Some(grant))
+        }
+        Reason::NotKept { revocation } => (
+            format!("{} revoked {author}, and had not seen or did not keep it.", by(revocation)),
+            Some(revocation),
+        ),
+        Reason::GrantFell { grant } => (
+            format!("{author} had a seat from {}, but that grant is excluded.", by(grant)),
+            Some(grant),
+        ),
+        Reason::RoleTooLow { grant } => {
+            (format!("The role that {} gave {author} does not allow it.", by(grant)), Some(grant))
+        }
+        Reason::NoSeat => (format!("{author} held no seat when signing it."), None),
+    };
+    Ground { sentence, op: cause.map(|op| graph.id(op).to_string()) }
+}
+
+fn summary(dossier: &Dossier, op: Op) -> String {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    let document = |char: Char| excerpt(view.document_name(dossier.root_of(char)).chars());
+    let quote = |chars| excerpt(graph.chars(chars).iter().copied());
+    match graph.piece(op).effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
+            format!("inserted {} in {}", quote(chars.clone()), document(chars.start))
+        }
+        Effect::Erased { chars, .. } => {
+            format!("deleted {} from {}", quote(chars.clone()), document(chars.start))
+        }
+        Effect::NewDocument { name, .. } => format!("made the document {}", excerpt(name.chars())),
+        Effect::Edit(Edit::Delete { ranges }) => {
+            let text = ranges.iter().flat_map(|chars| graph.chars(chars.clone())).copied();
+            format!("deleted {} from {}", excerpt(text), document(ranges[0].start))
+        }
+        Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {
+            format!("commented {}", excerpt(text.chars()))
+        }
+        Effect::Edit(Edit::Set { setting, .. }) => setting_summary(&view, setting),
+        Effect::Edit(Edit::Insert { .. } | Edit::NewDocument { .. }) => "edited".into(),
+        Effect::Permission { entry, .. } => action_summary(&view, &view.ledger().get(entry).action),
+    }
+}
+
+fn setting_summary(view: &View, setting: &Setting) -> String {
+    let document = |op| excerpt(view.document_name(view.graph().chars_of(op).start).chars());
+    match setting {
+        Setting::Title(name) => format!("named the dossier {}", excerpt(name.chars())),
+        Setting::PersonName(who, name) => format!("named {who:.8} {}", excerpt(name.chars())),
+        Setting::DocumentName(_, name) => format!("renamed a document {}", excerpt(name.chars())),
+        Setting::DocumentDeleted(op, true) => format!("deleted the document {}", document(*op)),
+        Setting::DocumentDeleted(op, false) => format!("brought back {}", document(*op)),
+        Setting::Resolved(_, true) => "resolved a comment".into(),
+        Setting::Resolved(_, false) => "reopened a comment".into(),
+    }
+}
+
+fn action_summary(view: &View, action: &Action) -> String {
+    match *action {
+        Action::Create(ref charter) => {
+            format!("made the dossier, with {}", count(charter.admins.len(), "founding admin"))
+        }
+        Action::Grant { who, role } => format!("made {} {role}", Person::of(view, who)),
+        Action::Revoke { who, .. } => format!("revoked {}", Person::of(view, who)),
+        Action::Endorse { motion } => format!("endorsed {motion:.12}"),
+    }
+}
