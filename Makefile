@@ -29,3 +29,8 @@ fuzz:
 	for target in $$(cargo fuzz list); do \
 		cargo fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit 1; \
 	done
+
+# Real peers play a removal in mid-edit, a backdating attempt and a duel, and check every claim.
+.PHONY: demo
+demo: build
+	target/release/tideline-lab demo

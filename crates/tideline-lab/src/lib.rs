@@ -5,8 +5,10 @@
 
 pub mod attack;
 pub mod bench;
+pub mod demo;
 pub mod histories;
 pub mod judge;
+pub mod laptop;
 pub mod output;
 pub mod process;
 pub mod trace;

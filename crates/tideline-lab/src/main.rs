@@ -14,6 +14,8 @@ enum Command {
     Judge(tideline_lab::judge::Arguments),
     /// Replays an editing trace as signed operations
     Trace(tideline_lab::trace::Arguments),
+    /// Plays the story of one dossier with real peers, and checks what it claims
+    Demo(tideline_lab::demo::Arguments),
     /// Prints random histories in the scenario form
     Histories(tideline_lab::histories::Arguments),
 }
@@ -23,6 +25,7 @@ fn main() -> ExitCode {
         Command::Bench(arguments) => tideline_lab::bench::run(&arguments),
         Command::Judge(arguments) => tideline_lab::judge::run(&arguments),
         Command::Trace(arguments) => tideline_lab::trace::run(&arguments),
+        Command::Demo(arguments) => tideline_lab::demo::run(&arguments),
         Command::Histories(arguments) => tideline_lab::histories::run(&arguments),
     };
     match outcome {

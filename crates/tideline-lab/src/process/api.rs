@@ -41,6 +41,16 @@ impl Api {
         }
     }
 
+    /// Its `IP:PORT`.
+    pub fn host(&self) -> &str {
+        self.base.trim_start_matches("http://").trim_end_matches("/api")
+    }
+
+    /// Its secret.
+    pub fn token(&self) -> &str {
+        self.authorization.trim_start_matches("Bearer ")
+    }
+
     /// Reads JSON.
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         parse(path, &self.get_bytes(path)?)

@@ -1,0 +1,222 @@
+//! The command line. These comments are its help.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use clap::{Args, Parser, Subcommand};
+use tideline_core::Role;
+
+/// Shared documents with no server, whose permissions stay the same on every laptop.
+///
+/// A DOSSIER is a name, an id or a unique start of an id. So is a person, with a key for an id.
+#[derive(Parser)]
+#[command(name = "tideline", version)]
+pub struct Arguments {
+    /// Where your key and dossiers are kept [default: ~/.tideline]
+    #[arg(long, global = true, env = "TIDELINE_HOME", value_name = "DIR")]
+    pub home: Option<PathBuf>,
+    /// Print JSON, and ask no questions (implies --yes)
+    #[arg(long, global = true)]
+    pub json: bool,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run your peer: sync with colleagues, and serve the editor and the local API
+    Up(Up),
+    /// Show your key, which an admin needs to invite you
+    Id {
+        /// Set the name that you go by in dossiers that you make
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// List your dossiers, or the documents in one
+    List { dossier: Option<String> },
+    /// Make a dossier
+    ///
+    /// Trustees are founding admins whose majority can settle any removal for good, even the
+    /// founder's. They can never be changed.
+    New(New),
+    /// Give someone a role, and print the ticket with which they join
+    Grant(Grant),
+    /// Print a ticket again, with your present address
+    Ticket { dossier: String },
+    /// Fetch a first copy of a dossier to which you were invited
+    Join { ticket: String },
+    /// List the people of a dossier
+    Members { dossier: String },
+    /// Say what someone is called in a dossier
+    Name { dossier: String, who: String, name: String },
+    /// Remove someone; whatever of their work you have not received is excluded
+    #[command(override_usage = "tideline revoke [OPTIONS] <DOSSIER> <WHO>\n       \
+        tideline revoke [OPTIONS] --everywhere <WHO>")]
+    Revoke(Revoke),
+    /// Confirm someone's removal, or adopt one that lapsed
+    Confirm {
+        dossier: String,
+        who: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Contest your own removal
+    Contest {
+        dossier: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Change a document, making it if need be; positions count Unicode code points
+    Edit(Edit),
+    /// Print a document
+    Cat { dossier: String, document: String },
+    /// Bring in a folder of Markdown files, each named by its path without `.md`
+    Import { dossier: String, folder: PathBuf },
+    /// Write every document to a folder, as Markdown
+    Export {
+        dossier: String,
+        folder: PathBuf,
+        /// Replace files that hold something else
+        #[arg(long)]
+        force: bool,
+    },
+    /// Exchange work with one peer, until both are done
+    Sync {
+        dossier: String,
+        /// The peer, as its `tideline up` shows it
+        #[arg(long, value_name = "KEY@IP:PORT")]
+        with: String,
+    },
+    /// Carry operations in a file, where there is no network
+    #[command(subcommand)]
+    Bundle(Bundle),
+    /// Say what is saved, which peers hold it, and what needs attention
+    Status { dossier: String },
+    /// Print every operation as a line of JSON, ancestors first
+    Log { dossier: String },
+    /// Explain why an operation counts, or does not
+    Why { dossier: String, op: String },
+    /// Read excluded work in its context
+    Excluded { dossier: String },
+    /// Bring excluded work back, as your own
+    Restore(Restore),
+    /// Check every hash and signature afresh, of a dossier or of a bundle's file
+    Verify {
+        #[arg(value_name = "DOSSIER|FILE")]
+        subject: String,
+    },
+    /// Print the script that completes commands in a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Args)]
+pub struct Up {
+    /// Where other peers connect [default: 0.0.0.0:7433, or any port if that is busy]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// Where the local API listens [default: 127.0.0.1:7434, or any port if that is busy]
+    #[arg(long, value_name = "IP:PORT")]
+    pub api: Option<SocketAddr>,
+    /// Where others reach this peer if not at --listen, as through a forwarded port
+    #[arg(long, value_name = "IP:PORT")]
+    pub advertise: Option<SocketAddr>,
+    /// A self-hosted relay, for peers that cannot reach each other directly
+    #[arg(long, value_name = "URL")]
+    pub relay: Option<String>,
+    /// Do not open the editor in a browser
+    #[arg(long)]
+    pub no_open: bool,
+    /// Do not look for colleagues on the local network
+    #[arg(long)]
+    pub no_discovery: bool,
+    /// Dial other peers only when told to
+    #[arg(long)]
+    pub manual: bool,
+}
+
+#[derive(Args)]
+pub struct New {
+    pub name: String,
+    /// A further founding admin; list them from senior to junior, all junior to you
+    #[arg(long = "admin", value_name = "KEY")]
+    pub admins: Vec<String>,
+    /// A trustee, who is thereby also an admin; if you list any, list yourself too to be one
+    #[arg(long = "trustee", value_name = "KEY")]
+    pub trustees: Vec<String>,
+    /// How many trustees carry a motion [default: a majority]
+    #[arg(long, value_name = "N")]
+    pub quorum: Option<u32>,
+}
+
+#[derive(Args)]
+pub struct Grant {
+    pub dossier: String,
+    /// What their `tideline id` prints; or if they are in the dossier already, their name
+    pub key: String,
+    /// reader, editor or admin
+    #[arg(long)]
+    pub role: Role,
+    /// What to call them
+    #[arg(long)]
+    pub name: Option<String>,
+    #[command(flatten)]
+    pub consent: Consent,
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    #[arg(required_unless_present = "everywhere", requires = "who")]
+    pub dossier: Option<String>,
+    pub who: Option<String>,
+    /// Also exclude this operation, and all of theirs that did not come before it
+    #[arg(long, value_name = "OP")]
+    pub since: Option<String>,
+    /// Remove this person from all of your dossiers
+    #[arg(long, value_name = "WHO", conflicts_with_all = ["dossier", "who", "since"])]
+    pub everywhere: Option<String>,
+    #[command(flatten)]
+    pub consent: Consent,
+}
+
+#[derive(Args, Clone, Copy)]
+pub struct Consent {
+    /// Sign without asking
+    #[arg(long, short)]
+    pub yes: bool,
+}
+
+#[derive(Args)]
+pub struct Edit {
+    pub dossier: String,
+    pub document: String,
+    /// The position, counting from 0
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    pub at: u32,
+    /// How many characters to delete there
+    #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
+    pub delete: u32,
+    /// What to insert there
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    pub insert: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Restore {
+    pub dossier: String,
+    /// The passages, by the operations that `tideline excluded` shows
+    #[arg(value_name = "OP", required_unless_present_any = ["by", "all"])]
+    pub ops: Vec<String>,
+    /// All of this person's passages
+    #[arg(long, value_name = "WHO")]
+    pub by: Option<String>,
+    /// Every passage
+    #[arg(long, conflicts_with_all = ["ops", "by"])]
+    pub all: bool,
+}
+
+#[derive(Subcommand)]
+pub enum Bundle {
+    /// Write a dossier's whole history to a new file, which anyone who holds it can read
+    Write { dossier: String, file: PathBuf },
+    /// Take in a bundle, checking it as if it came from a peer
+    Read { file: PathBuf },
+}

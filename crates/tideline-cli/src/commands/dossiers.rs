@@ -1,0 +1,78 @@
+//! Commands that make, list, join and sync dossiers.
+
+use serde_json::json;
+use tideline_api::{
+    Created, Identity, Invitation, NewDossier, People, Summary, SyncWith, Synced, count,
+};
+
+use super::{Context, Outcome};
+use crate::{arguments::New, client::within, console::table};
+
+impl Context {
+    pub async fn id(&self, name: Option<String>) -> Outcome {
+        let identity: Identity = match name {
+            Some(name) => self.client.post("/api/identity", &json!({ "name": name })).await?,
+            None => self.client.get("/api/identity").await?,
+        };
+        self.console.report(&identity, |identity| vec![identity.key.clone()])
+    }
+
+    pub async fn list_dossiers(&self) -> Outcome {
+        let dossiers: Vec<Summary> = self.client.get("/api/dossiers").await?;
+        let row = |summary: &Summary| {
+            [
+                format!("{:.12}", summary.id),
+                summary.name.clone().unwrap_or_default(),
+                summary.role.map_or("not a member".into(), |role| role.to_string()),
+                count(summary.operations, "operation"),
+                if summary.complete { "" } else { "first copy incomplete" }.into(),
+            ]
+        };
+        self.console.report(&dossiers, |dossiers| match dossiers.as_slice() {
+            [] => vec!["No dossiers yet: try `tideline new` or `tideline join`.".into()],
+            dossiers => table(dossiers.iter().map(row).collect()),
+        })
+    }
+
+    pub async fn create(&self, New { name, admins, trustees, quorum }: New) -> Outcome {
+        let request = NewDossier { name, admins, trustees, quorum };
+        let created: Created = self.client.post("/api/dossiers", &request).await?;
+        let people: People = self.client.get(&within(&created.dossier, "people")).await?;
+        self.console.report(&created, |Created { dossier }| {
+            vec![format!("Made {:?}, with id {dossier}.", request.name), trusteeship(&people)]
+        })
+    }
+
+    pub async fn ticket(&self, dossier: &str) -> Outcome {
+        let invitation: Invitation = self.client.get(&within(dossier, "ticket")).await?;
+        self.console.report(&invitation, |invitation| vec![invitation.ticket.clone()])
+    }
+
+    pub async fn join(&self, ticket: String) -> Outcome {
+        let invitation = Invitation { ticket };
+        let request = self.client.post("/api/join", &invitation);
+        let joined = self.client.with_progress("Fetching the dossier", request).await?;
+        self.console.report(&joined, |Created { dossier }| {
+            vec![format!("Joined {dossier}. Your copy is complete.")]
+        })
+    }
+
+    pub async fn sync(&self, dossier: &str, with: String) -> Outcome {
+        let (path, with) = (within(dossier, "sync"), SyncWith { with });
+        let synced = self.client.with_progress("Syncing", self.client.post(&path, &with)).await?;
+        self.console.report(&synced, |Synced { digest, .. }| {
+            Vec::from_iter(
+                digest.iter().map(|it| format!("Both are done. Your digest is {it:.16}.")),
+            )
+        })
+    }
+}
+
+fn trusteeship(People { people, quorum }: &People) -> String {
+    let trustees = Vec::from_iter(people.iter().filter(|profile| profile.is_trustee));
+    let whom = match trustees.as_slice() {
+        [sole] if sole.is_you => "you alone, so nobody can ever finally remove you".into(),
+        all => format!("any {quorum} of the {}", all.len()),
+    };
+    format!("Trustees, who can never be changed, have the last word on any removal: here, {whom}.")
+}

@@ -1,0 +1,125 @@
+//! Folders of Markdown files, in and out.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use serde_json::json;
+use tideline_api::{Document, Import, Imported, Kind, Problem, count};
+
+use super::{Context, Outcome, text::document_path};
+use crate::client::within;
+
+const EXTENSION: &str = ".md";
+/// File systems allow 255, and the extension and perhaps an id must fit too.
+const FILE_NAME_BYTES: usize = 200;
+
+impl Context {
+    pub async fn import(&self, dossier: &str, folder: &Path) -> Outcome {
+        let existing: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
+        let names = BTreeMap::from_iter(files_for(&existing).into_iter().zip(&existing));
+        let mut documents = BTreeMap::new();
+        for file in markdown_files(folder)? {
+            let relative = file.strip_prefix(folder).unwrap_or(&file);
+            let stem = relative.to_str().and_then(|path| path.strip_suffix(EXTENSION));
+            let name = names.get(relative).map(|document| document.name.as_str()).or(stem);
+            let text = fs::read_to_string(&file).map_err(|error| file_problem(&file, &error))?;
+            let bad_name = || file_problem(&file, &io::ErrorKind::InvalidData.into());
+            documents.insert(name.ok_or_else(bad_name)?.to_owned(), text);
+        }
+        if documents.is_empty() {
+            let cause = format!("there is no Markdown in {}", folder.display());
+            return Err(Kind::NotFound.because(cause, "only files that end in .md are imported"));
+        }
+        let (path, import) = (within(dossier, "import"), Import { documents });
+        let request = self.client.post(&path, &import);
+        let imported = self.client.with_progress("Importing", request).await?;
+        self.console.report(&imported, |Imported { changed, unchanged }| {
+            vec![format!(
+                "Saved {}; {unchanged} needed no change.",
+                count(changed.len(), "document")
+            )]
+        })
+    }
+
+    pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
+        let documents: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
+        let mut files = Vec::new();
+        for (document, file) in documents.iter().zip(files_for(&documents)) {
+            let text = self.client.get_bytes(&document_path(dossier, &document.name)).await?;
+            let file = folder.join(file);
+            if !force && fs::read(&file).is_ok_and(|present| present != text) {
+                let cause = format!("{} holds something else", file.display());
+                return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
+            }
+            files.push((file, text));
+        }
+        for (file, text) in &files {
+            let written = fs::create_dir_all(file.parent().unwrap_or(folder));
+            written.and_then(|()| fs::write(file, text)).map_err(|it| file_problem(file, &it))?;
+        }
+        self.console.report(&json!({ "documents": files.len() }), |_| {
+            vec![format!("Wrote {} to {}.", count(files.len(), "document"), folder.display())]
+        })
+    }
+}
+
+pub fn file_problem(path: &Path, error: &io::Error) -> Problem {
+    let (kind, hint) = match error.kind() {
+        io::ErrorKind::InvalidData => {
+            let cause = format!("{} is not valid UTF-8", path.display());
+            return Kind::Invalid.because(cause, "convert it, for instance with `iconv -t UTF-8`");
+        }
+        io::ErrorKind::AlreadyExists => {
+            (Kind::Conflict, "choose another name, or delete that file")
+        }
+        io::ErrorKind::StorageFull => (Kind::DiskFull, "free some space there and try again"),
+        _ => (Kind::Failed, "check the path, and that you may use it"),
+    };
+    kind.because(format!("cannot use {}: {error}", path.display()), hint)
+}
+
+/// Leaves out hidden files and folders, and follows no link to a folder.
+fn markdown_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
+    let (mut files, mut unvisited) = (Vec::new(), vec![folder.to_owned()]);
+    while let Some(folder) = unvisited.pop() {
+        let entries = fs::read_dir(&folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        for entry in entries.map_err(|error| file_problem(&folder, &error))? {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with('.') {
+                continue;
+            } else if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+                unvisited.push(entry.path());
+            } else if name.ends_with(EXTENSION) {
+                files.push(entry.path());
+            }
+        }
+    }
+    Ok(files)
+}
+
+/// A relative path for each document. Names are other people's, so none may lead out of the folder
+/// or onto another's file, even where case makes no difference.
+fn files_for(documents: &[Document]) -> Vec<PathBuf> {
+    let mut taken = BTreeSet::new();
+    let file_for = |document: &Document| {
+        let stem = document.name.strip_suffix(EXTENSION).unwrap_or(&document.name);
+        let mut path = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
+        while !taken.insert(path.to_lowercase()) {
+            path = format!("{path} ({:.8})", document.id);
+        }
+        PathBuf::from(path + EXTENSION)
+    };
+    documents.iter().map(file_for).collect()
+}
+
+fn harmless_component(name: &str) -> String {
+    let name = name[..name.floor_char_boundary(FILE_NAME_BYTES)]
+        .replace(|char: char| char.is_control() || char == '\\', "_");
+    let prefix = if name.is_empty() || name.starts_with('.') { "_" } else { "" };
+    // A folder must not take the name of a file.
+    let suffix = if name.ends_with(EXTENSION) { "_" } else { "" };
+    format!("{prefix}{name}{suffix}")
+}

@@ -1,0 +1,66 @@
+//! `tideline status`: what is saved, who holds it, and what needs attention.
+
+use tideline_api::{Partner, Status, SyncState, count};
+
+use super::{Context, Outcome};
+use crate::client::within;
+
+impl Context {
+    pub async fn status(&self, dossier: &str) -> Outcome {
+        let status = self.client.get(&within(dossier, "status")).await?;
+        self.console
+            .report(&status, |status| [saved(status), peers(status), alerts(status)].concat())
+    }
+}
+
+fn saved(status: &Status) -> Vec<String> {
+    let standing = status.standing.map_or("not a member".into(), |standing| standing.to_string());
+    let mut lines = vec![
+        format!(
+            "Dossier  {} ({:.12})",
+            status.name.as_deref().unwrap_or("unnamed"),
+            status.dossier
+        ),
+        format!("You      {standing}"),
+        format!("Saved    {}, {} excluded", count(status.operations, "operation"), status.excluded),
+    ];
+    lines.extend(status.digest.iter().map(|digest| format!("Digest   {digest}")));
+    if status.held > 0 {
+        let held = count(status.held, "operation");
+        lines.push(format!("Held     {held}, not applied until missing ancestors arrive"));
+    }
+    if !status.complete {
+        lines.push("Copy     incomplete, so you cannot edit; sync with any member".into());
+    }
+    if status.disk_full {
+        lines.push("Disk     full, so nothing more can be saved; free some space".into());
+    }
+    lines.extend(status.damage.iter().map(|it| format!("Damage   {it}; syncing repairs it")));
+    lines
+}
+
+fn peers(status: &Status) -> Vec<String> {
+    match status.peers.as_slice() {
+        [] if status.online => vec!["Peers    none connected at the moment".into()],
+        [] => vec!["Peers    none, as you are offline; `tideline up` connects you".into()],
+        partners => partners.iter().map(|it| format!("Peer     {}", partner(it))).collect(),
+    }
+}
+
+fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> String {
+    let state = match (state, lacks) {
+        (SyncState::Removed, _) => "is no member, and is sent nothing new".into(),
+        (SyncState::Unwelcome, _) => "does not take you for a member".into(),
+        (_, 0) => "holds all that you have saved".into(),
+        (SyncState::InSync, _) => "holds all that counts".into(),
+        (SyncState::Syncing, lacks) => format!("lacks {}", count(*lacks, "operation")),
+    };
+    let to_come = if *expected > 0 { format!("; {expected} to come") } else { String::new() };
+    let stuck = stuck.as_ref().map(|why| format!("; stuck because {why}")).unwrap_or_default();
+    format!("{person} {state}{to_come}{stuck}")
+}
+
+fn alerts(status: &Status) -> Vec<String> {
+    let lines = |it: &tideline_api::Alert| format!("\n! {}\n  hint: {}", it.message, it.hint);
+    status.alerts.iter().map(lines).collect()
+}

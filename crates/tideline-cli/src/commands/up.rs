@@ -1,0 +1,111 @@
+//! `tideline up`: the peer that stays.
+
+use std::{
+    io::{self, IsTerminal},
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+};
+
+use serde::Serialize;
+use tideline_api::{Kind, Problem, Server, Service};
+use tideline_node::{Network, Peer};
+use tideline_store::Home;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::{filter::Targets, prelude::*};
+
+use super::Outcome;
+use crate::{
+    arguments::Up,
+    console::Console,
+    home::{self, Turn},
+};
+
+/// Fixed ports keep tickets and bookmarks good from one day to the next.
+const USUAL_LISTEN: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 7433);
+const USUAL_API: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7434);
+
+#[derive(Serialize)]
+struct Ready {
+    key: String,
+    listen: SocketAddr,
+    api: String,
+    token: String,
+}
+
+pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
+    start_logging();
+    let mut terminate = signal(SignalKind::terminate()).map_err(Problem::unexpected)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Problem::unexpected)?;
+    let peer = open_peer(home).await?;
+    peer.set_roaming(!up.manual);
+    peer.resume();
+    let service = Service::new(peer.clone());
+
+    let server = bind(up.api, USUAL_API, async |address| Server::bind(home, address).await).await?;
+    let listen = bind(up.listen, USUAL_LISTEN, async |listen| {
+        let (advertise, relay, discovery) = (up.advertise, up.relay.clone(), !up.no_discovery);
+        service.go_online(Network { listen, advertise, relay, discovery }).await
+    });
+    let (listen, access) = (listen.await?, server.access().clone());
+    // With a full disk the peer can still serve others, though commands cannot find it.
+    home::announce(home, &access).unwrap_or_else(|problem| console.complain(&problem));
+
+    let api = format!("http://{}", access.address);
+    let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token };
+    greet(&ready, &up, console)?;
+    let outcome = tokio::select! {
+        outcome = server.serve(service) => outcome,
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    };
+    let withdrawn = home::withdraw(home);
+    peer.shut_down().await;
+    outcome.and(withdrawn)
+}
+
+async fn open_peer(home: &Home) -> Result<Peer, Problem> {
+    match home::take_turn(home).await? {
+        Turn::Ours(home) => Ok(Peer::open(home)?),
+        Turn::Running(access) => Err(Kind::Conflict.because(
+            format!("a peer is already running on this home, at http://{}", access.address),
+            "use that one, or give another --home",
+        )),
+    }
+}
+
+/// Binds the address that was asked for; or else the usual one, or any port if that is busy.
+async fn bind<T>(
+    asked: Option<SocketAddr>,
+    usual: SocketAddrV4,
+    attempt: impl AsyncFn(SocketAddr) -> Result<T, Problem>,
+) -> Result<T, Problem> {
+    match attempt(asked.unwrap_or(usual.into())).await {
+        Err(problem) if asked.is_none() && problem.kind == Kind::Conflict => {
+            attempt((*usual.ip(), 0).into()).await
+        }
+        outcome => outcome,
+    }
+}
+
+fn greet(ready: &Ready, up: &Up, console: Console) -> Outcome {
+    let editor = format!("{}/#token={}", ready.api, ready.token);
+    // Whatever waits at the other end of a pipe is a program.
+    let console = Console { json: console.json || !io::stdout().is_terminal() };
+    console.report(ready, |Ready { key, listen, .. }| {
+        vec![
+            format!("Your peer is {key}@{listen}"),
+            format!("The editor is at {editor}"),
+            "Press Ctrl-C to stop. Everything that is saved stays saved.".into(),
+        ]
+    })?;
+    if !up.no_open && !console.json && open::that_detached(&editor).is_err() {
+        console.say(["No browser could be started; open that address yourself."])?;
+    }
+    Ok(())
+}
+
+/// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_sync=trace` says more.
+fn start_logging() {
+    let asked = std::env::var("TIDELINE_LOG").unwrap_or_else(|_| "tideline=warn".into());
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    tracing_subscriber::registry().with(layer).with(asked.parse::<Targets>().ok()).init();
+}

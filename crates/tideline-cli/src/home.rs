@@ -1,0 +1,73 @@
+//! Taking turns at a home. Whoever holds its lock is its peer; a peer that serves the API says
+//! where, in a record that only this user can read.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use tideline_api::{Access, Kind, Problem};
+use tideline_store::{Durability, Error, Home, LockedHome};
+
+use crate::client::Client;
+
+const ACCESS_RECORD: &str = "api";
+/// Long enough for another command to open a large dossier, or to make a first copy.
+const PATIENCE: Duration = Duration::from_secs(120);
+const RETRY: Duration = Duration::from_millis(5);
+
+/// How a home can be used.
+pub enum Turn {
+    /// By this process.
+    Ours(LockedHome),
+    /// Through the peer that is running on it.
+    Running(Access),
+}
+
+/// Opens the home that was asked for, or the usual one, making it on first use.
+pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
+    let usual = || Some(std::env::home_dir()?.join(".tideline"));
+    let homeless = || Kind::Invalid.because("you have no home folder", "give one with --home");
+    Ok(Home::open(path.or_else(usual).ok_or_else(homeless)?)?)
+}
+
+/// Waits until the home is free, or a running peer answers for it.
+pub async fn take_turn(home: &Home) -> Result<Turn, Problem> {
+    let started = Instant::now();
+    loop {
+        match home.lock(Duration::ZERO) {
+            Ok(locked) => {
+                // A peer that was killed leaves its record, and its port to anyone.
+                withdraw(&locked)?;
+                return Ok(Turn::Ours(locked));
+            }
+            Err(Error::InUse(_)) if started.elapsed() < PATIENCE => {}
+            Err(error) => return Err(error.into()),
+        }
+        if let Some(access) = announced(home)?
+            && tokio::time::timeout(PATIENCE, Client::is_answering(&access)).await == Ok(true)
+        {
+            return Ok(Turn::Running(access));
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Tells later commands where the API is.
+pub fn announce(home: &Home, access: &Access) -> Result<(), Problem> {
+    let record = serde_json::to_vec(access).map_err(Problem::unexpected)?;
+    Ok(home.records().put(ACCESS_RECORD, &record, Durability::Cache)?)
+}
+
+/// Undoes [`announce`].
+pub fn withdraw(home: &Home) -> Result<(), Problem> {
+    if announced(home)?.is_some() {
+        home.records().remove(ACCESS_RECORD)?;
+    }
+    Ok(())
+}
+
+fn announced(home: &Home) -> Result<Option<Access>, Problem> {
+    let record = home.records().get(ACCESS_RECORD)?;
+    Ok(record.and_then(|record| serde_json::from_slice(&record).ok()))
+}

@@ -1,0 +1,66 @@
+//! The `tideline` program. `docs/CLI.md` is its guide.
+//!
+//! Every command is a few requests to the local API. A [`client::Client`] takes them to the running
+//! peer if there is one, and otherwise to a peer that it opens in this process, so no command is
+//! written twice.
+
+mod arguments;
+mod client;
+mod commands;
+mod console;
+mod home;
+
+use std::process::ExitCode;
+
+use arguments::Arguments;
+use clap::{Parser, error::ErrorKind};
+use console::Console;
+use tideline_api::{Kind, Problem};
+
+/// Heavy work runs on the blocking pool, and each further worker would cost an idle peer memory.
+const WORKER_THREADS: usize = 2;
+const BAD_USAGE: u8 = 2;
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
+            error.exit()
+        }
+        Err(error) if !error.use_stderr() => error.exit(),
+        Err(error) => {
+            let console = Console { json: std::env::args_os().any(|word| word == "--json") };
+            console.complain(&misuse(&error));
+            return ExitCode::from(BAD_USAGE);
+        }
+    };
+    let console = Console { json: arguments.json };
+    match run(arguments, console) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(problem) => {
+            console.complain(&problem);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(arguments: Arguments, console: Console) -> Result<(), Problem> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(WORKER_THREADS).enable_all().build();
+    let runtime = runtime.map_err(Problem::unexpected)?;
+    let outcome = runtime.block_on(commands::run(arguments, console));
+    // Whatever was acknowledged is durable, so nothing is worth waiting for.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn misuse(error: &clap::Error) -> Problem {
+    if error.kind() == ErrorKind::InvalidUtf8 {
+        let hint = "text must be UTF-8; convert it first, for instance with `iconv -t UTF-8`";
+        return Kind::Invalid.because("an argument is not valid UTF-8", hint);
+    }
+    let message = error.to_string();
+    let cause = message.split("\n\nFor more information").next().unwrap_or_default();
+    let hint = "`tideline help COMMAND` explains each command";
+    Kind::Invalid.because(cause.trim_start_matches("error: "), hint)
+}

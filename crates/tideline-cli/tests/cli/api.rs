@@ -1,0 +1,94 @@
+//! The local API: who is let in, and what it says of itself.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tideline_lab::process::{Api, Sandbox};
+
+use crate::founder;
+
+/// The status and body of a `GET` with exactly these headers.
+fn get(api: &Api, path: &str, headers: &[&str]) -> Result<(u16, String)> {
+    let (mut stream, mut response) = (TcpStream::connect(api.host())?, String::new());
+    write!(stream, "GET {path} HTTP/1.0\r\n{}\r\n\r\n", headers.join("\r\n"))?;
+    stream.read_to_string(&mut response)?;
+    let body = response.split_once("\r\n\r\n").unwrap_or_default().1;
+    Ok((response[9..12].parse()?, body.into()))
+}
+
+fn credentials(api: &Api) -> [String; 2] {
+    [format!("Host: {}", api.host()), format!("Authorization: Bearer {}", api.token())]
+}
+
+#[test]
+fn only_a_local_caller_with_the_token_is_served() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let ([host, token], origin) = (credentials(api), format!("Origin: http://{}", api.host()));
+    let cases: [(&[&str], u16); 8] = [
+        (&[&host, &token], 200),
+        (&[&host, &token, &origin], 200),
+        (&[&host], 401),
+        (&[&host, "Authorization: Bearer wrong"], 401),
+        (&[&token], 403),
+        (&["Host: evil.example", &token], 403),
+        (&[&host, &token, "Origin: http://evil.example"], 403),
+        (&[&host, &token, "Origin: http://127.0.0.1:1"], 403),
+    ];
+    for (headers, expected) in cases {
+        for path in ["/api/dossiers", "/metrics"] {
+            assert_eq!(get(api, path, headers)?.0, expected, "{path} with {headers:?}");
+        }
+    }
+    assert_eq!(get(api, &format!("/api/dossiers?token={}", api.token()), &[&host])?.0, 401);
+    assert!(tungstenite::connect(format!("ws://{}/api/dossiers/d/changes", api.host())).is_err());
+    Ok(())
+}
+
+#[test]
+fn it_describes_and_measures_itself() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    ann.run("edit d notes --at 0 --insert x")?;
+    let api = ann.process()?.api();
+    let [host, token] = credentials(api);
+
+    let description: Value = serde_json::from_str(&get(api, "/openapi.json", &[&host])?.1)?;
+    let edit = &description["paths"]["/api/dossiers/{dossier}/edit"]["post"];
+    assert_eq!(edit["parameters"][0]["name"], "dossier");
+    assert!(edit["requestBody"].is_object() && edit["responses"]["default"].is_object());
+
+    let metrics = get(api, "/metrics", &[&host, &token])?.1;
+    assert!(metrics.contains("\ntideline_dossiers 1\n"), "{metrics}");
+    assert!(metrics.contains(r#"_count{route="/api/dossiers/{dossier}/edit",status="200"} 1"#));
+
+    let (status, body) = get(api, "/api/nothing", &[&host, &token])?;
+    assert!(status == 404 && serde_json::from_str::<Value>(&body)?["hint"].is_string());
+    Ok(())
+}
+
+#[test]
+fn the_websocket_tells_of_each_change() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let url = format!("ws://{}/api/dossiers/d/changes?token={}", api.host(), api.token());
+    let (mut socket, _) = tungstenite::connect(url)?;
+    let mut next = || Ok::<Value, anyhow::Error>(socket.read()?.to_text()?.parse()?);
+    let operations = ann.json("status d")?["operations"].clone();
+    assert_eq!(next()?, json!({ "event": "watching", "operations": operations }));
+
+    ann.run("edit d notes --at 4 --insert '🌊'")?;
+    let document = &ann.json("list d")?[0]["id"];
+    let change = json!([{ "document": document, "at": 4, "delete": 0, "insert": "🌊" }]);
+    assert_eq!(next()?["text"], change);
+    Ok(())
+}

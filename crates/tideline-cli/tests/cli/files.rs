@@ -1,0 +1,95 @@
+//! Folders of Markdown, bundles, and the privacy of a home.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use anyhow::Result;
+use serde_json::json;
+use tideline_lab::{laptop::Laptop, process::Sandbox};
+
+use crate::{colleague, founder, refusal};
+
+#[test]
+fn a_folder_goes_out_and_comes_back_changed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, folder) = (founder(&sandbox)?, sandbox.path().join("out"));
+    ann.run("export d out")?;
+    assert_eq!(fs::read_to_string(folder.join("notes.md"))?, "The tide");
+    assert_eq!(ann.json("import d out")?, json!({ "changed": [], "unchanged": 1 }));
+
+    let long = "é🌊\n".repeat(100_000);
+    fs::create_dir(folder.join("court"))?;
+    fs::write(folder.join("court/day 1.md"), &long)?;
+    fs::write(folder.join("notes.md"), "The low tide")?;
+    assert!(refusal(&ann, "export d out")?.contains("--force"));
+    ann.run("import d out")?;
+    assert_eq!(ann.run("cat d notes")?, "The low tide");
+    assert_eq!(ann.run("cat d 'court/day 1'")?, long);
+    Ok(())
+}
+
+#[test]
+fn hostile_names_neither_leave_the_folder_nor_share_a_file() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let names = ["../escaped", "/absolute", "notes.md", "NOTES", "notes.md/inside", ".", "a%2Fb?#"];
+    for name in names {
+        ann.run(&format!("edit d '{name}' --at 0 --insert '{name}'"))?;
+    }
+    ann.run("export d out")?;
+    assert!(!sandbox.path().join("escaped.md").exists());
+    assert_eq!(ann.json("import d out")?, json!({ "changed": [], "unchanged": names.len() + 1 }));
+    Ok(())
+}
+
+#[test]
+fn others_text_cannot_drive_the_terminal() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let op = ann.field("edit d notes --at 0 --insert '\u{1b}[2J'", "op")?;
+    assert!(ann.run(&format!("why d {op}"))?.contains("“\u{fffd}[2J”"));
+    Ok(())
+}
+
+#[test]
+fn a_stranger_can_verify_a_bundle_but_not_a_tampered_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    ann.run("bundle write d evidence")?;
+    assert_eq!(judge.field("verify evidence", "digest")?, ann.field("status d", "digest")?);
+    assert!(refusal(&ann, "bundle write d evidence")?.contains("another name"));
+
+    let mut bytes = fs::read(sandbox.path().join("evidence"))?;
+    fs::write(sandbox.path().join("short"), &bytes[..bytes.len() - 1])?;
+    let forged = bytes.windows(6).position(|window| window == b"is out").unwrap();
+    bytes[forged..forged + 6].copy_from_slice(b"is in!");
+    fs::write(sandbox.path().join("forged"), bytes)?;
+    for file in ["short", "forged"] {
+        refusal(&judge, &format!("verify {file}"))?;
+        refusal(&dee, &format!("bundle read {file}"))?;
+    }
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    assert_eq!(judge.json("list")?, json!([]));
+    Ok(())
+}
+
+#[test]
+fn nothing_in_a_home_is_open_to_other_users() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let mut unvisited = vec![ann.home().to_owned()];
+    while let Some(path) = unvisited.pop() {
+        assert_eq!(fs::metadata(&path)?.permissions().mode() & 0o077, 0, "{}", path.display());
+        unvisited.extend(fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
+    }
+    Ok(())
+}
+
+#[test]
+fn completions_know_the_commands() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    assert!(Laptop::new(&sandbox, "Ann")?.run("completions bash")?.contains("--everywhere"));
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! The program as its users meet it: real processes, sockets and disks, and nothing but its
+//! command line and its API.
+
+mod api;
+mod bad_input;
+mod crashes;
+mod files;
+mod log;
+mod permissions;
+mod sharing;
+
+use anyhow::Result;
+use tideline_lab::{demo, laptop::Laptop, process::Sandbox};
+
+/// Ann, offline, with a dossier `d` whose document `notes` says `The tide`.
+fn founder(sandbox: &Sandbox) -> Result<Laptop<'_>> {
+    let ann = Laptop::new(sandbox, "Ann")?;
+    ann.run("new d")?;
+    ann.run("edit d notes --at 0 --insert 'The tide'")?;
+    Ok(ann)
+}
+
+/// Someone to whom `host` has given a role in `d`, and a copy of it.
+fn colleague<'a>(
+    sandbox: &'a Sandbox,
+    host: &Laptop,
+    name: &str,
+    role: &str,
+) -> Result<Laptop<'a>> {
+    let guest = Laptop::new(sandbox, name)?;
+    host.run(&format!("grant d {} --role {role} --name {name}", guest.key))?;
+    guest.receive("d", host)?;
+    Ok(guest)
+}
+
+/// Runs a command that must fail with a cause and a hint, and returns those.
+fn refusal(laptop: &Laptop, line: &str) -> Result<String> {
+    let output = laptop.command(line)?.output()?;
+    let complaint = String::from_utf8(output.stderr)?;
+    assert!(!output.status.success(), "`{line}` succeeded");
+    assert!(complaint.starts_with("error: ") && complaint.contains("\n hint: "), "{complaint}");
+    Ok(complaint)
+}
+
+#[test]
+fn every_claim_of_the_demonstration_holds() -> Result<()> {
+    demo::run(&demo::Arguments {})
+}

@@ -1,0 +1,142 @@
+//! Removing, confirming and contesting, and what becomes of excluded work.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tideline_lab::{laptop::Laptop, process::Sandbox};
+
+use crate::{colleague, founder, refusal};
+
+fn concerns(laptop: &Laptop) -> Result<Vec<Value>> {
+    let status = laptop.json("status d")?;
+    Ok(status["alerts"].as_array().into_iter().flatten().map(|it| it["concern"].clone()).collect())
+}
+
+#[test]
+fn a_removal_is_previewed_and_not_signed_unasked() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    dee.run("edit d notes --at 8 --insert ' is out'")?;
+    let vandalism = dee.field("edit d notes --at 0 --delete 3 --insert No", "op")?;
+    ann.receive("d", &dee)?;
+
+    let revoke = format!("revoke d Dee --since {vandalism:.10}");
+    assert!(refusal(&ann, &revoke)?.contains("--yes"));
+    let preview = String::from_utf8(ann.command(&revoke)?.output()?.stdout)?;
+    assert!(preview.contains("That is final"), "{preview}");
+    assert!(preview.contains(&format!("2 edits by Dee ({:.8}) will be excluded: “No”", dee.key)));
+    assert_eq!(ann.run("cat d notes")?, "No tide is out");
+
+    assert_eq!(ann.field(&revoke, "removal")?, "final");
+    assert_eq!(ann.run("cat d notes")?, "The tide is out");
+    let why = ann.run(&format!("why d {vandalism}"))?;
+    assert!(why.contains("deleted “The”") && why.contains("revoked Dee"), "{why}");
+    Ok(())
+}
+
+#[test]
+fn excluded_work_is_read_in_context_and_restored_once() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let spring = dee.field("edit d notes --at 4 --insert 'sprinXg '", "op")?;
+    dee.run("edit d notes --at 9 --delete 1")?;
+    dee.run("edit d notes --at 0 --delete 2")?;
+    dee.run("edit d draft --at 0 --insert 'Hers 🌊'")?;
+    ann.run("revoke d Dee --yes")?;
+    ann.receive("d", &dee)?;
+
+    let listing = ann.run("excluded d")?;
+    for passage in ["│ [-Th-]e tide", "│ The [+spring +]tide", "│ [+Hers 🌊+]"] {
+        assert!(listing.contains(passage), "{listing}");
+    }
+    ann.run(&format!("restore d {spring:.12}"))?;
+    assert_eq!(ann.run("cat d notes")?, "The spring tide");
+    assert_eq!(ann.json("restore d --by Dee")?["passages"], 2);
+    assert_eq!(ann.run("cat d notes")? + &ann.run("cat d draft")?, "e spring tideHers 🌊");
+    refusal(&ann, "restore d --all").map(drop)
+}
+
+#[test]
+fn restored_text_is_not_doubled_when_the_removal_lapses() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let cat = colleague(&sandbox, &ann, "Cat", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let dee = colleague(&sandbox, &ben, "Dee", "editor")?;
+    ann.receive("d", &ben)?;
+    dee.run("edit d notes --at 8 --insert ' turns'")?;
+    ben.run("revoke d Dee --yes")?;
+    ben.receive("d", &dee)?;
+    cat.receive("d", &ben)?;
+    cat.run("restore d --all")?;
+
+    ann.run("revoke d Ben --yes")?;
+    ann.receive("d", &cat)?;
+    assert_eq!(ann.json("members d")?["members"][&dee.key], "editor");
+    assert_eq!(ann.run("cat d notes")?, "The tide turns");
+    assert_eq!(concerns(&ann)?, ["lapsed"]);
+    ann.run("confirm d Dee --yes")?;
+    assert_eq!(ann.json("members d")?["removed"][&dee.key], "final");
+    assert!(concerns(&ann)?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_senior_can_contest_a_removal() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    assert_eq!(ben.field("revoke d Ann", "removal")?, "contestable");
+    assert_eq!(concerns(&ben)?, ["contestable"]);
+    ann.receive("d", &ben)?;
+    assert_eq!(concerns(&ann)?, ["removed"]);
+    ann.run("contest d --yes")?;
+    let members = json!({ "members": { &ann.key: "admin" }, "removed": { &ben.key: "final" } });
+    assert_eq!(ann.json("members d")?, members);
+    Ok(())
+}
+
+#[test]
+fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = ["Ann", "Ben", "Cat"].map(|name| Laptop::new(&sandbox, name));
+    let (ann, ben, cat) = (ann?, ben?, cat?);
+    ann.run(&format!("new d --trustee {} --trustee {} --trustee {}", ann.key, ben.key, cat.key))?;
+    ben.receive("d", &ann)?;
+    ben.run("revoke d Ann --yes")?;
+    ben.run("confirm d Ann --yes")?;
+    assert_eq!(ben.json("members d")?["removed"][&ann.key], "contestable");
+    cat.receive("d", &ben)?;
+    assert!(cat.run("confirm d Ann --yes")?.contains("That is final"));
+    ann.receive("d", &cat)?;
+    assert_eq!(ann.json("members d")?["removed"][&ann.key], "final");
+    refusal(&ann, "contest d --yes").map(drop)
+}
+
+#[test]
+fn a_senior_whom_a_junior_demotes_raises_an_alert() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ben.run("grant d Ann --role reader")?;
+    assert_eq!(ben.json("members d")?["members"][&ann.key], "reader");
+    assert_eq!(concerns(&ben)?, ["can_still_revoke"]);
+    Ok(())
+}
+
+#[test]
+fn one_command_dismisses_someone_from_every_dossier() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.run("new unnamed-there")?;
+    ann.run("new never-there")?;
+    ann.run(&format!("grant unnamed-there {} --role reader", dee.key))?;
+    ann.run("revoke --everywhere Dee --yes")?;
+    for dossier in ["d", "unnamed-there"] {
+        assert_eq!(ann.json(&format!("members {dossier}"))?["removed"][&dee.key], "final");
+    }
+    assert!(refusal(&ann, "revoke --everywhere Dee --yes")?.contains("none of your dossiers"));
+    Ok(())
+}

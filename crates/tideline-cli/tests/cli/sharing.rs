@@ -1,0 +1,55 @@
+//! Joining and syncing over real sockets.
+
+use anyhow::Result;
+use tideline_lab::{laptop::Laptop, process::Sandbox};
+
+use crate::{founder, refusal};
+
+#[test]
+fn someone_with_no_running_peer_joins_works_offline_and_syncs() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.up()?;
+    ann.invite("d", &dee, "editor")?;
+    dee.run("edit d notes --at 8 --insert ' is out 🌊.'")?;
+    dee.run("edit d notes --at 17 --delete 1 --insert '!'")?;
+    ann.run("edit d notes --at 4 --insert 'low '")?;
+
+    assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
+    for laptop in [&ann, &dee] {
+        assert_eq!(laptop.run("cat d notes")?, "The low tide is out 🌊!");
+    }
+    Ok(())
+}
+
+#[test]
+fn status_says_which_peers_hold_what_is_saved() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, mut dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    assert!(ann.run("status d")?.contains("you are offline"));
+    ann.up()?;
+    dee.up()?;
+    ann.invite("d", &dee, "editor")?;
+    dee.sync("d", &ann)?;
+    let status = dee.run("status d")?;
+    assert!(status.contains("Ann (") && status.contains("holds all that you have"), "{status}");
+    Ok(())
+}
+
+#[test]
+fn a_removed_peer_learns_why_and_reads_nothing_new() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.up()?;
+    ann.invite("d", &dee, "editor")?;
+    ann.run("revoke d Dee --yes")?;
+    ann.run("edit d notes --at 0 --insert 'Secret. '")?;
+    dee.run("edit d notes --at 8 --insert ' turns'")?;
+
+    dee.sync("d", &ann)?;
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    assert!(dee.run("status d")?.contains("You have been removed"));
+    assert!(refusal(&dee, "edit d notes --at 0 --insert x")?.contains("you are removed"));
+    assert!(ann.run("excluded d")?.contains("[+ turns+]"));
+    Ok(())
+}
