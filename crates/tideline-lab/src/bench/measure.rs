@@ -20,6 +20,7 @@ pub fn rounded(figure: f64) -> f64 {
     (figure * 100.0).round() / 100.0
 }
 
+/// To two places.
 pub fn milliseconds(time: Duration) -> f64 {
     rounded(time.as_secs_f64() * 1e3)
 }
@@ -29,6 +30,7 @@ pub fn megabytes(bytes: u64) -> f64 {
     rounded(bytes as f64 / 1e6)
 }
 
+/// What a process has resident, now and at most.
 pub fn memory(process_id: u32) -> Result<Memory> {
     Memory::of(process_id).context("cannot read a process's memory from /proc")
 }

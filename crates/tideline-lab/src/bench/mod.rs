@@ -6,7 +6,9 @@ mod newsroom;
 mod report;
 
 use anyhow::Result;
-use newsroom::History;
+pub use measure::{megabytes, memory, milliseconds, timed};
+pub use newsroom::{History, Newsroom};
+pub use report::Fields;
 
 /// Which benchmark to run.
 #[derive(Debug, clap::Args)]

@@ -27,6 +27,7 @@ pub struct History {
 /// A dossier of which everyone holds everything.
 #[derive(Clone)]
 pub struct Newsroom {
+    /// Every operation, and who holds what.
     pub world: World,
     /// The busiest first. The first of all is the founder.
     pub authors: Vec<Key>,
@@ -68,6 +69,7 @@ impl History {
 }
 
 impl Newsroom {
+    /// The one admin.
     pub fn founder(&self) -> Key {
         self.authors[0]
     }

@@ -3,6 +3,7 @@
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
+/// Names and values, in order.
 pub struct Fields(pub Vec<(&'static str, Value)>);
 
 impl Serialize for Fields {
@@ -12,12 +13,13 @@ impl Serialize for Fields {
 }
 
 /// Prints `"name": value, …` as one JSON object.
+#[macro_export]
 macro_rules! report {
     ($($name:literal: $value:expr),+ $(,)?) => {
-        $crate::output::print_line(&$crate::bench::report::Fields(
+        $crate::output::print_line(&$crate::bench::Fields(
             vec![$(($name, serde_json::json!($value))),+],
         ))
     };
 }
 
-pub(super) use report;
+pub(super) use crate::report;
