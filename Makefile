@@ -34,3 +34,12 @@ fuzz:
 .PHONY: demo
 demo: build
 	target/release/tideline-lab demo
+
+# Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
+# room under TMPDIR and 50 GB of memory. SCRIPTS picks some.
+SCRIPTS ?= return duel siege removed faults
+.PHONY: scripts
+scripts: build
+	failed=0; for name in $(SCRIPTS); do \
+		target/release/tideline-lab run scripts/full/$$name.jsonl || failed=1; \
+	done; exit $$failed

@@ -31,12 +31,25 @@ pub struct Edit {
     pub document: String,
     /// Where the stretch starts.
     pub at: u32,
+    /// The character from which `at` counts, if not the first. Others' edits then cannot move the
+    /// stretch between reading the text and sending this.
+    pub from: Option<Character>,
     /// How long it is.
     #[serde(default)]
     pub delete: u32,
     /// What takes its place.
     #[serde(default)]
     pub insert: String,
+}
+
+/// One character, wherever the text has moved it to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Character {
+    /// The `name` that signing its insertion returned.
+    pub name: String,
+    /// How many characters of that insertion come before it.
+    pub offset: u32,
 }
 
 /// Gives documents these texts, all or none, making those that are missing.
@@ -140,6 +153,21 @@ impl Import {
     }
 }
 
+impl Character {
+    /// The position `at` characters on from this one; if it is hidden, the place where it was.
+    fn position(&self, dossier: &Dossier, root: Char, at: u32) -> Result<u32, Problem> {
+        let graph = dossier.graph();
+        let char = (graph.locate(&lookup::name(&self.name)?))
+            .and_then(|op| graph.chars_of(op).nth(self.offset as usize))
+            .filter(|&char| char != root && dossier.root_of(char) == root);
+        let char = char.ok_or_else(|| {
+            Kind::NotFound.because("that character is not in this document", "leave out `from`")
+        })?;
+        let further = if dossier.now().shows(char) { at } else { 0 };
+        Ok(dossier.position_of(char).saturating_add(further))
+    }
+}
+
 impl Edit {
     /// The shortest single edit that turns `old` into `new`.
     fn between(document: String, old: &str, new: &str) -> Self {
@@ -149,12 +177,12 @@ impl Edit {
         let (old, new) = (&old[start..], &new[start..]);
         let end = old.iter().rev().zip(new.iter().rev()).take_while(is_same).count();
         let insert = new[..new.len() - end].iter().collect();
-        Self { document, at: start as u32, delete: (old.len() - end) as u32, insert }
+        Self { document, at: start as u32, from: None, delete: (old.len() - end) as u32, insert }
     }
 
     /// Checks everything before anything is signed. There is no plan if nothing would change.
     fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Plan>, Problem> {
-        let Self { document, at, delete, insert } = self;
+        let Self { document, at, from, delete, insert } = self;
         let Some(root) = root else {
             lookup::new_name(&document)?;
             if (at, delete) != (0, 0) {
@@ -162,6 +190,7 @@ impl Edit {
             }
             return Ok(Some(Plan::Make { name: document, text: insert }));
         };
+        let at = from.map_or(Ok(at), |from| from.position(dossier, root, at))?;
         let splice = dossier.splice(root, at, delete)?;
         Ok((delete > 0 || !insert.is_empty()).then_some(Plan::Replace { splice, text: insert }))
     }

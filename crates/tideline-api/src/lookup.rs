@@ -2,7 +2,12 @@
 
 use std::fmt::Display;
 
-use tideline_core::{Document, Key, Op, OpId, View, graph::Graph, limits};
+use tideline_core::{
+    Document, Key, Op, OpId, View,
+    codec::Reader,
+    graph::{Graph, Name},
+    limits,
+};
 
 use crate::{Kind, Problem};
 
@@ -50,6 +55,14 @@ pub(crate) fn document(view: &View, name: &str) -> Result<Document, Problem> {
     view.document(name).ok_or_else(|| {
         let hint = "`tideline list DOSSIER` shows its documents";
         Kind::NotFound.because(format!("no document is called {name:?}"), hint)
+    })
+}
+
+/// Reads what [`spell`](crate::spell) wrote.
+pub(crate) fn name(typed: &str) -> Result<Name, Problem> {
+    Name::decode(&mut Reader::new(&hex::decode(typed).unwrap_or_default())).map_err(|_| {
+        let hint = "use the `name` that signing it returned";
+        Kind::Invalid.because(format!("{typed:?} is not the name of an operation"), hint)
     })
 }
 

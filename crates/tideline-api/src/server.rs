@@ -64,6 +64,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(verify::verify_dossier))
         .routes(routes!(verify::verify_bundle))
         .routes(routes!(transfer::write_bundle, transfer::read_bundle))
+        .routes(routes!(transfer::tips))
         .routes(routes!(transfer::missing))
         .routes(routes!(transfer::await_operations))
         .routes(routes!(network::ticket))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Role};
+use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Role, graph::Name};
 use tideline_node::{Error, OpenDossier, Peer};
 use utoipa::ToSchema;
 
@@ -101,10 +101,16 @@ impl Desk<'_> {
 
     /// The receipt for `op`, which was just signed.
     pub fn signed(&self, op: Op) -> Signed {
-        let (graph, mut name) = (self.dossier().graph(), Vec::new());
-        graph.name(Op(graph.end().0 - 1)).encode(&mut name);
-        Signed { op: graph.id(op).to_string(), name: hex::encode(name) }
+        let graph = self.dossier().graph();
+        Signed { op: graph.id(op).to_string(), name: spell(&graph.name(Op(graph.end().0 - 1))) }
     }
+}
+
+/// How the API writes the name of an operation.
+pub fn spell(name: &Name) -> String {
+    let mut bytes = Vec::new();
+    name.encode(&mut bytes);
+    hex::encode(bytes)
 }
 
 pub(crate) fn random_bytes() -> Result<[u8; 32], Problem> {

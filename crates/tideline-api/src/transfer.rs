@@ -5,20 +5,19 @@ use std::time::Duration;
 use axum::{
     Json,
     body::Bytes,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{
-    codec::Reader,
-    graph::{Cut, Name},
-};
+use tideline_core::graph::{Cut, Name};
 use tideline_node::{Error, OpenDossier};
 use utoipa::ToSchema;
 
 use crate::{
     Answer, Kind, Problem, Service,
     bundle::{self, Bundle},
-    service::Desk,
+    lookup,
+    service::{self, Desk},
+    status::Detail,
     verify::unsound,
 };
 
@@ -51,6 +50,33 @@ pub(crate) struct Await {
 pub(crate) struct Awaited {
     /// Whether all of them are saved and decided.
     held: bool,
+}
+
+/// All that a peer holds of a dossier at one instant.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Tips {
+    /// The last operation on each branch of each author.
+    names: Vec<String>,
+    /// The digest of what they show, unless it was not asked for.
+    digest: Option<String>,
+}
+
+/// Names all that is here, so that another peer can be asked to `await` it, or for what is `missing`.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/tips",
+    params(("dossier" = String, Path), Detail), responses((status = OK, body = Tips)))]
+pub(crate) async fn tips(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(detail): Query<Detail>,
+) -> Answer<Tips> {
+    let list = move |desk: &mut Desk| {
+        let (view, graph) = (desk.dossier().now(), desk.dossier().graph());
+        let names =
+            graph.whole().tips(graph).into_iter().map(|tip| service::spell(&graph.name(tip)));
+        let digest = detail.wants_digest().then(|| view.digest().to_string());
+        Ok(Json(Tips { names: names.collect(), digest }))
+    };
+    service.with(&dossier, list).await
 }
 
 /// A bundle of the whole history.
@@ -144,13 +170,6 @@ pub(crate) async fn await_operations(
 
 impl Names {
     fn parse(&self) -> Result<Vec<Name>, Problem> {
-        let parse = |text: &String| {
-            let bytes = hex::decode(text).unwrap_or_default();
-            Name::decode(&mut Reader::new(&bytes)).map_err(|_| {
-                let hint = "use the `name` that signing it returned";
-                Kind::Invalid.because(format!("{text:?} is not the name of an operation"), hint)
-            })
-        };
-        self.names.iter().map(parse).collect()
+        self.names.iter().map(|name| lookup::name(name)).collect()
     }
 }

@@ -11,5 +11,7 @@ pub mod judge;
 pub mod laptop;
 pub mod output;
 pub mod process;
+pub mod run;
+pub mod script;
 pub mod trace;
 pub mod world;

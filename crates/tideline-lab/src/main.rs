@@ -16,6 +16,8 @@ enum Command {
     Trace(tideline_lab::trace::Arguments),
     /// Plays the story of one dossier with real peers, and checks what it claims
     Demo(tideline_lab::demo::Arguments),
+    /// Plays a script of people, networks, faults and attacks on real peers
+    Run(tideline_lab::run::Arguments),
     /// Prints random histories in the scenario form
     Histories(tideline_lab::histories::Arguments),
 }
@@ -26,6 +28,7 @@ fn main() -> ExitCode {
         Command::Judge(arguments) => tideline_lab::judge::run(&arguments),
         Command::Trace(arguments) => tideline_lab::trace::run(&arguments),
         Command::Demo(arguments) => tideline_lab::demo::run(&arguments),
+        Command::Run(arguments) => tideline_lab::run::run(&arguments),
         Command::Histories(arguments) => tideline_lab::histories::run(&arguments),
     };
     match outcome {

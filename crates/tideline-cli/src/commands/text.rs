@@ -24,7 +24,8 @@ impl Context {
     }
 
     pub async fn edit(&self, Edit { dossier, document, at, delete, insert }: Edit) -> Outcome {
-        let request = api::Edit { document, at, delete, insert: insert.unwrap_or_default() };
+        let request =
+            api::Edit { document, at, from: None, delete, insert: insert.unwrap_or_default() };
         self.sign(&dossier, "edit", &request).await
     }
 

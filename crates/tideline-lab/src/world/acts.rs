@@ -88,7 +88,8 @@ impl World {
         self.seen(view).shown_chars(self.root).flatten().collect()
     }
 
-    fn edit(&mut self, who: Key, base: Option<&Cut>, edit: &Edit) -> Result<Op> {
+    /// Signs any one edit.
+    pub fn edit(&mut self, who: Key, base: Option<&Cut>, edit: &Edit) -> Result<Op> {
         let op = self.sign(who, base, |author| author.edit(edit))?;
         Ok(self.hold(who, op))
     }

@@ -1,0 +1,103 @@
+//! Setting attackers on real peers. Each attacker is a host of its own on the emulated network, with
+//! the link and the side of the person whose key it holds.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tideline_core::Signer;
+use tideline_net::Config;
+
+use super::{Run, parallel::in_parallel};
+use crate::{
+    attack::{Attack, Attacker, Base, Plan, Siege, Target},
+    script::{self, AttackKind},
+};
+
+/// How long an attack that the script waits for may take.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+impl Run<'_> {
+    pub(super) fn attack(&mut self, step: &script::Attack) -> Result<()> {
+        self.make_real(&step.targets)?;
+        self.pull(&step.dossier, &step.by)?;
+        for target in step.targets.iter() {
+            self.era.machine_mut(target)?.has_secrets = true;
+        }
+        let mut brief = Vec::new();
+        for name in step.by.iter() {
+            let plan = self.plan(step, name);
+            let sieges = if plan.attack.is_brief() { Some(&mut brief) } else { None };
+            let siege = self.besiege(step, name, plan)?;
+            sieges.unwrap_or(&mut self.era.attacks).push(siege);
+        }
+        in_parallel(brief, |siege| siege.finish(PATIENCE)).map(drop)
+    }
+
+    pub(super) fn end_attacks(&mut self) -> Result<()> {
+        for tally in in_parallel(std::mem::take(&mut self.era.attacks), Siege::stop)? {
+            eprintln!("an attack ended: {tally:?}");
+        }
+        self.era.wiring.attackers.clear();
+        self.era.wiring.apply(&self.stage);
+        Ok(())
+    }
+
+    fn besiege(&mut self, step: &script::Attack, name: &String, plan: Plan) -> Result<Siege> {
+        let person = self.stage.people[name].clone();
+        let case = self.stage.case_for(&step.dossier, std::slice::from_ref(name))?;
+        case.honesty.condemn(&case.world, person.key);
+        let mut holds = case.world.view(person.key).clone();
+        if let Some(pin) = step.pin().map(|pin| &case.pins[pin]) {
+            case.world.prove(pin)?;
+            holds.merge(pin);
+        }
+        case.world.prove(&holds)?;
+        let dossier = case.world.dossier().clone();
+        let attacker = Attacker::new(Signer::from_seed(person.secret), dossier, holds, plan)?;
+
+        let wiring = &mut self.era.wiring;
+        let host = wiring.network.add_host(person.link)?;
+        wiring.attackers.push((name.clone(), host, step.targets.to_vec()));
+        wiring.apply(&self.stage);
+        let targets = step.targets.iter().filter(|&target| target != name).map(|target| Target {
+            key: self.stage.key(target),
+            addresses: vec![wiring.peers[target].public_address()],
+        });
+        let config = Config::new(person.secret, "127.0.0.1:0".parse()?);
+        let config = Config { advertise: Some(host.public_address()), ..config };
+        let siege = Siege::start(attacker, config, targets.collect())?;
+        wiring.network.attach(host, siege.listen_address());
+        Ok(siege)
+    }
+
+    fn plan(&self, step: &script::Attack, by: &str) -> Plan {
+        let base = match step.pin() {
+            _ if step.is_anywhere() => Base::Anywhere,
+            Some(pin) => Base::Pin(self.stage.case(&step.dossier).pins[pin].clone()),
+            None => Base::Present,
+        };
+        let [chain, parents, depth, chars, grind] =
+            [step.chain, step.parents, step.depth, step.chars, step.grind]
+                .map(|it| it.unwrap_or(1));
+        let attack = match step.kind {
+            AttackKind::Orphans => Attack::Orphans { chain, parents },
+            AttackKind::Forge => {
+                let claim = step.claim.iter().chain(step.targets.iter()).next();
+                Attack::Forge { claim: self.stage.key(claim.map_or(by, String::as_str)) }
+            }
+            AttackKind::Fork => Attack::Fork { depth, chars, base },
+            AttackKind::Equivocate => Attack::Equivocate { depth, chars },
+            AttackKind::Withhold => {
+                Attack::Withhold { drip: (step.drip_s.unwrap_or(1.0) * 1e3) as u64 }
+            }
+            AttackKind::Demand => Attack::Demand,
+            AttackKind::BackdateRevoke => {
+                Attack::BackdateRevoke { who: self.stage.keys(&step.who), base, grind }
+            }
+            AttackKind::Puppets => Attack::Puppets { base },
+            AttackKind::Bombs => Attack::Bombs,
+        };
+        let count = if attack.is_brief() { 1 } else { step.count.unwrap_or(u64::MAX) };
+        Plan { attack, count, seed: self.seed_or_default(step.seed) }
+    }
+}
