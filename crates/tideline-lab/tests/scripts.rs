@@ -139,7 +139,7 @@ fn every_false_expectation_fails_its_check() -> Result<()> {
         (json!({"not_all": ["early", "more"]}), "all of early, more are visible"),
         (json!({"attack_hidden": true}), "an attack's text is visible"),
         (json!({"twin": "t"}), "its twin"),
-        (json!({"peers": ["p0", "q0"], "within_s": 1, "agree": ["late"]}), "not caught up"),
+        (json!({"peers": ["p0", "q0"], "agree": ["late"]}), "is not that of q0"),
         (json!({"peers": ["p0", "p2"], "within_s": 1}), "p2"),
     ];
     let truth = json!({"visible": ["early"], "hidden": ["late"], "kept": ["late"], "twin": "t",
