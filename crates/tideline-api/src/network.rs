@@ -74,16 +74,20 @@ struct Whereabouts {
 }
 
 /// Every peer that this one has talked to since it started.
-#[derive(Serialize, ToSchema)]
-pub(crate) struct Contacts {
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Contacts {
     /// By key.
     pub peers: BTreeMap<String, Contact>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub(crate) struct Contact {
+/// Another peer, and the traffic with it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Contact {
+    /// Whether it is connected now.
     pub connected: bool,
+    /// The UDP payload sent to it, over all connections.
     pub sent_bytes: u64,
+    /// That received from it.
     pub received_bytes: u64,
 }
 

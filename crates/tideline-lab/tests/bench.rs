@@ -24,3 +24,35 @@ fn the_benchmarks_of_the_core_pass_their_own_checks() -> Result<()> {
     assert!(bench("shapes --size 400")?["worst_growth"].is_number());
     Ok(())
 }
+
+#[test]
+fn real_peers_catch_up_whatever_the_shape_and_the_split() -> Result<()> {
+    for flags in [
+        "--shape spread --typing 500 --link office",
+        "--shape chain --split 0",
+        "--shape wide --split 1",
+        "--shape one-spot --cold",
+        "--shape forked-long-ago",
+        "--shape pastes",
+    ] {
+        let result = bench(&format!("catch-up {SMALL} --different 1000 --trials 2 {flags}"))?;
+        assert_eq!((&result["trials"], &result["timeouts"]), (&2.into(), &0.into()), "{flags}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_catch_up_that_runs_out_of_time_fails_the_benchmark() {
+    let outcome = bench(&format!("catch-up {SMALL} --trials 2 --link field --timeout-s 1"));
+    assert!(outcome.is_err_and(|error| error.to_string().contains("2 trials timed out")));
+}
+
+#[test]
+fn the_other_benchmarks_of_real_peers_pass_their_own_checks() -> Result<()> {
+    assert!(bench(&format!("first-copy {SMALL} --trials 1"))?["ms"]["p50"].is_number());
+    assert!(bench(&format!("start {SMALL} --trials 1"))?["ms"]["p50"].is_number());
+    assert!(bench(&format!("laptop {SMALL} --dossiers 3 --behind 500"))?["all_ms"].is_number());
+    let idle = bench(&format!("idle {SMALL} --dossiers 2 --settle-s 0 --watch-s 1"))?;
+    assert!(idle["resident_mb"].is_number());
+    Ok(())
+}

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::Serialize;
 
 use crate::process::Memory;
 
@@ -35,6 +36,24 @@ pub fn memory(process_id: u32) -> Result<Memory> {
     Memory::of(process_id).context("cannot read a process's memory from /proc")
 }
 
+/// Percentiles by nearest rank, so of fewer than a hundred samples the p99 is the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Spread {
+    pub p50: f64,
+    pub p99: f64,
+    pub worst: f64,
+}
+
+impl Spread {
+    pub fn of(samples: impl IntoIterator<Item = f64>) -> Option<Self> {
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_unstable_by(f64::total_cmp);
+        let worst = rounded(*samples.last()?);
+        let at = |percent: usize| rounded(samples[(samples.len() * percent).div_ceil(100) - 1]);
+        Some(Self { p50: at(50), p99: at(99), worst })
+    }
+}
+
 /// Does some work on a thread that is confined to the `nth` set of `count` cores, as is every
 /// process that it starts. Sets overlap only if the machine has too few cores.
 pub fn on_cores<T: Send>(
@@ -56,4 +75,16 @@ pub fn on_cores<T: Send>(
 /// The outcome of a thread.
 pub fn joined<T>(outcome: std::thread::Result<Result<T>>) -> Result<T> {
     outcome.map_err(|_| anyhow!("a thread of the benchmark panicked"))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_p99_of_three_hundred_samples_leaves_out_three() {
+        let spread = Spread::of((1..=300).rev().map(f64::from));
+        assert_eq!(spread, Some(Spread { p50: 150.0, p99: 297.0, worst: 300.0 }));
+        assert_eq!(Spread::of([]), None);
+    }
 }

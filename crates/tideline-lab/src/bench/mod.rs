@@ -3,6 +3,7 @@
 mod engine;
 mod measure;
 mod newsroom;
+mod peers;
 mod report;
 
 use anyhow::Result;
@@ -29,6 +30,16 @@ enum Benchmark {
     Churn(engine::churn::Arguments),
     /// The core takes in hostile shapes of text, at two sizes
     Shapes(engine::shapes::Arguments),
+    /// The main job: two real peers that are 1% apart reconnect
+    CatchUp(peers::catch_up::Arguments),
+    /// A real peer joins, and fetches and verifies everything
+    FirstCopy(peers::first_copy::Arguments),
+    /// A real peer starts and shows the text: time, memory and disk
+    Start(peers::start::Arguments),
+    /// Two real peers share many dossiers, and nothing happens: memory and processor
+    Idle(peers::shelf::IdleArguments),
+    /// A real peer is days behind on many dossiers
+    Laptop(peers::shelf::LaptopArguments),
     #[command(hide = true)]
     Replay(engine::apply::Replay),
 }
@@ -41,6 +52,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Revocation(arguments) => engine::revocation::run(arguments),
         Benchmark::Churn(arguments) => engine::churn::run(arguments),
         Benchmark::Shapes(arguments) => engine::shapes::run(arguments),
+        Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
+        Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
+        Benchmark::Start(arguments) => peers::start::run(arguments),
+        Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
+        Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
         Benchmark::Replay(arguments) => engine::apply::replay(arguments),
     }
 }

@@ -39,6 +39,11 @@ pub struct Newsroom {
 }
 
 impl History {
+    /// The same in every dossier of this seed.
+    pub fn laptops(&self) -> [Key; 2] {
+        LAPTOPS.map(|name| world::key(world::secret(self.seed, name)))
+    }
+
     /// The first dossier of this seed.
     pub fn newsroom(&self) -> Result<Newsroom> {
         self.nth_newsroom(0)
@@ -84,6 +89,11 @@ impl Newsroom {
         let everything = self.world.graph().whole();
         self.world.deliver(&everything, &self.authors);
         self.world.deliver(&everything, &self.laptops);
+    }
+
+    /// Makes what is written from now on differ from what a clone of this newsroom would write.
+    pub fn reseed(&mut self, seed: u64) {
+        self.seed = seed;
     }
 
     /// A bulk, with a seed of its own.

@@ -166,3 +166,12 @@ impl Memory {
         fs::write(format!("/proc/{process_id}/clear_refs"), "5")
     }
 }
+
+/// The bytes in a file, or in all the files below a directory. One that vanishes while it is counted
+/// weighs nothing.
+pub fn size_of_files(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| size_of_files(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
+    }
+}

@@ -26,7 +26,7 @@ mod machine;
 mod marks;
 mod meeting;
 mod parallel;
-mod remote;
+pub(crate) mod remote;
 mod scales;
 mod scatter;
 mod sharing;

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -12,7 +11,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use crate::process::Memory;
+use crate::process::{Memory, size_of_files};
 
 /// The kernel remembers the peak of memory. That of a disk has to be caught.
 const SAMPLE_EVERY: Duration = Duration::from_millis(50);
@@ -100,16 +99,10 @@ impl Scales {
     }
 }
 
-/// A file that vanishes while it is counted weighs nothing.
-fn size_of_files(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| size_of_files(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -1,0 +1,196 @@
+//! The main job: a laptop that has been away dials a colleague, and both end up showing the same.
+//!
+//! Later versions are timed against this command, so what it measures must not change.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tideline_core::graph::{Cut, Graph, Name};
+
+use super::{
+    difference::{Difference, Divergence},
+    floor::{Payload, floor},
+    pair::{HERE, Pair, Route, THERE, on_both},
+    race::Race,
+};
+use crate::{
+    bench::{
+        measure::{Spread, milliseconds},
+        newsroom::{History, Newsroom},
+        report::report,
+    },
+    world::World,
+};
+
+/// Each trial adds to the history, so after this many the laptops start again from the first.
+const TRIALS_PER_PAIR: usize = 10;
+
+/// The history, the difference and the circumstances.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    history: History,
+    #[command(flatten)]
+    divergence: Divergence,
+    /// The link of the laptop that dials
+    #[arg(long, value_enum, default_value_t = Route::Loopback)]
+    link: Route,
+    /// Start both processes inside the timed part, so that they must load the dossier first
+    #[arg(long)]
+    cold: bool,
+    /// How many catch-ups, each with a fresh difference. A p99 needs 300.
+    #[arg(long, default_value_t = 10)]
+    trials: usize,
+    /// Keystrokes a second that each laptop's user types during the catch-up
+    #[arg(long, default_value_t = 0)]
+    typing: u32,
+    /// When to give up on a trial. It then counts as having taken this long.
+    #[arg(long, default_value_t = 30)]
+    timeout_s: u64,
+}
+
+/// What a catch-up cost the link, in both directions together.
+#[derive(Clone, Copy, Debug)]
+struct Cost {
+    bytes: u64,
+    /// The requests of whichever side made more.
+    rounds: u64,
+}
+
+/// What one catch-up took.
+struct Trial {
+    time: Duration,
+    floor: Duration,
+    /// None if it timed out.
+    cost: Option<Cost>,
+    keystrokes: Vec<Duration>,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let original = arguments.history.newsroom()?;
+    let mut random = ChaCha8Rng::seed_from_u64(arguments.history.seed);
+    let mut trials = Vec::new();
+    while trials.len() < arguments.trials {
+        let mut newsroom = original.clone();
+        let mut pair = Pair::new(newsroom.laptops, arguments.link, random.random())?;
+        for side in [HERE, THERE] {
+            newsroom.world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
+        }
+        pair.start_both()?;
+        for _ in 0..TRIALS_PER_PAIR.min(arguments.trials - trials.len()) {
+            let difference = arguments.divergence.write(&mut newsroom, &mut random)?;
+            let trial = arguments.trial(&mut pair, &mut newsroom, &difference)?;
+            eprintln!("trial {}: {:.1?}, {:?}", trials.len() + 1, trial.time, trial.cost);
+            let is_pair_dead = trial.cost.is_none();
+            trials.push(trial);
+            if is_pair_dead {
+                break;
+            }
+        }
+    }
+    arguments.report(&trials)
+}
+
+impl Arguments {
+    fn trial(
+        &self,
+        pair: &mut Pair,
+        newsroom: &mut Newsroom,
+        difference: &Difference,
+    ) -> Result<Trial> {
+        let world = &mut newsroom.world;
+        let (dossier, timeout) = (world.dossier().id(), Duration::from_secs(self.timeout_s));
+        let payloads =
+            [feed(pair, HERE, world, difference)?, feed(pair, THERE, world, difference)?];
+        let floor = floor(self.link, &payloads, &pair.home(HERE))?;
+        let lacking =
+            |side: usize| names(world.graph(), &difference.views[1 - side], &difference.common);
+        let typing = Duration::from_secs(1).checked_div(self.typing);
+        let race = Race { dossier, awaited: [HERE, THERE].map(lacking), timeout, typing };
+
+        if self.cold {
+            pair.shut_down()?;
+        }
+        let sent_before = if self.cold { 0 } else { pair.sent_bytes()? };
+        let start = Instant::now();
+        if self.cold {
+            pair.start_both()?;
+        }
+        let Some(finish) = race.run(pair)? else {
+            return Ok(Trial { time: timeout, floor, cost: None, keystrokes: Vec::new() });
+        };
+
+        let remotes = pair.remotes()?;
+        let [ours, theirs] = on_both(|side| remotes[side].rounds(dossier))?;
+        let cost = Some(Cost { bytes: pair.sent_bytes()? - sent_before, rounds: ours.max(theirs) });
+        if typing.is_some() {
+            collect_typing(pair, world, finish.keystrokes.len())?;
+        }
+        let expected = world.dossier().now().digest();
+        on_both(|side| pair.check(side, dossier, expected))?;
+        on_both(|side| remotes[side].disconnect())?;
+        Ok(Trial { time: finish.at - start, floor, cost, keystrokes: finish.keystrokes })
+    }
+
+    fn report(&self, trials: &[Trial]) -> Result<()> {
+        let costs = || trials.iter().filter_map(|trial| trial.cost);
+        let different = self.divergence.different;
+        let keystrokes = || trials.iter().flat_map(|trial| &trial.keystrokes).copied();
+        let time = Spread::of(trials.iter().map(|trial| milliseconds(trial.time)));
+        let timeouts = trials.len() - costs().count();
+        report! {
+            "bench": "catch-up",
+            "seed": self.history.seed,
+            "history": self.history.history,
+            "run": self.history.run,
+            "different": different,
+            "shape": self.divergence.shape,
+            "split": self.divergence.split,
+            "link": self.link,
+            "cold": self.cold,
+            "trials": trials.len(),
+            "timeouts": timeouts,
+            "keystrokes": keystrokes().count(),
+            "keystroke_ms": Spread::of(keystrokes().map(milliseconds)),
+            "bytes_per_operation": Spread::of(costs().map(|it| it.bytes as f64 / different as f64)),
+            "rounds": Spread::of(costs().map(|cost| cost.rounds as f64)),
+            "floor_ms": Spread::of(trials.iter().map(|trial| milliseconds(trial.floor))).map(|it| it.p50),
+            "p50_ms": time.map(|time| time.p50),
+            "worst_ms": time.map(|time| time.worst),
+            "p99_ms": time.map(|time| time.p99),
+        }?;
+        ensure!(timeouts == 0, "{timeouts} trials timed out");
+        Ok(())
+    }
+}
+
+/// Gives one laptop its side of the difference, untimed, and leaves the dossier open on it.
+fn feed(pair: &Pair, side: usize, world: &mut World, difference: &Difference) -> Result<Payload> {
+    let (dossier, view) = (world.dossier().id(), &difference.views[side]);
+    let packs = world.packs(&difference.common, view)?;
+    let remote = pair.remote(side)?;
+    remote.import(dossier, &packs)?;
+    remote.open(dossier)?;
+    Payload::new(view.count_beyond(world.graph(), &difference.common), &packs)
+}
+
+/// Lets the last keystrokes cross, and tells the world of them all.
+fn collect_typing(pair: &Pair, world: &mut World, keystrokes: usize) -> Result<()> {
+    let (dossier, known) = (world.dossier().id(), world.graph().whole());
+    let [here, there] = pair.remotes()?;
+    here.sync(dossier, &there)?;
+    for pack in here.packs_beyond(dossier, &names(world.graph(), &known, &Cut::default()))? {
+        world.absorb(&pack)?;
+    }
+    let arrived = world.graph().whole().count_beyond(world.graph(), &known);
+    ensure!(arrived == keystrokes, "{keystrokes} keystrokes were saved, and {arrived} are there");
+    Ok(())
+}
+
+/// The names of the tips of `view` that are not in `common`.
+fn names(graph: &Graph, view: &Cut, common: &Cut) -> Vec<Name> {
+    let new = view.tips(graph).into_iter().filter(|&tip| !common.contains(graph, tip));
+    new.map(|tip| graph.name(tip)).collect()
+}

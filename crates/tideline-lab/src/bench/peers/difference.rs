@@ -1,0 +1,138 @@
+//! What two laptops each hold and the other lacks.
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use serde::Serialize;
+use tideline_core::{Key, Op, graph::Cut};
+
+use super::pair::{HERE, THERE};
+use crate::{
+    bench::newsroom::Newsroom,
+    world::{Bulk, Spot},
+};
+
+/// The author who is removed has written one part in this many of the difference, unseen.
+const EXCLUDED_PART: usize = 50;
+/// Whoever forks or is removed is drawn from this many of the busiest authors.
+const BUSIEST: usize = 8;
+/// The forks on each side, in [`Shape::ForkedLongAgo`].
+const FORKS: usize = 4;
+
+/// How the difference came about.
+#[derive(Clone, Copy, Debug, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Shape {
+    /// Ordinary typing, with Zipf authors and positions
+    Spread,
+    /// Every edit follows the one before, in the graph and in the text
+    Chain,
+    /// Every author writes about as much, and none sees another
+    Wide,
+    /// Everyone types at the very front
+    OneSpot,
+    /// Half of each side is written on backups from the first tenth of the history
+    ForkedLongAgo,
+    /// One edit in a hundred pastes 10,000 characters
+    Pastes,
+}
+
+/// How two laptops differ.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Divergence {
+    /// The operations that only one of the two holds, a revocation among them
+    #[arg(long, default_value_t = 20_000)]
+    pub different: usize,
+    /// How those came about
+    #[arg(long, value_enum, default_value_t = Shape::Spread)]
+    pub shape: Shape,
+    /// The share of them that the laptop which dials holds
+    #[arg(long, default_value_t = 0.5)]
+    pub split: f64,
+}
+
+/// Two views that have diverged.
+pub struct Difference {
+    /// What both hold.
+    pub common: Cut,
+    /// What each holds.
+    pub views: [Cut; 2],
+}
+
+impl Divergence {
+    /// Has the authors write in two groups, neither of which hears of the other. Meanwhile the
+    /// founder removes one of them, whose work is on one side and whose removal is on the other,
+    /// unless a side is to hold nothing.
+    pub fn write(&self, newsroom: &mut Newsroom, random: &mut impl Rng) -> Result<Difference> {
+        ensure!((0.0..=1.0).contains(&self.split), "the split must be from 0 to 1");
+        ensure!(self.different >= 2 * EXCLUDED_PART, "the difference is too small");
+        newsroom.share();
+        newsroom.reseed(random.random());
+        let common = newsroom.world.graph().whole();
+        let removed = newsroom.authors.remove(random.random_range(1..=BUSIEST));
+        let excluded = self.different / EXCLUDED_PART;
+        let ordinary = self.different - excluded - 1;
+        let ours = (ordinary as f64 * self.split).round() as usize;
+        let shares = [ours, ordinary - ours];
+
+        let mut views = [common.clone(), common.clone()];
+        let sides = Vec::from_iter([HERE, THERE].into_iter().filter(|&side| shares[side] > 0));
+        for (nth, &side) in sides.iter().enumerate() {
+            let group = newsroom.authors.iter().copied().skip(nth).step_by(sides.len()).collect();
+            views[side].merge(&self.write_side(newsroom, group, shares[side], random)?);
+        }
+        newsroom.write(&[removed], Bulk { ops: excluded, ..newsroom.typing })?;
+        views[sides[sides.len() - 1]].merge(newsroom.world.view(removed));
+        let (founder, world) = (newsroom.founder(), &mut newsroom.world);
+        let excluded_before = world.dossier().now().excluded_count();
+        let revocation =
+            world.act(founder, Some(&common), |view| view.plan_removal(founder, removed, None))?;
+        views[sides[0]].insert(world.graph(), revocation);
+
+        let newly_excluded = world.dossier().now().excluded_count() - excluded_before;
+        ensure!(newly_excluded == excluded, "the revocation excluded {newly_excluded} edits");
+        Ok(Difference { common, views })
+    }
+
+    fn write_side(
+        &self,
+        newsroom: &mut Newsroom,
+        group: Vec<Key>,
+        ops: usize,
+        random: &mut impl Rng,
+    ) -> Result<Cut> {
+        let typing = Bulk { ops, ..newsroom.typing };
+        let mut view = Cut::default();
+        let bulk = match self.shape {
+            Shape::Spread => typing,
+            Shape::Chain => Bulk { spot: Spot::Follow, merge_every: 1, ..typing },
+            Shape::Wide => Bulk { author_skew: 0.0, merge_every: 0, ..typing },
+            Shape::OneSpot => Bulk { spot: Spot::Front, ..typing },
+            Shape::Pastes => Bulk { paste_share: 0.01, paste_chars: 10_000, ..typing },
+            Shape::ForkedLongAgo => {
+                let ops = ops / 2 / FORKS;
+                for _ in 0..FORKS {
+                    view.merge(&fork(newsroom, Bulk { ops, ..typing }, random)?);
+                }
+                Bulk { ops: typing.ops - FORKS * ops, ..typing }
+            }
+        };
+        newsroom.write(&group, bulk)?;
+        view.merge(&newsroom.world.union(&group));
+        Ok(view)
+    }
+}
+
+/// A busy author, who may be typing on the other side too, writes on an old backup. Returns what
+/// that copy then holds.
+fn fork(newsroom: &mut Newsroom, bulk: Bulk, random: &mut impl Rng) -> Result<Cut> {
+    let who = newsroom.authors[random.random_range(1..=BUSIEST)];
+    let (graph, present) = (newsroom.world.graph(), newsroom.world.view(who).clone());
+    // The grants come first, and the backup must hold this author's.
+    let earliest = graph.ledger().len() as u32 + 1;
+    let backup = graph.before(Op(earliest + random.random_range(0..=graph.end().0 / 10)));
+    newsroom.world.set_view(who, backup);
+    newsroom.write(&[who], bulk)?;
+    let forked = newsroom.world.view(who).clone();
+    newsroom.world.set_view(who, present);
+    Ok(forked)
+}
