@@ -30,6 +30,8 @@ pub struct Alert {
 pub enum Concern {
     /// This peer's own person is removed.
     Removed,
+    /// They will be, if the permission operations that are held are applied.
+    RemovalExpected,
     /// A removed person can still overturn their removal.
     Contestable,
     /// A removal fell with its author.
@@ -58,6 +60,10 @@ impl Concern {
                 } else {
                     "`tideline contest` shows what contesting it would change".into()
                 },
+            ),
+            Self::RemovalExpected => (
+                "A removal of you has been seen, and is held until its ancestors arrive.".into(),
+                "what you write now may be excluded; sync with another member to learn more".into(),
             ),
             Self::Contestable => (
                 format!("{person} is removed, but can still contest that."),

@@ -12,7 +12,7 @@ use tideline_core::{ActError, Malformed, Refusal};
 use tideline_net::BindError;
 use utoipa::ToSchema;
 
-/// Why a request failed. One that fails changes nothing.
+/// Why a request failed. One that fails signs nothing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{cause}")]
 pub struct Problem {

@@ -106,6 +106,9 @@ pub(crate) async fn status(
 fn survey(desk: &Desk, detail: Detail, online: bool) -> Status {
     let (view, report) = (desk.dossier().now(), desk.open.report());
     let mut alerts = alerts::of_permissions(&view, desk.me());
+    if view.roster().role(desk.me()).is_some() && desk.open.outlook().role(desk.me()).is_none() {
+        alerts.push(Concern::RemovalExpected.about(&view, desk.me()));
+    }
     let flooders = report.floods.iter().map(|flood| flood.author);
     let flooders = flooders.filter(|&author| view.roster().role(author).is_some());
     alerts.extend(flooders.map(|author| Concern::Flood.about(&view, author)));

@@ -111,7 +111,7 @@ pub(crate) async fn missing(
 }
 
 /// Takes in a bundle, with every check of a sync and none of its budgets. Given the whole id of a
-/// dossier that is not here, it makes a first copy.
+/// dossier that is not here, it makes a first copy. If a pack is bad, the good ones before it stay.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/bundle",
     request_body(content = [u8], content_type = "application/octet-stream"),
     responses((status = OK, body = BundleRead)))]

@@ -25,6 +25,14 @@ pub struct Arguments {
 pub enum Command {
     /// Run your peer: sync with colleagues, and serve the editor and the local API
     Up(Up),
+    #[command(flatten)]
+    Ask(Request),
+    /// Print the script that completes commands in a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+pub enum Request {
     /// Show your key, which an admin needs to invite you
     Id {
         /// Set the name that you go by in dossiers that you make
@@ -104,8 +112,6 @@ pub enum Command {
         #[arg(value_name = "DOSSIER|FILE")]
         subject: String,
     },
-    /// Print the script that completes commands in a shell
-    Completions { shell: clap_complete::Shell },
 }
 
 #[derive(Args)]

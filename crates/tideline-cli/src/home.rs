@@ -1,19 +1,19 @@
 //! Taking turns at a home. Whoever holds its lock is its peer; a peer that serves the API says
 //! where, in a record that only this user can read.
 
-use std::{
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::{path::PathBuf, pin::pin, time::Duration};
 
+use indicatif::ProgressBar;
 use tideline_api::{Access, Kind, Problem};
 use tideline_store::{Durability, Error, Home, LockedHome};
+use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
 
 const ACCESS_RECORD: &str = "api";
 /// Long enough for another command to open a large dossier, or to make a first copy.
 const PATIENCE: Duration = Duration::from_secs(120);
+const SILENT_WAIT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// How a home can be used.
@@ -33,7 +33,18 @@ pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
 
 /// Waits until the home is free, or a running peer answers for it.
 pub async fn take_turn(home: &Home) -> Result<Turn, Problem> {
-    let started = Instant::now();
+    let mut turn = pin!(await_turn(home));
+    if let Ok(outcome) = timeout(SILENT_WAIT, &mut turn).await {
+        return outcome;
+    }
+    let notice = ProgressBar::new_spinner().with_message("Waiting for another tideline process");
+    notice.tick();
+    let outcome = timeout(PATIENCE, turn).await;
+    notice.finish_and_clear();
+    outcome.map_err(|_| Error::InUse(home.path().into()))?
+}
+
+async fn await_turn(home: &Home) -> Result<Turn, Problem> {
     loop {
         match home.lock(Duration::ZERO) {
             Ok(locked) => {
@@ -41,15 +52,15 @@ pub async fn take_turn(home: &Home) -> Result<Turn, Problem> {
                 withdraw(&locked)?;
                 return Ok(Turn::Ours(locked));
             }
-            Err(Error::InUse(_)) if started.elapsed() < PATIENCE => {}
+            Err(Error::InUse(_)) => {}
             Err(error) => return Err(error.into()),
         }
         if let Some(access) = announced(home)?
-            && tokio::time::timeout(PATIENCE, Client::is_answering(&access)).await == Ok(true)
+            && Client::is_answering(&access).await
         {
             return Ok(Turn::Running(access));
         }
-        tokio::time::sleep(RETRY).await;
+        sleep(RETRY).await;
     }
 }
 

@@ -174,7 +174,9 @@ fn unseen(LastSeen { person, last_edit_at_s }: &LastSeen) -> String {
         HumanDuration(SystemTime::now().duration_since(then).unwrap_or_default())
     };
     let latest = match last_edit_at_s {
-        Some(at_s) => format!("The last edit that you hold by {person} is {} old", age(*at_s)),
+        Some(at_s) => {
+            format!("The last edit that you hold by {person} is dated {} ago", age(*at_s))
+        }
         None => format!("You hold no edit by {person}"),
     };
     format!("{latest}. Any that you have not received will be excluded; to keep them, sync first.")

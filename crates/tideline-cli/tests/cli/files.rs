@@ -75,6 +75,29 @@ fn a_stranger_can_verify_a_bundle_but_not_a_tampered_one() -> Result<()> {
 }
 
 #[test]
+fn half_a_first_copy_can_be_neither_edited_nor_passed_on() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.run(&format!("grant d {} --role editor", dee.key))?;
+    fs::create_dir(sandbox.path().join("in"))?;
+    fs::write(sandbox.path().join("in/several packs.md"), "tide ".repeat(250_000))?;
+    ann.run("import d in")?;
+    ann.run("bundle write d damaged")?;
+    let mut bytes = fs::read(sandbox.path().join("damaged"))?;
+    let in_last_pack = bytes.windows(4).rposition(|window| window == b"tide").unwrap();
+    bytes[in_last_pack] = b'w';
+    fs::write(sandbox.path().join("damaged"), bytes)?;
+
+    refusal(&dee, "bundle read damaged")?;
+    assert_eq!(dee.json("status d")?["complete"], false);
+    for line in ["edit d notes --at 0 --insert x", "bundle write d half"] {
+        assert!(refusal(&dee, line)?.contains("not complete"));
+    }
+    dee.receive("d", &ann)?;
+    dee.run("edit d notes --at 0 --insert x").map(drop)
+}
+
+#[test]
 fn nothing_in_a_home_is_open_to_other_users() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_node::{BadTicket, Ticket};
 
 use crate::{founder, refusal};
 
@@ -19,6 +20,23 @@ fn someone_with_no_running_peer_joins_works_offline_and_syncs() -> Result<()> {
     for laptop in [&ann, &dee] {
         assert_eq!(laptop.run("cat d notes")?, "The low tide is out 🌊!");
     }
+    Ok(())
+}
+
+#[test]
+fn a_ticket_made_offline_leads_to_where_the_peer_last_ran() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, mut dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.up()?;
+    ann.invite("d", &dee, "editor")?;
+    dee.up_with(|command| command)?;
+    let ticket = dee.field("ticket d", "ticket")?;
+    dee.down()?;
+    // This goes online for a moment, at an address that nobody should remember.
+    dee.sync("d", &ann)?;
+    let whereabouts =
+        |ticket: String| Ok::<_, BadTicket>(ticket.parse::<Ticket>()?.peers.remove(0));
+    assert_eq!(whereabouts(dee.field("ticket d", "ticket")?)?, whereabouts(ticket)?);
     Ok(())
 }
 
