@@ -81,7 +81,7 @@ pub(crate) async fn tips(
 
 /// A bundle of the whole history.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/bundle",
-    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
+    responses((status = OK, content(("application/octet-stream")))))]
 pub(crate) async fn write_bundle(
     State(service): State<Service>,
     Path(dossier): Path<String>,
@@ -96,7 +96,7 @@ pub(crate) async fn write_bundle(
 
 /// A bundle of all but these operations and their past. Names that are not known here are ignored.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/missing", request_body = Names,
-    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
+    responses((status = OK, content(("application/octet-stream")))))]
 pub(crate) async fn missing(
     State(service): State<Service>,
     Path(dossier): Path<String>,
@@ -113,7 +113,7 @@ pub(crate) async fn missing(
 /// Takes in a bundle, with every check of a sync and none of its budgets. Given the whole id of a
 /// dossier that is not here, it makes a first copy. If a pack is bad, the good ones before it stay.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/bundle",
-    request_body(content = [u8], content_type = "application/octet-stream"),
+    request_body(content(("application/octet-stream"))),
     responses((status = OK, body = BundleRead)))]
 pub(crate) async fn read_bundle(
     State(service): State<Service>,

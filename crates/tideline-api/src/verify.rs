@@ -70,7 +70,7 @@ pub(crate) async fn verify_dossier(
 
 /// Checks a bundle by itself, of any dossier. Nothing is stored.
 #[utoipa::path(post, path = "/api/verify",
-    request_body(content = [u8], content_type = "application/octet-stream"),
+    request_body(content(("application/octet-stream"))),
     responses((status = OK, body = Verified)))]
 pub(crate) async fn verify_bundle(bytes: Bytes) -> Answer<Verified> {
     check_aside(bytes).await.map(Json)
