@@ -13,5 +13,6 @@ pub mod output;
 pub mod process;
 pub mod run;
 pub mod script;
+pub mod sim;
 pub mod trace;
 pub mod world;

@@ -12,6 +12,8 @@ enum Command {
     Bench(tideline_lab::bench::Arguments),
     /// Decides histories in the scenario form with the real engine, in several orders of arrival
     Judge(tideline_lab::judge::Arguments),
+    /// Simulates replicas under faults and attacks, and checks every promise
+    Sim(tideline_lab::sim::Arguments),
     /// Replays an editing trace as signed operations
     Trace(tideline_lab::trace::Arguments),
     /// Plays the story of one dossier with real peers, and checks what it claims
@@ -26,6 +28,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Bench(arguments) => tideline_lab::bench::run(&arguments),
         Command::Judge(arguments) => tideline_lab::judge::run(&arguments),
+        Command::Sim(arguments) => tideline_lab::sim::run(&arguments),
         Command::Trace(arguments) => tideline_lab::trace::run(&arguments),
         Command::Demo(arguments) => tideline_lab::demo::run(&arguments),
         Command::Run(arguments) => tideline_lab::run::run(&arguments),

@@ -14,15 +14,24 @@ pub struct Laptop {
     pub signer: Signer,
     /// Their copy of the dossier.
     pub replica: Replica<MemoryDisk>,
+    /// How wrong the times are that they claim.
+    pub clock_skew_s: u32,
 }
 
 /// All that outlasts a process.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Home {
     /// The blocks.
     pub disk: MemoryDisk,
     /// Whether a first copy was completed.
     pub is_complete: bool,
+}
+
+/// A clone shares no blocks with its original.
+impl Clone for Home {
+    fn clone(&self) -> Self {
+        Self { disk: self.disk.copy(), is_complete: self.is_complete }
+    }
 }
 
 impl Laptop {
@@ -42,6 +51,7 @@ impl Laptop {
         Self {
             replica: Replica::new(signer.key(), loaded, home.disk, home.is_complete, now),
             signer,
+            clock_skew_s: 0,
         }
     }
 
@@ -72,7 +82,12 @@ impl Laptop {
         now: Millis,
         write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
     ) -> Result<T> {
-        Ok(self.replica.sign(&self.signer, (now / 1000) as u32, now, write)?)
+        Ok(self.replica.sign(
+            &self.signer,
+            self.clock_skew_s.wrapping_add((now / 1000) as u32),
+            now,
+            write,
+        )?)
     }
 
     /// Replaces `delete` characters of the first document, from `at` or as near as can be, by `text`.

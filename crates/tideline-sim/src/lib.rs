@@ -6,11 +6,13 @@
 //! | [`laptop`] | An honest person's replica, which can crash and be restored |
 //! | [`attack`] | Hostile peers, free of I/O, so that the lab can also run them on real sockets |
 //! | [`fleet`] | Both kinds of peer, joined by streams, on a virtual clock |
+//! | [`story`] | A fleet's random day, replayable from a seed, checked against every promise |
 
 pub mod attack;
 pub mod disk;
 pub mod fleet;
 pub mod laptop;
 mod pipe;
+pub mod story;
 
 pub use pipe::Link;

@@ -47,7 +47,7 @@ pub(crate) const FLOOD_WEIGHT: u64 = 8 * MIB;
 /// The excluded edits kept for someone who cannot edit, and their puppets: 400,000 keystrokes.
 pub(crate) const ALLOWANCE_WEIGHT: u64 = 24 * MIB;
 /// The branches likewise.
-pub(crate) const ALLOWANCE_BRANCHES: usize = 128;
+pub const ALLOWANCE_BRANCHES: usize = 128;
 /// The permission operations that do not pass, likewise.
 pub(crate) const ALLOWANCE_PERMISSIONS: usize = 256;
 

@@ -1,0 +1,96 @@
+//! What goes wrong with honest people's links, processes and disks.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use tideline_core::OpId;
+
+use super::{HONEST, Story};
+use crate::{disk::Health, laptop::Home};
+
+impl Story {
+    /// Drops one stream, or all that cross a partition, with whatever is on its way.
+    pub(super) fn cut(&mut self, who: &'static str) -> String {
+        let mut side = BTreeSet::from([who]);
+        side.extend((0..self.dice.random_range(0..3)).map(|_| self.anyone()));
+        let only = self.dice.random_bool(0.5).then(|| self.anyone());
+        for other in HONEST
+            .into_iter()
+            .filter(|other| !side.contains(other) && only.is_none_or(|only| only == *other))
+        {
+            side.iter().for_each(|one| {
+                self.fleet.disconnect(self.signers[one].key(), self.signers[other].key())
+            });
+        }
+        format!("{side:?} are cut off from {}", only.unwrap_or("the rest"))
+    }
+
+    pub(super) fn break_down(&mut self, who: &'static str) -> Result<String> {
+        let (roll, block) = (self.dice.random_range(0..16), self.dice.random::<u16>());
+        let replica = &mut self.laptop(who)?.replica;
+        let disk = replica.disk().clone();
+        let what = match roll {
+            0..3 => self.crash(who).map(|()| "crashes")?,
+            3..5 => {
+                let home = self.laptop(who)?.home();
+                self.backups.insert(who, home);
+                "makes a backup"
+            }
+            5..8 => self.destroy(who, self.backups[who].clone()).map(|()| "restores the backup")?,
+            8 => self.destroy(who, Home::default()).map(|()| "gets an empty disk")?,
+            9..11 => {
+                let home = self.laptop(who)?.home();
+                home.disk.damage(usize::from(block) % disk.blocks().max(1));
+                self.destroy(who, home).map(|()| "loses a block")?
+            }
+            11 | 12 => replica.tidy().map_or("fails to compact", |()| "compacts"),
+            _ => {
+                let (health, what) = [
+                    (Health::Full, "fills the disk"),
+                    (Health::Doubtful, "cannot sync the disk"),
+                    (Health::Sound, "mends the disk"),
+                ][roll - 13];
+                disk.set_health(health);
+                what
+            }
+        };
+        Ok(format!("{who} {what}"))
+    }
+
+    pub(super) fn end_faults(&mut self) -> Result<()> {
+        for name in HONEST {
+            self.laptop(name)?.replica.disk().set_health(Health::Sound);
+        }
+        self.end_sieges();
+        self.steps.push(format!("{:6} the faults stop", self.fleet.now));
+        Ok(())
+    }
+
+    /// All that is not on the disk is lost, and all that was shown must have been on it.
+    pub(super) fn crash(&mut self, who: &str) -> Result<()> {
+        let home = self.laptop(who)?.home();
+        let lost = self.restart(who, home)?;
+        ensure!(lost.is_empty(), "{who} lost {} operations in a crash", lost.len());
+        Ok(())
+    }
+
+    /// Replaces a home. An operation is no longer promised if that was its last copy.
+    fn destroy(&mut self, who: &str, home: Home) -> Result<()> {
+        let mut lost = self.restart(who, home)?;
+        let survivors =
+            self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
+        survivors.for_each(|id| _ = lost.remove(id));
+        self.acknowledged.retain(|id| !lost.contains(id));
+        Ok(())
+    }
+
+    /// Returns what the laptop held before and does not now.
+    fn restart(&mut self, who: &str, home: Home) -> Result<BTreeSet<OpId>> {
+        let mut lost =
+            BTreeSet::from_iter(self.laptop(who)?.dossier().graph().ids().iter().copied());
+        self.fleet.start(self.signers[who].clone(), home);
+        self.laptop(who)?.dossier().graph().ids().iter().for_each(|id| _ = lost.remove(id));
+        Ok(lost)
+    }
+}

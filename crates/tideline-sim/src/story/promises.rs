@@ -1,0 +1,130 @@
+//! The promises of the brief and of `docs/THREAT_MODEL.md`, as checks.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use tideline_check::{delivery::packs, oracle};
+use tideline_core::{Dossier, Edit, Key, Log, Op, Pack, graph::Graph};
+use tideline_sync::{Message, Millis, Replica, limits};
+
+use super::{HONEST, Outcome, Story};
+use crate::{attack::is_marked, disk::MemoryDisk, laptop::Laptop};
+
+/// Someone who is a member neither now nor by any notice is offered nothing, and is sent no edit
+/// that came after every revocation.
+pub(super) fn tells_outsiders_nothing_new(
+    replica: &Replica<MemoryDisk>,
+    to: Key,
+    message: &Message,
+) -> Result<()> {
+    let (graph, roster) = (replica.dossier().graph(), replica.dossier().roster());
+    let is_trusted = replica
+        .progress(to)
+        .is_some_and(|progress| progress.access == tideline_sync::Access::Member);
+    let is_vouched = replica.held() > 0 && is_trusted;
+    let is_source = roster.standing(to).is_none() && is_trusted;
+    if roster.role(to).is_some() || is_vouched || is_source {
+        return Ok(());
+    }
+    match message {
+        Message::Got(_) | Message::Presence(_) => bail!("the outsider {to:?} was sent {message:?}"),
+        Message::Pack { bytes, .. } => {
+            let ledger = graph.ledger();
+            let revocations = ledger.entries().filter(|&entry| ledger.is_revocation(entry));
+            let old = graph.history(revocations.map(|entry| graph.op_of(entry)));
+            let edits = Pack::decode(bytes)?
+                .signed()
+                .filter(|name| name.log == Log::Edits)
+                .filter_map(|name| graph.locate(&name))
+                .all(|op| old.contains(graph, op));
+            ensure!(edits, "the outsider {to:?} was sent a new edit");
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Story {
+    pub(super) fn check_promises(&mut self, settled: Millis) -> Result<Outcome> {
+        let all = self.pool()?;
+        oracle::check(&all.now())?;
+        let members = Vec::from_iter(
+            HONEST.into_iter().filter(|name| all.roster().role(self.key(name)).is_some()),
+        );
+        self.check_convergence(&all, &members)?;
+        self.check_hostile_work(&all)?;
+        let survivors = BTreeSet::from_iter(all.graph().ids().iter().copied());
+        ensure!(survivors.is_superset(&self.acknowledged), "a saved operation is lost");
+        for name in HONEST {
+            self.check_storage(name)?;
+        }
+        let witness = self.anyone();
+        self.crash(witness)?;
+        Ok(Outcome {
+            operations: survivors.len(),
+            excluded: all.now().excluded_count(),
+            members: members.len(),
+            settled,
+            steps: self.steps.clone(),
+        })
+    }
+
+    /// One replica of all that the honest people hold, which they must be able to prove. Someone
+    /// who was never invited may have been handed a copy by an attacker, but is heard by nobody.
+    fn pool(&self) -> Result<Dossier> {
+        let mut all = self.dawn.0.clone();
+        let is_invited = |laptop: &&Laptop|  self.fleet.laptops().values().any(|other| other.replica.named().any(|named| named == laptop.key()));
+        for laptop in self.fleet.laptops().values().filter(is_invited) {
+            let (theirs, ours) = (laptop.dossier().graph(), all.graph());
+            let mut shared = theirs
+                .cut_of(operations(theirs).filter(|&op| ours.locate(&theirs.name(op)).is_some()));
+            packs(theirs, &mut shared, &theirs.whole())
+                .iter()
+                .try_for_each(|pack| all.receive(pack).map(drop))?;
+            ensure!(
+                shared.covers(&theirs.whole()),
+                "{:?} cannot prove what they hold",
+                laptop.key()
+            );
+        }
+        Ok(all)
+    }
+
+    fn check_convergence(&self, all: &Dossier, members: &[&str]) -> Result<()> {
+        let expected = (all.now().essentials_digest(), all.now().digest());
+        for name in members {
+            let view = self.fleet.laptops()[&self.key(name)].dossier().now();
+            ensure!(
+                (view.essentials_digest(), view.digest()) == expected,
+                "{name} has not converged on {:?}",
+                expected.0
+            );
+        }
+        Ok(())
+    }
+
+    fn check_hostile_work(&self, all: &Dossier) -> Result<()> {
+        let (graph, ledger, view) = (all.graph(), all.graph().ledger(), all.now());
+        for op in operations(graph) {
+            let author = graph.author(op);
+            let is_honest = HONEST.iter().any(|name| self.key(name) == author);
+            let is_attack = matches!(graph.piece(op).edit(), Some(Edit::Insert { text, .. }) if is_marked(&text));
+            ensure!(!(is_honest && is_attack), "a forgery was applied");
+            ensure!(author != self.key("zed"), "a stranger's operation was stored");
+            let is_adopted = || ledger.entries().any(|entry| ledger.motion(entry).is_some_and(|motion| graph.op_of(motion) == op));
+            ensure!(author != self.key("outcast") || !view.counts(op) || is_adopted(), "the outcast's work counts");
+        }
+        Ok(())
+    }
+
+    fn check_storage(&self, name: &str) -> Result<()> {
+        let graph = self.fleet.laptops()[&self.key(name)].dossier().graph();
+        let forks = graph.branches_of(self.key("outcast"), Log::Edits).len();
+        ensure!(forks <= limits::ALLOWANCE_BRANCHES, "{name} keeps {forks} of the outcast's forks");
+        Ok(())
+    }
+}
+
+fn operations(graph: &Graph) -> impl Iterator<Item = Op> {
+    (0..graph.end().0).map(Op)
+}
