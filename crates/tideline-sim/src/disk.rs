@@ -18,7 +18,7 @@ pub enum Health {
     Sound,
     /// They fail, and leave nothing.
     Full,
-    /// They fail, yet are found after a restart, as when the power goes during a sync.
+    /// The next fails, yet is found after a restart, as when a sync is cut short. The rest just fail.
     Doubtful,
 }
 
@@ -79,6 +79,9 @@ impl MemoryDisk {
     fn write<T>(&self, change: impl FnOnce(&mut Contents) -> T) -> Result<T, WriteFailed> {
         let contents = &mut *self.0.borrow_mut();
         let written = (contents.health != Health::Full).then(|| change(contents));
+        if contents.health == Health::Doubtful {
+            contents.health = Health::Full;
+        }
         written.filter(|_| contents.health == Health::Sound).ok_or(WriteFailed)
     }
 }

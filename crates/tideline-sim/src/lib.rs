@@ -7,10 +7,12 @@
 //! | [`attack`] | Hostile peers, free of I/O, so that the lab can also run them on real sockets |
 //! | [`fleet`] | Both kinds of peer, joined by streams, on a virtual clock |
 //! | [`story`] | A fleet's random day, replayable from a seed, checked against every promise |
+//! | [`frames`] | What must hold whatever frames a replica is sent |
 
 pub mod attack;
 pub mod disk;
 pub mod fleet;
+pub mod frames;
 pub mod laptop;
 mod pipe;
 pub mod story;

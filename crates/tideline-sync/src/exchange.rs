@@ -211,7 +211,8 @@ impl<D: Disk> Replica<D> {
                 return cost::OUTLOOK;
             }
             Message::Flushed { epoch, in_full } => {
-                if session.on_flushed(epoch) && in_full && session.has_brought_all() {
+                let is_member = session.access == Access::Member;
+                if session.on_flushed(epoch) && in_full && is_member && session.has_brought_all() {
                     self.complete();
                 }
             }
@@ -239,9 +240,7 @@ impl<D: Disk> Replica<D> {
         checking: u64,
         now: Millis,
     ) -> Result<u64, Violation> {
-        let is_source =
-            self.sessions.get(&peer).is_some_and(|session| session.is_source) && !self.is_complete;
-        let origin = if is_source && spare.is_none() {
+        let origin = if self.is_copying_from(peer) && spare.is_none() {
             Origin::Trusted
         } else {
             Origin::Peer { sender: peer, needed: spare.is_none() }
@@ -276,6 +275,14 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Disk(_)) => session.decline(spare, Decline::Disk),
         }
         Ok(wasted + cost::EPOCH)
+    }
+
+    /// Whether a peer is bringing our first copy, and is not known to be a former member.
+    fn is_copying_from(&self, peer: Key) -> bool {
+        let is_fit =
+            |session: &Session| session.access == Access::Member || !self.lineage.names(peer);
+        !self.is_complete
+            && self.sessions.get(&peer).is_some_and(|session| session.is_source && is_fit(session))
     }
 
     /// Asks for whatever is on offer and is not already on its way from elsewhere.

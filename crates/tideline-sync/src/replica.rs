@@ -177,7 +177,8 @@ impl<D: Disk> Replica<D> {
         let roster = self.dossier.roster();
         let is_vouched =
             self.outlook.vouched.as_ref().is_some_and(|roster| roster.role(peer).is_some());
-        let is_believed = is_source && roster.standing(peer).is_none();
+        // With no roster there is nothing to give away. Any later, and damage would open the door.
+        let is_believed = is_source && self.dossier.graph().ledger().is_empty();
         if roster.role(peer).is_some() || is_vouched || is_believed {
             Access::Member
         } else {
@@ -274,9 +275,11 @@ impl<D: Disk> Replica<D> {
         origin: Origin,
         now: Millis,
     ) -> Result<u32, NotTaken<D::Error>> {
-        let mut account = match origin {
-            Origin::Peer { sender, .. } => *self.account(sender),
-            Origin::Trusted => Account::default(),
+        let (mut account, was_member) = match origin {
+            Origin::Peer { sender, .. } => {
+                (*self.account(sender), self.access(sender, false) == Access::Member)
+            }
+            Origin::Trusted => Default::default(),
         };
         let batch = self.dossier.stage(pack).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
@@ -288,7 +291,9 @@ impl<D: Disk> Replica<D> {
             let changed =
                 batch.has_permissions().then(|| Lineage::of(batch.graph().ledger(), &roster));
             let lineage = changed.as_ref().unwrap_or(&self.lineage);
-            let offer = Offer { batch: &batch, roster: &roster, lineage, sender, needed };
+            let is_member = was_member || roster.role(sender).is_some();
+            let offer =
+                Offer { batch: &batch, roster: &roster, lineage, sender, is_member, needed };
             offer.admit(&mut account, now).map_err(NotTaken::Declined)?;
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;

@@ -8,9 +8,14 @@ mod faults;
 mod promises;
 mod sieges;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use anyhow::{Context, Result};
+pub(crate) use promises::tells_outsiders_nothing_new;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_check::{office::prose, signer_named};
@@ -66,6 +71,10 @@ struct Story {
     dawn: (Dossier, Cut),
     /// What honest people were told had been saved, unless its last copy was destroyed.
     acknowledged: BTreeSet<OpId>,
+    /// Whether a laptop with part of a copy ever took the outcast for a member.
+    was_outcast_welcome: Rc<Cell<bool>>,
+    /// How many writes may have been stored without their replica's knowing.
+    doubtful_writes: usize,
 }
 
 impl Story {
@@ -99,7 +108,12 @@ impl Story {
 
         let (home, dawn) = (bob.home(), (bob.dossier().clone(), before_removal));
         let mut fleet = Fleet::new(bob);
-        fleet.tap = Box::new(promises::tells_outsiders_nothing_new);
+        let was_outcast_welcome = Rc::new(Cell::new(false));
+        let (was_welcome, outcast) = (was_outcast_welcome.clone(), key("outcast"));
+        fleet.tap = Box::new(move |replica, to, message| {
+            was_welcome.update(|was| was || replica.dossier().roster().role(outcast).is_some());
+            tells_outsiders_nothing_new(replica, to, message)
+        });
         let backups = BTreeMap::from_iter(
             HONEST.map(|name| (name, if name == "fay" { Home::default() } else { home.clone() })),
         );
@@ -112,6 +126,8 @@ impl Story {
             backups,
             dawn,
             acknowledged: BTreeSet::new(),
+            doubtful_writes: 0,
+            was_outcast_welcome,
         })
     }
 

@@ -12,7 +12,7 @@ use crate::{attack::is_marked, disk::MemoryDisk, laptop::Laptop};
 
 /// Someone who is a member neither now nor by any notice is offered nothing, and is sent no edit
 /// that came after every revocation.
-pub(super) fn tells_outsiders_nothing_new(
+pub(crate) fn tells_outsiders_nothing_new(
     replica: &Replica<MemoryDisk>,
     to: Key,
     message: &Message,
@@ -22,8 +22,7 @@ pub(super) fn tells_outsiders_nothing_new(
         .progress(to)
         .is_some_and(|progress| progress.access == tideline_sync::Access::Member);
     let is_vouched = replica.held() > 0 && is_trusted;
-    let is_source = roster.standing(to).is_none() && is_trusted;
-    if roster.role(to).is_some() || is_vouched || is_source {
+    if roster.role(to).is_some() || is_vouched {
         return Ok(());
     }
     match message {
@@ -53,7 +52,8 @@ impl Story {
         );
         self.check_convergence(&all, &members)?;
         self.check_hostile_work(&all)?;
-        let survivors = BTreeSet::from_iter(all.graph().ids().iter().copied());
+        let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
+        let survivors = BTreeSet::from_iter(held.copied());
         ensure!(survivors.is_superset(&self.acknowledged), "a saved operation is lost");
         for name in HONEST {
             self.check_storage(name)?;
@@ -73,7 +73,12 @@ impl Story {
     /// who was never invited may have been handed a copy by an attacker, but is heard by nobody.
     fn pool(&self) -> Result<Dossier> {
         let mut all = self.dawn.0.clone();
-        let is_invited = |laptop: &&Laptop|  self.fleet.laptops().values().any(|other| other.replica.named().any(|named| named == laptop.key()));
+        let is_invited = |laptop: &&Laptop| {
+            self.fleet
+                .laptops()
+                .values()
+                .any(|other| other.replica.named().any(|named| named == laptop.key()))
+        };
         for laptop in self.fleet.laptops().values().filter(is_invited) {
             let (theirs, ours) = (laptop.dossier().graph(), all.graph());
             let mut shared = theirs
@@ -111,16 +116,28 @@ impl Story {
             let is_attack = matches!(graph.piece(op).edit(), Some(Edit::Insert { text, .. }) if is_marked(&text));
             ensure!(!(is_honest && is_attack), "a forgery was applied");
             ensure!(author != self.key("zed"), "a stranger's operation was stored");
-            let is_adopted = || ledger.entries().any(|entry| ledger.motion(entry).is_some_and(|motion| graph.op_of(motion) == op));
-            ensure!(author != self.key("outcast") || !view.counts(op) || is_adopted(), "the outcast's work counts");
+            let is_adopted = || {
+                ledger.entries().any(|entry| {
+                    ledger.motion(entry).is_some_and(|motion| graph.op_of(motion) == op)
+                })
+            };
+            ensure!(
+                author != self.key("outcast") || !view.counts(op) || is_adopted(),
+                "the outcast's work counts"
+            );
         }
         Ok(())
     }
 
+    /// A member's forks are bounded too, but not by the allowance.
     fn check_storage(&self, name: &str) -> Result<()> {
         let graph = self.fleet.laptops()[&self.key(name)].dossier().graph();
         let forks = graph.branches_of(self.key("outcast"), Log::Edits).len();
-        ensure!(forks <= limits::ALLOWANCE_BRANCHES, "{name} keeps {forks} of the outcast's forks");
+        ensure!(
+            forks <= limits::ALLOWANCE_BRANCHES * (1 + self.doubtful_writes)
+                || self.was_outcast_welcome.get(),
+            "{name} keeps {forks} of the outcast's forks"
+        );
         Ok(())
     }
 }

@@ -40,12 +40,12 @@ pub(crate) fn flood_by(
     let forks =
         Vec::from_iter(logs.iter().flat_map(|branches| branches.iter().skip(1)).filter(is_recent));
 
-    let longest = logs[0].iter().map(|&id| graph.branch(id)).max_by_key(|branch| branch.seqs.end);
-    let trunk = graph.cut_of(longest.map(|branch| branch.tip()));
+    let held = graph.before(end);
+    let longest = logs[0].iter().max_by_key(|&&id| held.end(id));
+    let trunk = graph.cut_of(longest.and_then(|&id| held.last(graph, id)));
     let off_trunk = |&id: &BranchId| {
-        let (all, on_trunk) =
-            (graph.branch(id).seqs.len() as u64, trunk.seqs(graph, id).len() as u64);
-        load_of(id).counted / all * (all - on_trunk)
+        let [all, on_trunk] = [&held, &trunk].map(|cut| cut.seqs(graph, id).len() as u64);
+        load_of(id).counted / all.max(1) * (all - on_trunk)
     };
     let is_heavy =
         !forks.is_empty() && logs[0].iter().map(off_trunk).sum::<u64>() > limits::FLOOD_WEIGHT;

@@ -1,10 +1,10 @@
 //! Whether to take a pack now. **Budgets delay, they never decide**: what is declined stays with
 //! its sender, and whatever a member says that a counted operation needs is taken in the end.
 //!
-//! | The operations' author | From the author, or a non-member | Relayed by a member |
-//! |---|---|---|
-//! | may write them | a rate, and nothing after a [`Flood`] | a wide rate |
-//! | may not | an allowance, shared with their puppets | the allowance; beyond it, only what is needed, at the relay's own rate |
+//! | The operations' author | From the author | From a former member | Relayed by a member |
+//! |---|---|---|---|
+//! | may write them | a rate, and nothing after a [`Flood`] | the sender's own rate | a wide rate |
+//! | may not | an allowance, shared with their puppets | the allowance | the allowance; beyond it, only what is needed, at the relay's own rate |
 
 mod bucket;
 mod flood;
@@ -38,6 +38,9 @@ pub(crate) struct Offer<'a> {
     pub roster: &'a Roster,
     pub lineage: &'a Lineage,
     pub sender: Key,
+    /// Before the batch or after it, or by an admin's notice: their grant may be many packs away,
+    /// and a member must be able to bring their own removal.
+    pub is_member: bool,
     /// The sender says that it is in the past of something that counts.
     pub needed: bool,
 }
@@ -73,16 +76,17 @@ impl Excess {
 impl Offer<'_> {
     /// Charges the sender for the batch, or says why it must wait.
     pub fn admit(&self, account: &mut Account, now: Millis) -> Result<(), Decline> {
-        let is_member = self.roster.role(self.sender).is_some();
         let (mut own, mut relayed, mut permissions) = (0, 0, 0);
         let mut excesses = None;
         for ((author, log), growth) in self.growth() {
             let weight = growth.weight + growth.branches as u64 * limits::BRANCH_WEIGHT;
-            let is_relayed = is_member && author != self.sender;
+            let is_relayed = self.is_member && author != self.sender;
             if self.may_write(author, log) && is_relayed && self.needed {
                 relayed += weight;
             } else if self.may_write(author, log) {
-                self.check_forks(author, growth)?;
+                if !self.is_handed_over(author) {
+                    self.check_forks(author, growth)?;
+                }
                 match log {
                     Log::Edits => own += weight,
                     Log::Permissions => {
@@ -119,6 +123,12 @@ impl Offer<'_> {
 
     fn may_write(&self, author: Key, log: Log) -> bool {
         self.roster.role(author) >= Some(if log == Log::Edits { Role::Editor } else { Role::Admin })
+    }
+
+    /// A former member may have accepted forks that nobody else saw, and built their half of a duel
+    /// on them. But a flooder's own puppets cannot speak for a flood.
+    fn is_handed_over(&self, author: Key) -> bool {
+        self.needed && self.sponsor(self.sender).is_some_and(|sponsor| sponsor != author)
     }
 
     /// The fork that proves a flood is still taken, so that the proof spreads to the admins.

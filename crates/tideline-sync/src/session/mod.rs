@@ -81,7 +81,7 @@ struct Epoch {
 pub(crate) struct Session {
     pub peer: Key,
     pub access: Access,
-    /// This peer is the source of our first copy, so it is believed before any roster names it.
+    /// We dialled this peer for a first copy, or for what a damaged block held.
     pub is_source: bool,
     pub opening: Opening,
     pub has_hello: bool,

@@ -215,3 +215,44 @@ fn no_request_gets_a_removed_peer_newer_text() -> Result<()> {
     assert!(packs > 0, "Bob was not even sent what he may read");
     Ok(())
 }
+
+#[test]
+fn a_damaged_or_partial_copy_is_not_given_to_whoever_it_dials() -> Result<()> {
+    for (is_damaged, outsider) in [(true, "zed"), (false, "zed"), (true, "cy"), (false, "cy")] {
+        let mut office = Office::with(&[("bob", Role::Admin)])?;
+        office.grant("bob", "cy", Role::Editor)?;
+        office.start("cy", office.peer("bob").home());
+        office.start("zed", office.peer("bob").home());
+        office.remove("ann", "bob")?;
+        office.sync("bob", "ann")?;
+        ["secret", " and", " more"].iter().try_for_each(|text| office.write("ann", text))?;
+        let mut home = office.peer("ann").home();
+        if is_damaged {
+            home.disk.damage(home.disk.blocks() - 2);
+        } else {
+            home.is_complete = false;
+        }
+        office.start("ann", home);
+        office.sync("ann", outsider)?;
+        assert_eq!(office.text(outsider), "");
+        assert_eq!(office.peer("ann").replica.is_complete(), is_damaged);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_whose_grant_comes_last_brings_a_long_history_at_full_speed() -> Result<()> {
+    for has_old_copy in [true, false] {
+        let mut office = Office::of_editors(&["bob"])?;
+        office.type_keys("ann", 'a', 900_000)?;
+        office.grant("ann", "cy", Role::Reader)?;
+        office.start("cy", office.peer("ann").home());
+        if !has_old_copy {
+            office.start("bob", Home::default());
+        }
+        let took = office.sync("bob", "cy")?;
+        assert!(took.is_some_and(|took| took < 1000), "{took:?}");
+        assert!(office.agree(&["bob", "cy"]) && office.peer("bob").replica.is_complete());
+    }
+    Ok(())
+}

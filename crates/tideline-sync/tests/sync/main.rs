@@ -1,6 +1,8 @@
 //! Replicas on a virtual clock, with disks in memory.
 
 mod access;
+mod budgets;
 mod catch_up;
 mod disks;
+mod frames;
 mod office;

@@ -4,9 +4,12 @@ use std::{cell::RefCell, rc::Rc};
 
 use anyhow::Result;
 use tideline_check::signer_named;
-use tideline_core::{Act, ActError, Anchor, Charter, Edit, Key, Role, View, rule::Standing};
+use tideline_core::{
+    Act, ActError, Anchor, Charter, Dossier, Edit, Key, Role, View, rule::Standing,
+};
 use tideline_sim::{
     Link,
+    attack::{Attack, Attacker, Plan},
     fleet::Fleet,
     laptop::{Home, Laptop},
 };
@@ -142,4 +145,37 @@ fn agree(fleet: &Fleet, people: &[Key]) -> bool {
     let shown = |who| fleet.laptops()[who].dossier().now().digest();
     people.iter().all(|who| essentials(who) == essentials(&people[0]))
         && people.iter().all(|who| shown(who) == shown(&people[0]))
+}
+
+/// Attacks.
+impl Office {
+    /// Turns someone hostile, with all that `informant` holds. Their laptop is gone.
+    pub fn attack(
+        &mut self,
+        by: &str,
+        informant: &Dossier,
+        targets: &[&str],
+        attack: Attack,
+        count: u64,
+    ) -> Result<()> {
+        let plan = Plan { attack, count, seed: self.fleet.now };
+        let attacker =
+            Attacker::new(signer_named(by), informant.clone(), informant.graph().whole(), plan)?;
+        self.fleet.unleash(
+            attacker,
+            &Vec::from_iter(targets.iter().map(|name| key(name))),
+            Link::OFFICE,
+        );
+        Ok(())
+    }
+
+    pub fn copy(&self, name: &str) -> Dossier {
+        self.peer(name).dossier().clone()
+    }
+
+    /// The weight of all that someone holds, which is about what it takes in memory.
+    pub fn weight(&self, name: &str) -> u64 {
+        let dossier = self.peer(name).dossier();
+        dossier.graph().branches().map(|(id, _)| dossier.load_of(id).total).sum()
+    }
 }

@@ -1,0 +1,30 @@
+//! A short run of the simulator, and every seed that has ever failed. For more, `make sim`.
+
+use anyhow::Result;
+use tideline_sim::story::run;
+
+#[test]
+fn every_promise_holds_through_random_faults_and_attacks() -> Result<()> {
+    (0..400).try_for_each(|seed| run(seed).map(drop))
+}
+
+#[test]
+fn a_seed_replays_exactly() -> Result<()> {
+    assert_eq!(run(7)?, run(7)?);
+    Ok(())
+}
+
+#[test]
+fn a_damaged_copy_is_not_handed_to_a_stranger() -> Result<()> {
+    [1670, 2693, 7725].into_iter().try_for_each(|seed| run(seed).map(drop))
+}
+
+#[test]
+fn forks_that_only_a_removed_peer_accepted_reach_the_members() -> Result<()> {
+    [2849, 10_661, 12_833, 13_189, 15_413].into_iter().try_for_each(|seed| run(seed).map(drop))
+}
+
+#[test]
+fn a_write_that_failed_yet_lasted_costs_at_most_one_more_allowance() -> Result<()> {
+    [264, 5437, 9731].into_iter().try_for_each(|seed| run(seed).map(drop))
+}
