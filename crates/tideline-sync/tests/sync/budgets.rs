@@ -40,6 +40,10 @@ fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
     let (branches, held) =
         (office.peer("ann").dossier().graph().branches().len(), office.peer("ann").replica.held());
 
+    // What Ann has accepted must reach Bob too, which is no part of the catch-up that is timed.
+    office.connect("bob", "ann")?;
+    println!("passed on in {:?} ms", office.converge(&["ann", "bob"], 10_000)?);
+    office.fleet.disconnect(key("bob"), key("ann"));
     office.type_keys("bob", 'b', 20_000)?;
     office.remove("ann", "cy")?;
     office.connect("bob", "ann")?;
