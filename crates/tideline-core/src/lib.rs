@@ -80,7 +80,7 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Batch, Deed, Document, Dossier, Draft, Footing, LinkSet, Links, Load,
-    Passage, Preview, Reason, Remark, Restoration, Splice, Thread, Update, View,
+    Passage, Preview, Reason, Remark, Restoration, Restore, Splice, Thread, Update, View,
 };
 pub use error::{Malformed, Refusal};
 pub use operation::{

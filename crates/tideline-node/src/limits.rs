@@ -6,6 +6,10 @@ use std::time::Duration;
 pub const IDLE: Duration = Duration::from_secs(120);
 /// Small blocks are joined after a pause of this long.
 pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
+/// A new snapshot is made once this many operations have come since the last. They take 10 ms to replay.
+pub const SNAPSHOT_LAG: u32 = 100_000;
+/// It waits for this long a pause in the user's work and in new operations, or for the dossier to close.
+pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
 /// How many dossiers load at once for the network's sake. The user's never wait.
 pub const BACKGROUND_LOADS: usize = 2;
 /// How many events a watcher may fall behind before it must read the dossier afresh.

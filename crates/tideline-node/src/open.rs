@@ -12,6 +12,8 @@ use crate::{Error, Peer, Summary, disk::LogDisk, limits, outlet::Outlet};
 /// A record that exists from before a dossier's first block is stored until its last is.
 const INCOMPLETE: &str = "incomplete";
 
+const SNAPSHOT: &str = "snapshot";
+
 /// Something that happened to a dossier.
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -53,15 +55,26 @@ pub struct OpenDossier {
     pub(crate) replica: Replica<LogDisk>,
     pub(crate) outlets: BTreeMap<Key, Outlet>,
     pub(crate) events: broadcast::Sender<Event>,
+    /// How many operations the saved snapshot holds.
+    snapshot_covers: u32,
     damage: Option<String>,
 }
 
 impl OpenDossier {
     /// Reads a dossier's log. If it has none, this is the start of a first copy.
     pub(crate) fn load(peer: Peer, id: OpId) -> Result<Self, Error> {
-        let (mut log, mut loader) = (peer.home().log(&id.0)?, Loader::new(id));
-        let damage = log.load(|position, block| loader.block(position, block.pack, block.ids))?;
-        let records = peer.home().dossier_records(&id.0);
+        let (mut log, records) = (peer.home().log(&id.0)?, peer.home().dossier_records(&id.0));
+        let mut read = |mut loader: Loader| {
+            let damage = log.load(|position, block| loader.block(position, block.pack, block.ids));
+            damage.map(|damage| (loader, damage))
+        };
+        let snapshot = records.get(SNAPSHOT).ok().flatten().unwrap_or_default();
+        let (mut loader, damage) = read(Loader::from_snapshot(id, snapshot))?;
+        if loader.is_misled() {
+            drop(loader);
+            (loader, _) = read(Loader::new(id))?;
+        }
+        let snapshot_covers = loader.restored();
         let is_complete = records.get(INCOMPLETE)?.is_none();
         let replica = Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
         if is_complete && !replica.is_complete() {
@@ -70,7 +83,14 @@ impl OpenDossier {
         let damage =
             damage.inspect(|damage| tracing::warn!(%id, %damage, "a dossier's file was damaged"));
         let (outlets, events) = (BTreeMap::new(), broadcast::Sender::new(limits::EVENTS));
-        Ok(Self { peer, replica, outlets, events, damage: damage.map(|damage| damage.to_string()) })
+        Ok(Self {
+            peer,
+            replica,
+            outlets,
+            events,
+            snapshot_covers,
+            damage: damage.map(|damage| damage.to_string()),
+        })
     }
 
     /// What is stored and decided.
@@ -182,6 +202,24 @@ impl OpenDossier {
         self.replica.list_changes(self.events.receiver_count() > 0);
         if is_outdated {
             self.peer.set_summary(self.summary());
+        }
+    }
+
+    /// Whether the next load would have many operations to replay.
+    pub(crate) fn needs_snapshot(&self) -> bool {
+        self.is_complete()
+            && self.dossier().graph().end().0 - self.snapshot_covers >= limits::SNAPSHOT_LAG
+    }
+
+    /// Makes a snapshot, and returns the work of saving it, which any thread can do.
+    pub(crate) fn take_snapshot(&mut self) -> impl FnOnce() + Send + use<> {
+        self.snapshot_covers = self.dossier().graph().end().0;
+        let (records, snapshot) =
+            (self.peer.home().dossier_records(&self.dossier().id().0), self.dossier().snapshot());
+        move || {
+            if let Err(error) = records.put(SNAPSHOT, &snapshot, Durability::Cache) {
+                tracing::debug!(%error, "the next load will be slower");
+            }
         }
     }
 

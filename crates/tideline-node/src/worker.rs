@@ -132,7 +132,7 @@ impl Worker {
                     }
                 }
                 None if self.is_stopping() => return open.close(),
-                None if last_used.elapsed() < limits::IDLE => open.tidy(),
+                None if last_used.elapsed() < limits::IDLE => open.do_chores(last_used),
                 None if waiting.is_empty() && !open.is_wanted() => self.stop(),
                 None => last_used = Instant::now(),
             }
@@ -181,9 +181,13 @@ impl OpenDossier {
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
         let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
             .then_some(limits::TIDY_PAUSE);
+        let snapshot = self
+            .needs_snapshot()
+            .then(|| limits::SNAPSHOT_PAUSE.saturating_sub(last_used.elapsed()));
         timeout
             .into_iter()
             .chain(tidying)
+            .chain(snapshot)
             .fold(limits::IDLE.saturating_sub(last_used.elapsed()), Duration::min)
     }
 
@@ -216,6 +220,13 @@ impl OpenDossier {
         }
     }
 
+    fn do_chores(&mut self, last_used: Instant) {
+        self.tidy();
+        if self.needs_snapshot() && last_used.elapsed() >= limits::SNAPSHOT_PAUSE {
+            std::thread::spawn(self.take_snapshot());
+        }
+    }
+
     fn tidy(&mut self) {
         if self.replica.is_untidy()
             && let Err(error) = self.replica.tidy()
@@ -235,6 +246,9 @@ impl OpenDossier {
         if !has_log {
             // A first copy that never began leaves nothing behind.
             _ = self.forget_incompleteness();
+        }
+        if self.needs_snapshot() {
+            self.take_snapshot()();
         }
         drop(self);
         if has_log && let Err(error) = summary.save(peer.home()) {

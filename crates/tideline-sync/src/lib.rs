@@ -19,6 +19,7 @@ mod admission;
 mod exchange;
 mod incoming;
 pub mod limits;
+mod loader;
 mod message;
 mod notice;
 mod replica;
@@ -29,11 +30,12 @@ pub use access::{Access, credentials};
 pub use admission::Flood;
 pub use exchange::Violation;
 pub use incoming::Incoming;
+pub use loader::Loader;
 pub use message::{Decline, Hello, Message, Query, Tips};
 pub use notice::Notice;
 pub use replica::{Event, Replica, SaveError};
 pub use session::{Opening, Progress};
-pub use shelf::{Disk, Loader, Position};
+pub use shelf::{Disk, Position};
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.
 pub type Millis = u64;

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use tideline_core::{Batch, Block, Dossier, Op, OpId, Pack, Refusal, VerifiedPack};
+use tideline_core::{Batch, Block, Dossier, Op, VerifiedPack};
 
 use crate::limits;
 
@@ -28,42 +28,13 @@ pub trait Disk {
     fn remove(&mut self, block: Position) -> Result<(), Self::Error>;
 }
 
-/// Rebuilds a dossier from its blocks, in the order in which they were stored.
-pub struct Loader {
-    dossier: Dossier,
-    index: Index,
-}
-
 /// Which operations are in which blocks.
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     /// The latest blocks, with nothing else between them, that may yet be joined.
-    tail: Vec<(Position, Range<Op>)>,
+    pub tail: Vec<(Position, Range<Op>)>,
     /// Blocks that follow a damaged one, and wait for peers to supply what it held.
     pub stranded: Vec<(Position, VerifiedPack)>,
-}
-
-impl Loader {
-    /// Starts with nothing.
-    pub fn new(dossier: OpId) -> Self {
-        Self { dossier: Dossier::new(dossier), index: Index::default() }
-    }
-
-    /// Takes the next block, whose checksum the host has checked.
-    pub fn block(&mut self, position: Position, pack: &[u8], ids: &[u8]) {
-        match self.dossier.stage_stored(pack, ids).map(Batch::commit) {
-            Ok(update) => self.index.tail.push((position, update.added)),
-            Err(_) => {
-                self.index.tail.clear();
-                let pack = Pack::decode(pack).map_err(Refusal::from).and_then(Pack::verify);
-                self.index.stranded.extend(pack.map(|pack| (position, pack)));
-            }
-        }
-    }
-
-    pub(crate) fn finish(self) -> (Dossier, Index) {
-        (self.dossier, self.index)
-    }
 }
 
 impl Index {

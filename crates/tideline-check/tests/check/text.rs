@@ -11,7 +11,7 @@ use tideline_check::enact::Enactment;
 use tideline_check::office::prose;
 use tideline_check::oracle::{self, Screen};
 use tideline_core::graph::{Effect, Graph};
-use tideline_core::{Anchor, Char, Dossier, Edit, Op};
+use tideline_core::{Anchor, Char, Dossier, Edit, Op, Restore};
 use tideline_model::random;
 use tideline_model::scenario::{Act, History, Operation};
 
@@ -154,5 +154,51 @@ fn the_essentials_and_their_past_decide_all_that_is_shown() -> Result<()> {
         assert_eq!(lean.now().digest(), view.digest(), "seed {seed}");
         assert_eq!(lean.now().essentials_digest(), view.essentials_digest(), "seed {seed}");
     }
+    Ok(())
+}
+
+fn restore(snapshot: Vec<u8>, source: &Dossier) -> Result<Dossier> {
+    let mut restore = Restore::begin(source.id(), snapshot)?;
+    for ids in source.graph().ids().chunks(7) {
+        restore.feed(&Vec::from_iter(ids.iter().flat_map(|id| id.0)))?;
+    }
+    Ok(restore.finish()?)
+}
+
+#[test]
+fn a_replica_restored_from_a_snapshot_carries_on_as_the_original_would() -> Result<()> {
+    for seed in seeds(40) {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let source = wild_dossier(seed, if seed % 10 == 0 { 120 } else { SHORT_BURST }, dice)?;
+        let mut replica = Dossier::new(source.id());
+        for pack in random_packs(source.graph(), dice) {
+            replica.receive(&pack)?;
+            if dice.random_ratio(1, 8) {
+                let restored = restore(replica.snapshot(), &replica)?;
+                ensure!(
+                    restored.snapshot() == replica.snapshot(),
+                    "seed {seed}: something was lost"
+                );
+                replica = restored;
+            }
+        }
+        oracle::check(&replica.now())?;
+        let relayed = copy(&replica, &replica.graph().whole())?;
+        ensure!(
+            relayed.now().digest() == source.now().digest(),
+            "seed {seed}: the replicas differ"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_is_refused_with_the_same_operations_in_another_order() -> Result<()> {
+    let dice = &mut ChaCha8Rng::seed_from_u64(0);
+    let source = wild_dossier(30, SHORT_BURST, dice)?;
+    let mut reordered = Dossier::new(source.id());
+    deliver(&mut reordered, &random_packs(source.graph(), dice), |_, _| {})?;
+    ensure!(reordered.graph().ids() != source.graph().ids(), "the order should have changed");
+    ensure!(restore(source.snapshot(), &reordered).is_err());
     Ok(())
 }

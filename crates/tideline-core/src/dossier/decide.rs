@@ -43,6 +43,14 @@ impl Verdicts {
 
 impl Dossier {
     pub(super) fn decide(&mut self, since: Mark, list_changes: bool) -> Update {
+        self.text.place_all(&self.graph, since.end..self.graph.end());
+        let mut update = self.judge(since);
+        self.text.refresh(&self.graph, list_changes.then_some(&mut update.text));
+        update
+    }
+
+    /// Brings every verdict up to date, and with them which characters should be shown.
+    pub(super) fn judge(&mut self, since: Mark) -> Update {
         let added = since.end..self.graph.end();
         let permissions = self.graph.ledger().len() > since.entries;
         let (text, excluded, restored) = Default::default();
@@ -56,19 +64,17 @@ impl Dossier {
         }
         self.revise(affected, &mut update);
         self.count_new(&update);
-        self.text.refresh(&self.graph, list_changes.then_some(&mut update.text));
         update
     }
 
     /// Does what no verdict affects, and returns the authors who have new branches or new seats.
     fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeSet<Key> {
-        let Self { graph, verdicts, text, catalogue, pinned, .. } = self;
+        let Self { graph, verdicts, catalogue, pinned, .. } = self;
         verdicts.windows.resize_with(graph.branches().len(), Windows::default);
         verdicts.loads.resize_with(graph.branches().len(), Load::default);
         let mut affected = BTreeSet::from_iter(
             graph.branches().skip(since.branches).map(|(_, branch)| branch.author),
         );
-        text.place_all(graph, update.added.clone());
         for piece in graph.pieces(update.added.clone()) {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.weight();

@@ -15,6 +15,7 @@ mod draft;
 mod lapsed;
 mod passage;
 mod reason;
+mod snapshot;
 mod typing;
 mod view;
 
@@ -28,6 +29,7 @@ pub use decide::Load;
 pub use draft::{Deed, Draft, LinkSet, Links};
 pub use passage::{Passage, Restoration};
 pub use reason::Reason;
+pub use snapshot::Restore;
 pub use typing::Splice;
 pub use view::View;
 

@@ -161,11 +161,7 @@ impl<'a> View<'a> {
                     self.counted(branch).flat_map(|seqs| self.graph().pieces_on(branch, seqs));
                 pieces.for_each(|piece| visibility.set(&piece.effect(), true));
             }
-            let mut shown = Bits::default();
-            visibility
-                .take_touched()
-                .for_each(|word| *shown.word_mut(word) = visibility.word(word));
-            shown
+            visibility.take_shown()
         })
     }
 }

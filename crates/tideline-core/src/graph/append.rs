@@ -1,8 +1,6 @@
 //! Growing the graph, and cutting it back. It only ever grows at the end, so to refuse a pack
 //! halfway through is to return to a [`Mark`].
 
-use std::num::NonZeroU32;
-
 use super::{
     Body, BranchId, Graph, LinkSet, Run, SetId, Single,
     name::{INDEXED_FORK_OPS, shorten},
@@ -91,7 +89,7 @@ impl Graph {
 
     /// Stores an `after` for the operation that comes next, and perhaps for later ones.
     pub(crate) fn store_set(&mut self, ops: &[Op]) -> SetId {
-        let id = SetId(NonZeroU32::MIN.saturating_add(self.link_sets.len() as u32));
+        let id = SetId::from_number(self.link_sets.len() as u32);
         self.link_sets.push(LinkSet { first_user: self.end(), ops: ops.into() });
         id
     }
@@ -130,8 +128,7 @@ impl Graph {
             return op;
         }
         if self.chars.len() as Char > first {
-            self.char_run_of_char.start(first);
-            self.char_runs.push(self.runs.len() as u32);
+            self.start_char_run(first);
         }
         let branch = self.branch_after(place.author, Log::Edits, place.prev);
         self.record_claims(branch, place.claims);
@@ -165,7 +162,13 @@ impl Graph {
         Ok(self.op_of(entry))
     }
 
-    fn single(&mut self, single: Single) -> Body {
+    /// Notes that the run which comes next makes the characters from `first`.
+    pub(super) fn start_char_run(&mut self, first: Char) {
+        self.char_run_of_char.start(first);
+        self.char_runs.push(self.runs.len() as u32);
+    }
+
+    pub(super) fn single(&mut self, single: Single) -> Body {
         self.singles.push(single);
         Body::Single(self.singles.len() as u32 - 1)
     }
@@ -177,7 +180,7 @@ impl Graph {
         }
     }
 
-    fn record_claims(&mut self, branch: BranchId, claims: &[Op]) {
+    pub(super) fn record_claims(&mut self, branch: BranchId, claims: &[Op]) {
         if !claims.is_empty() {
             self.claims.insert(self.end(), claims.into());
         }
@@ -209,7 +212,13 @@ impl Graph {
         }
     }
 
-    fn push_run(&mut self, id: OpId, branch: BranchId, after: Option<SetId>, body: Body) {
+    pub(super) fn push_run(
+        &mut self,
+        id: OpId,
+        branch: BranchId,
+        after: Option<SetId>,
+        body: Body,
+    ) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
         let along = &mut self.branches[branch.index()];
         along.runs.push((seq, first));
@@ -219,7 +228,7 @@ impl Graph {
         self.extend_last_run([id]);
     }
 
-    fn extend_last_run(&mut self, ids: impl IntoIterator<Item = OpId>) {
+    pub(super) fn extend_last_run(&mut self, ids: impl IntoIterator<Item = OpId>) {
         let Some(branch_id) = self.runs.last().map(|run| run.branch) else { return };
         let first = self.end();
         self.ids.extend(ids);

@@ -13,6 +13,7 @@ mod cut;
 mod name;
 mod past;
 mod piece;
+mod snapshot;
 mod well_formed;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -22,6 +23,7 @@ pub use branch::{Branch, BranchId};
 pub use cut::Cut;
 pub use name::Name;
 pub use piece::{Effect, Piece};
+pub(crate) use snapshot::Regrowth;
 
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
@@ -63,6 +65,10 @@ enum Single {
 pub(crate) struct SetId(std::num::NonZeroU32);
 
 impl SetId {
+    fn from_number(number: u32) -> Self {
+        Self(std::num::NonZeroU32::MIN.saturating_add(number))
+    }
+
     pub fn number(self) -> u32 {
         self.0.get() - 1
     }

@@ -17,8 +17,9 @@ use order::{FETCH_CHARS, Gap, Order};
 pub(crate) use visibility::Visibility;
 
 use crate::{
-    Anchor, Char, Op, OpId, Side,
+    Anchor, Char, Malformed, Op, OpId, Side,
     bits::{Bits, stretches},
+    codec::{Put, Reader},
     graph::{Effect, Graph},
 };
 
@@ -168,6 +169,33 @@ impl Text {
             }
             _ => changes.push(TextChange { document, at, delete, insert }),
         }
+    }
+}
+
+/// Snapshots.
+impl Text {
+    pub fn write_snapshot(&self, out: &mut Vec<u8>) {
+        self.order.write_snapshot(out);
+        out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side), children), out| {
+            out.put_number(parent);
+            out.put_byte(side as u8);
+            out.put_list(&Vec::from_iter(children.values()), |&&child, out| out.put_number(child));
+        });
+    }
+
+    /// Restores the order, once [`Text::visibility`] is up to date.
+    pub fn read_snapshot(&mut self, graph: &Graph, from: &mut Reader) -> Result<(), Malformed> {
+        self.order = Order::read_snapshot(graph.char_count(), self.visibility.take_shown(), from)?;
+        let siblings = from.list(usize::MAX, "a snapshot", |from| {
+            let anchor = (from.number()?, if from.flag()? { Side::After } else { Side::Before });
+            let children = from.list(usize::MAX, "a snapshot", Reader::number)?.into_iter();
+            Ok::<_, Malformed>((
+                anchor,
+                children.map(|child| (graph.id(graph.origin(child).0), child)).collect(),
+            ))
+        })?;
+        self.siblings = siblings.into_iter().collect();
+        Ok(())
     }
 }
 

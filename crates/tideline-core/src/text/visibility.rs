@@ -69,6 +69,13 @@ impl Visibility {
         })
     }
 
+    /// Every character that should be shown, if [`Visibility::take_touched`] was never called.
+    pub fn take_shown(&mut self) -> Bits {
+        let mut shown = Bits::default();
+        self.take_touched().for_each(|word| *shown.word_mut(word) = self.word(word));
+        shown
+    }
+
     fn delete(&mut self, chars: &Range<Char>, counts: bool) {
         let (mut start, end) = (chars.start.div_ceil(64), chars.end / 64);
         let middle = (start * 64).min(chars.end)..(end * 64).max((start * 64).min(chars.end));

@@ -4,6 +4,8 @@
 //! and right edges on its path from its document's root. The tree keeps the least of each, which is
 //! how the ends of a subtree are found in logarithmic time however deep it is.
 
+mod snapshot;
+
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
@@ -363,13 +365,7 @@ impl Order {
         if next.is_none() {
             self.last_leaf = new;
         }
-        let sum = |leaf| {
-            Child::summing(
-                leaf,
-                self.spans(leaf).iter().map(|span| (span.shown.into(), span.depth)),
-            )
-        };
-        self.replace_child(parent, [sum(leaf), sum(new)]);
+        self.replace_child(parent, [self.sum_leaf(leaf), self.sum_leaf(new)]);
     }
 
     /// Splits an inner node if it is full. This recurses no deeper than the tree.
@@ -381,28 +377,34 @@ impl Order {
             self.make_room(parent);
         }
         let parent = self.inners[node as usize].parent.unwrap_or_else(|| self.raise_root());
-        let new = self.inners.len() as u32;
         let old = &mut self.inners[node as usize];
-        let (over_leaves, children) =
-            (old.over_leaves, ArrayVec::from_iter(old.children.drain(FANOUT / 2..)));
-        for child in &children {
-            if over_leaves {
-                self.leaves[child.node as usize].parent = new;
-            } else {
-                self.inners[child.node as usize].parent = Some(new);
-            }
-        }
-        self.inners.push(Inner { parent: Some(parent), over_leaves, children });
+        let (over_leaves, children) = (old.over_leaves, old.children.drain(FANOUT / 2..).collect());
+        let new = self.push_inner(Inner { parent: Some(parent), over_leaves, children });
         self.replace_child(parent, [self.sum_inner(node), self.sum_inner(new)]);
     }
 
     fn raise_root(&mut self) -> u32 {
         let children = ArrayVec::from_iter([self.sum_inner(self.root)]);
-        let root = self.inners.len() as u32;
-        self.inners[self.root as usize].parent = Some(root);
-        self.inners.push(Inner { parent: None, over_leaves: false, children });
-        self.root = root;
-        root
+        self.root = self.push_inner(Inner { parent: None, over_leaves: false, children });
+        self.root
+    }
+
+    /// Adds an inner node, and makes it the parent of its children.
+    fn push_inner(&mut self, inner: Inner) -> u32 {
+        let node = self.inners.len() as u32;
+        for child in &inner.children {
+            if inner.over_leaves {
+                self.leaves[child.node as usize].parent = node;
+            } else {
+                self.inners[child.node as usize].parent = Some(node);
+            }
+        }
+        self.inners.push(inner);
+        node
+    }
+
+    fn sum_leaf(&self, leaf: u32) -> Child {
+        Child::summing(leaf, self.spans(leaf).iter().map(|span| (span.shown.into(), span.depth)))
     }
 
     fn sum_inner(&self, node: u32) -> Child {

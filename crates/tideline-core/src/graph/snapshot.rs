@@ -1,0 +1,221 @@
+//! The graph's part of a snapshot: its runs in local handles, without the ids, which blocks hold.
+
+use super::{Body, BranchId, Graph, SetId, Single};
+use crate::{
+    Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal,
+    codec::{Put, Reader},
+    operation::{LinkReader, LinkWriter},
+};
+
+const WHAT: &str = "a snapshot";
+
+/// The first byte of a run: one kind, and any of the flags.
+mod tag {
+    pub const KIND: u8 = 0b111;
+    pub const TYPING: u8 = 0;
+    pub const ERASING: u8 = 1;
+    pub const PASTE: u8 = 2;
+    pub const DOCUMENT: u8 = 3;
+    pub const EDIT: u8 = 4;
+    pub const PERMISSION: u8 = 5;
+    pub const HAS_AFTER: u8 = 0b1000;
+    pub const HAS_CLAIMS: u8 = 0b1_0000;
+}
+
+/// Writes links as the handles that they are.
+struct ByHandle;
+
+impl LinkWriter for ByHandle {
+    fn op(&mut self, op: Op, out: &mut Vec<u8>) {
+        out.put_number(op.0);
+    }
+
+    fn char(&mut self, char: Char, out: &mut Vec<u8>) {
+        out.put_number(char);
+    }
+}
+
+impl LinkReader for ByHandle {
+    fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
+        Ok(Op(from.number()?))
+    }
+
+    fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {
+        Ok(from.number()?)
+    }
+}
+
+/// Operations are linked soon after they arrive, so the distance back is short.
+fn put_ops(ops: &[Op], end: Op, out: &mut Vec<u8>) {
+    out.put_list(ops, |op, out| out.put_number(end.0 - op.0));
+}
+
+fn read_ops(end: Op, from: &mut Reader) -> Result<Vec<Op>, Malformed> {
+    from.list(usize::MAX, WHAT, |from| Ok(Op(end.0.wrapping_sub(from.number()?))))
+}
+
+impl Graph {
+    pub(crate) fn write_snapshot(&self, out: &mut Vec<u8>) {
+        out.put_bytes(String::from_iter(&self.chars).as_bytes());
+        (0..self.runs.len()).for_each(|index| self.write_run(index, out));
+        put_ops(&self.seams, self.end(), out);
+        out.put_list(&Vec::from_iter(&self.proofs), |(op, proof), out| {
+            out.put_number(op.0);
+            proof.encode(out);
+        });
+    }
+
+    fn write_run(&self, index: usize, out: &mut Vec<u8>) {
+        let (run, count) = (&self.runs[index], self.run_ops(index).len());
+        let (kind, single) = match run.body {
+            Body::Typing { .. } => (tag::TYPING, None),
+            Body::Erasing { .. } => (tag::ERASING, None),
+            Body::Single(single) => match &self.singles[single as usize] {
+                single @ Single::Paste { .. } => (tag::PASTE, Some(single)),
+                single @ Single::Document { .. } => (tag::DOCUMENT, Some(single)),
+                single @ Single::Edit(_) => (tag::EDIT, Some(single)),
+                Single::Permission { entry, kept_edits } => {
+                    out.put_byte(tag::PERMISSION);
+                    self.ledger.get(*entry).encode(out);
+                    put_ops(self.piece(run.first).after(), run.first, out);
+                    return put_ops(kept_edits, run.first, out);
+                }
+            },
+        };
+        let (claims, branch) = (self.claims.get(&run.first), self.branch(run.branch));
+        out.put_byte(
+            kind | run.after.map_or(0, |_| tag::HAS_AFTER) | claims.map_or(0, |_| tag::HAS_CLAIMS),
+        );
+        out.put_number(run.branch.0);
+        if run.seq == branch.seqs.start {
+            out.put(&branch.author.0);
+            out.put_option(self.prev(run.first), |prev, out| out.put_number(prev.0));
+        }
+        if let Some(id) = run.after {
+            let set = &self.link_sets[id.number() as usize];
+            out.put_number(id.number());
+            if set.first_user == run.first {
+                put_ops(&set.ops, run.first, out);
+            }
+        }
+        claims.inspect(|claims| put_ops(claims, run.first, out));
+        match (run.body, single) {
+            (Body::Typing { anchor, .. }, _) => anchor.encode(&mut ByHandle, out),
+            (Body::Erasing { first, backward }, _) => {
+                out.put_number(first);
+                out.put_byte(backward.into());
+            }
+            (_, Some(Single::Paste { anchor, chars })) => {
+                anchor.encode(&mut ByHandle, out);
+                out.put_count(chars.len());
+            }
+            (_, Some(Single::Document { name, .. })) => out.put_bytes(name.as_bytes()),
+            (_, Some(Single::Edit(edit))) => edit.encode(&mut ByHandle, out),
+            (_, Some(Single::Permission { .. }) | None) => {}
+        }
+        out.put_count(count);
+    }
+}
+
+/// A graph being read back, as fast as the ids of its operations come.
+pub(crate) struct Regrowth {
+    graph: Graph,
+    /// The first character that no run has yet accounted for.
+    next_char: Char,
+    /// How many more operations the last run has.
+    rest_of_run: usize,
+}
+
+impl Regrowth {
+    pub fn begin(dossier: OpId, operations: usize, from: &mut Reader) -> Result<Self, Malformed> {
+        let mut graph = Graph::new(dossier);
+        graph.ids.reserve(operations);
+        let text = from.text(usize::MAX, WHAT)?;
+        graph.chars.reserve(text.len());
+        graph.chars.extend(text.chars());
+        Ok(Self { graph, next_char: 0, rest_of_run: 0 })
+    }
+
+    pub fn feed(&mut self, mut ids: &[[u8; 32]], from: &mut Reader) -> Result<(), Refusal> {
+        while let Some(&next) = ids.first() {
+            let taken = if self.rest_of_run == 0 {
+                self.rest_of_run = self.read_run(OpId(next), from)?;
+                1
+            } else {
+                let count = self.rest_of_run.min(ids.len());
+                self.graph.extend_last_run(ids[..count].iter().copied().map(OpId));
+                count
+            };
+            (ids, self.rest_of_run) = (&ids[taken..], self.rest_of_run.saturating_sub(taken));
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, from: &mut Reader) -> Result<Graph, Malformed> {
+        let mut graph = self.graph;
+        graph.seams = read_ops(graph.end(), from)?;
+        let proof =
+            |from: &mut Reader| Ok::<_, Malformed>((Op(from.number()?), Proof::decode(from)?));
+        graph.proofs = from.list(usize::MAX, WHAT, proof)?.into_iter().collect();
+        Ok(graph)
+    }
+
+    /// Adds the first operation of the next run, and says how many the run has.
+    fn read_run(&mut self, id: OpId, from: &mut Reader) -> Result<usize, Refusal> {
+        let (graph, tag) = (&mut self.graph, from.byte()?);
+        let end = graph.end();
+        if tag == tag::PERMISSION {
+            let (permission, after, kept_edits) =
+                (Permission::decode(from)?, read_ops(end, from)?, read_ops(end, from)?);
+            return graph.push_permission(permission, &after, &kept_edits).map(|_| 1);
+        }
+        let branch = BranchId(from.number()?);
+        if branch.index() == graph.branches.len() {
+            let (author, prev) = (Key::decode(from)?, from.option(Reader::number)?.map(Op));
+            graph.start_branch(author, Log::Edits, prev);
+        }
+        let after = (tag & tag::HAS_AFTER != 0).then(|| from.number()).transpose()?;
+        if after == Some(graph.link_sets.len() as u32) {
+            graph.store_set(&read_ops(end, from)?);
+        }
+        if tag & tag::HAS_CLAIMS != 0 {
+            graph.record_claims(branch, &read_ops(end, from)?);
+        }
+
+        let first = self.next_char;
+        let body = self.read_body(tag & tag::KIND, from)?;
+        let count = from.number()?;
+        if matches!(body, Body::Typing { .. }) {
+            self.next_char += count;
+        }
+        if self.next_char > first {
+            self.graph.start_char_run(first);
+        }
+        self.graph.push_run(id, branch, after.map(SetId::from_number), body);
+        Ok(count as usize)
+    }
+
+    fn read_body(&mut self, kind: u8, from: &mut Reader) -> Result<Body, Refusal> {
+        let first = self.next_char;
+        let single = match kind {
+            tag::TYPING => {
+                return Ok(Body::Typing { anchor: Anchor::decode(&mut ByHandle, from)?, first });
+            }
+            tag::ERASING => {
+                return Ok(Body::Erasing { first: from.number()?, backward: from.flag()? });
+            }
+            tag::PASTE => {
+                let anchor = Anchor::decode(&mut ByHandle, from)?;
+                self.next_char += from.number()?;
+                Single::Paste { anchor, chars: first..self.next_char }
+            }
+            tag::DOCUMENT => {
+                self.next_char += 1;
+                Single::Document { name: from.text(usize::MAX, WHAT)?.into(), root: first }
+            }
+            tag::EDIT => Single::Edit(Edit::decode(&mut ByHandle, from)?),
+            _ => return Err(Malformed::Unknown("kind of run").into()),
+        };
+        Ok(self.graph.single(single))
+    }
+}
