@@ -18,7 +18,19 @@ test-damage:
 # Breaks the engine on purpose, one way at a time, and fails if the tests do not notice.
 .PHONY: mutants
 mutants:
-	crates/tideline-check/mutants.sh
+	crates/tideline-check/mutants.sh crates/tideline-check/mutants.txt crates/tideline-core/src -p tideline-check --test check
+	crates/tideline-check/mutants.sh crates/tideline-sim/mutants.txt crates -p tideline-sim --test stories
+
+# Puts each scheme of admission that lost in place of the real one. What it costs is in target/mutants.
+.PHONY: schemes
+schemes:
+	crates/tideline-check/mutants.sh crates/tideline-sync/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- budgets
+
+# The simulator at length, where `make test` tries a few hundred seeds.
+SIM_SEEDS ?= 0..100000
+.PHONY: sim
+sim:
+	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS)
 
 # Fuzzes each of the engine's decoders, guided by coverage. The engine has no unsafe code, so there
 # is no need for a sanitizer, nor for the nightly compiler that one takes.

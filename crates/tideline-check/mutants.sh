@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
-# Breaks a copy of the engine in each of the ways in mutants.txt, and fails unless the tests notice.
+# Breaks a copy of the code in each of the ways in a list, and fails unless the tests notice.
+# Usage: mutants.sh LIST DIRECTORY TEST-ARGUMENTS..., where the list's files are under the directory.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
+list=$1 directory=$2 tests=("${@:3}")
 copy=target/mutants/tree
 rm -rf "$copy"
 mkdir -p "$copy"
@@ -13,7 +15,7 @@ unset CI
 export CARGO_TARGET_DIR=../build
 
 check() {
-  cargo test --locked -p tideline-check --test check "$@" </dev/null >../log 2>&1
+  cargo test --locked "$@" "${tests[@]}" </dev/null >../log 2>&1
 }
 
 die() {
@@ -26,9 +28,9 @@ check || die "The tests fail with no mutation: see target/mutants/log."
 caught=0
 survived=0
 while read -r fault && read -r file && read -r find && read -r replacement; do
-  path=crates/tideline-core/src/$file
+  path=$directory/$file
   original=$(<"$path")
-  [[ $original == *"$find"* ]] || die "$file no longer says '$find': update mutants.txt."
+  [[ $original == *"$find"* ]] || die "$file no longer says '$find': update $list."
   printf '%s\n' "${original/"$find"/"$replacement"}" >"$path"
   check --no-run || die "The mutant '$fault' does not compile: see target/mutants/log."
   if check; then
@@ -37,9 +39,10 @@ while read -r fault && read -r file && read -r find && read -r replacement; do
   else
     echo "caught by $(grep -c '^test .*FAILED$' ../log): $fault"
     caught=$((caught + 1))
+    cp ../log "../$fault.log"
   fi
   printf '%s\n' "$original" >"$path"
-done < <(grep -v -e '^#' -e '^$' crates/tideline-check/mutants.txt)
+done < <(grep -v -e '^#' -e '^$' "$list")
 
 echo "$caught caught, $survived survived"
 [[ $survived == 0 ]]
