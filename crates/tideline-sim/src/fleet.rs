@@ -93,7 +93,7 @@ impl Fleet {
         self.redials.extend(targets.iter().map(|&target| ((key, target), self.now)));
     }
 
-    /// Ends an attack.
+    /// Drops a peer's streams, and if it is an attacker, ends its attack.
     pub fn call_off(&mut self, attacker: Key) -> Option<Attacker> {
         self.isolate(attacker);
         self.timeouts.remove(&attacker);

@@ -83,6 +83,18 @@ pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
     }
 }
 
+/// Who answers for a peer that is known only by its `chain` of grants: the nearest grantor in it to
+/// whom a grant passed. Nothing is believed of the chain but its signatures.
+pub(crate) fn introducer(roster: &Roster, chain: &[Notice], peer: Key) -> Option<Key> {
+    let grantor = |&who: &Key| {
+        let mut grants = chain.iter().map(|notice| &notice.permission);
+        grants.find(|grant| grant.who() == Some(who)).map(|grant| grant.author)
+    };
+    std::iter::successors(Some(peer), grantor)
+        .take(chain.len() + 1)
+        .find(|&who| roster.standing(who).is_some())
+}
+
 /// `held`, and what a former member may be sent besides: for each of their seats, the past that all
 /// the revocations behind its closing share; and every permission operation that needs no more.
 ///

@@ -5,6 +5,7 @@ use tideline_core::{Key, Pen, Refusal, VerifiedPack};
 use crate::{
     Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
     Replica,
+    access::introducer,
     incoming::{Content, cost},
     limits,
     replica::{NotTaken, Origin},
@@ -117,8 +118,17 @@ impl<D: Disk> Replica<D> {
         let (dossier, essentials, digest, is_complete) =
             (&self.dossier, &self.essentials, self.digest, self.is_complete);
         let outgoing = Outgoing { dossier, essentials, digest, is_complete, may_serve };
-        let (message, operations) = self.sessions.get_mut(&peer)?.next_message(&outgoing)?;
+        let session = self.sessions.get_mut(&peer)?;
+        let (next, walked) = (session.next_message(&outgoing), std::mem::take(&mut session.walked));
         let whole = u64::from(dossier.graph().end().0).max(limits::SERVED_LEAST_OPERATIONS);
+        if walked > 0 {
+            self.account(peer).work.spend(
+                limits::WORK,
+                walked / cost::OPERATIONS_WALKED_A_MICROSECOND,
+                now,
+            );
+        }
+        let (message, operations) = next?;
         self.account(peer).served.spend(limits::SERVED, operations as u64 * 1_000_000 / whole, now);
         Some(message)
     }
@@ -175,9 +185,13 @@ impl<D: Disk> Replica<D> {
         if hello.dossier != id || !is_heard {
             return Err(Violation::Stranger);
         }
+        let introducer = introducer(self.dossier.roster(), &hello.credentials, peer);
+        if session.opening == Opening::Accepted && self.is_one_guest_too_many(peer, introducer) {
+            return Err(Violation::Stranger);
+        }
         let reply = (session.opening == Opening::Accepted).then(|| self.hello_to(session.access));
         let Some(session) = self.sessions.get_mut(&peer) else { return Ok(()) };
-        session.has_hello = true;
+        (session.has_hello, session.introducer) = (true, introducer);
         // A dormant peer that answers has compared the digests. One that asks leaves that to us.
         let agrees = match &reply {
             Some(Message::Hello(ours)) => ours.digest.is_some() && ours.digest == hello.digest,
@@ -190,6 +204,15 @@ impl<D: Disk> Replica<D> {
             (false, _) => {}
         }
         Ok(())
+    }
+
+    /// Whoever was ever an admin can make any number of keys that are heard.
+    fn is_one_guest_too_many(&self, peer: Key, introducer: Option<Key>) -> bool {
+        let is_guest = |who| self.dossier.roster().standing(who).is_none();
+        let sponsor = self.sponsor(peer).or(introducer);
+        let heard = self.sessions.values().filter(|other| other.has_hello && is_guest(other.peer));
+        is_guest(peer)
+            && heard.filter(|other| self.sponsor(other.peer) == sponsor).count() >= limits::GUESTS
     }
 
     /// Returns the work that it caused.
@@ -206,9 +229,9 @@ impl<D: Disk> Replica<D> {
                 return cost::EPOCH;
             }
             Message::Notices(notices) => {
-                self.outlook.hold(peer, notices);
+                self.outlook.hold(self.sponsor(peer), notices);
                 self.review_access(now);
-                return cost::OUTLOOK;
+                return cost::OUTLOOK + self.outlook.count() as u64 * cost::NOTICE;
             }
             Message::Flushed { epoch, in_full } => {
                 let is_member = session.access == Access::Member;

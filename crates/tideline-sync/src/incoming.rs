@@ -31,6 +31,10 @@ pub(crate) mod cost {
     pub const EPOCH: u64 = 2000;
     /// Deciding a copy of the ledger.
     pub const OUTLOOK: u64 = 5000;
+    /// And for each notice in it.
+    pub const NOTICE: u64 = 10;
+    /// Finding the past of a revocation.
+    pub const OPERATIONS_WALKED_A_MICROSECOND: u64 = 20;
 }
 
 impl Incoming {

@@ -25,8 +25,12 @@ pub(crate) const PENS_BYTES: usize = 8 * MIB as usize;
 pub(crate) const IMPORT_PEN: (usize, usize) = (1024, 64 * MIB as usize);
 /// The permission operations, and their bytes, that are held from one peer ahead of their content.
 pub(crate) const NOTICES: (usize, usize) = (4096, MIB as usize);
-/// How many peers' notices are held at once.
+/// How many sponsors' notices are held at once.
 pub(crate) const NOTICE_SENDERS: usize = 8;
+/// How many peers with no seat that passed are heard at once on one sponsor's word.
+pub(crate) const GUESTS: usize = 8;
+/// The messages that may wait for a peer that does not read, and the names that count as one more.
+pub(crate) const UNREAD: (usize, usize) = (256, 1024);
 
 /// The weight that a peer may bring in its own name, or on its own word that it is needed.
 pub(crate) const OWN_WEIGHT: Rate = Rate { burst: 24 * MIB, per_second: MIB / 4 };

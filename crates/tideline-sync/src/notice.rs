@@ -74,8 +74,8 @@ impl Notice {
 /// The notices that are held, and what they would mean.
 #[derive(Debug, Default)]
 pub(crate) struct Outlook {
-    /// Each sender's, the longest silent first, so that no sender can crowd out another's.
-    held: VecDeque<(Key, Vec<Notice>)>,
+    /// By their senders' sponsor, the longest silent first, so that nobody can crowd out another's.
+    held: VecDeque<(Option<Key>, Vec<Notice>)>,
     /// The roster if every notice were applied. It may warn the user.
     pub expected: Option<Roster>,
     /// The roster if those signed by current members were. It may justify sending content.
@@ -89,14 +89,14 @@ impl Outlook {
         BTreeSet::from_iter(signatures).len()
     }
 
-    pub fn hold(&mut self, sender: Key, arrived: Vec<Notice>) {
-        let place = self.held.iter().position(|(other, _)| *other == sender);
+    pub fn hold(&mut self, sponsor: Option<Key>, arrived: Vec<Notice>) {
+        let place = self.held.iter().position(|(other, _)| *other == sponsor);
         let (_, mut notices) =
-            place.and_then(|place| self.held.remove(place)).unwrap_or((sender, Vec::new()));
+            place.and_then(|place| self.held.remove(place)).unwrap_or((sponsor, Vec::new()));
         let mut seen = BTreeSet::from_iter(notices.iter().map(|notice| notice.proof.signature));
         notices.extend(arrived.into_iter().filter(|notice| seen.insert(notice.proof.signature)));
         notices.truncate(fitting(&notices));
-        self.held.push_back((sender, notices));
+        self.held.push_back((sponsor, notices));
         if self.held.len() > limits::NOTICE_SENDERS {
             self.held.pop_front();
         }

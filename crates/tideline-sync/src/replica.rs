@@ -188,9 +188,13 @@ impl<D: Disk> Replica<D> {
 
     /// Puppets share their sponsor's account, so that new keys buy no new budgets.
     pub(crate) fn account(&mut self, peer: Key) -> &mut Account {
-        let sponsor =
+        self.accounts.entry(self.sponsor(peer)).or_default()
+    }
+
+    pub(crate) fn sponsor(&self, peer: Key) -> Option<Key> {
+        let known =
             self.lineage.sponsor(self.dossier.graph().ledger(), self.dossier.roster(), peer);
-        self.accounts.entry(sponsor).or_default()
+        known.or_else(|| self.sessions.get(&peer)?.introducer)
     }
 }
 

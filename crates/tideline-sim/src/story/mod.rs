@@ -1,8 +1,8 @@
 //! A fleet's random day, replayable from a seed.
 //!
 //! Six honest people type and administer while their links, processes and disks fail, and three
-//! hostile keys attack them. Then the faults stop, everyone is connected for ten seconds, and each
-//! promise is checked.
+//! hostile keys attack them. Then the faults stop. On half of the days two people are left alone for
+//! ten seconds; then everyone is connected for ten, and each promise is checked.
 
 mod faults;
 mod promises;
@@ -150,13 +150,13 @@ impl Story {
             self.fleet.run(self.dice.random_range(0..=longest))?;
         }
         let witness = self.anyone();
-        let dossier = self.laptop(witness)?.dossier();
-        if !dossier.graph().ids().is_empty() {
-            tideline_check::oracle::check(&dossier.now())?;
-        }
+        promises::check_against_model(self.laptop(witness)?.dossier())?;
         self.end_faults()?;
-        let settled = self.heal()?;
-        self.check_promises(settled)
+        if self.steps.len().is_multiple_of(2) {
+            self.leave_a_pair_alone()?;
+        }
+        let settled = self.heal(&HONEST)?;
+        self.check_promises(&settled)
     }
 
     fn anyone(&mut self) -> &'static str {
@@ -235,27 +235,39 @@ impl Story {
         Ok(format!("{who} dials {partners:?}, {opening:?}"))
     }
 
-    /// Connects everyone for the promised time, keeping the streams that there are, however stuck.
-    fn heal(&mut self) -> Result<Millis> {
-        let digests = |fleet: &Fleet| {
-            Vec::from_iter(
-                fleet.laptops().values().map(|laptop| laptop.dossier().now().essentials_digest()),
-            )
-        };
-        let (mut settled, mut last) = (0, digests(&self.fleet));
+    fn leave_a_pair_alone(&mut self) -> Result<()> {
+        let pair = [self.anyone(), self.anyone()];
+        self.steps.push(format!("{:6} {pair:?} are left alone", self.fleet.now));
+        for name in HONEST.into_iter().filter(|name| !pair.contains(name)).chain(HOSTILE) {
+            self.fleet.call_off(self.key(name));
+        }
+        self.heal(&pair)?;
+        self.check_pair(pair)
+    }
+
+    /// Connects people for the promised time, keeping the streams that there are, however stuck.
+    /// Returns when each last gained something essential.
+    fn heal(&mut self, people: &[&str]) -> Result<BTreeMap<Key, Millis>> {
+        let digest = |laptop: &Laptop| laptop.dossier().now().essentials_digest();
+        let mut gains = BTreeMap::from_iter(
+            self.fleet.laptops().iter().map(|(&who, laptop)| (who, (0, digest(laptop)))),
+        );
         for elapsed in (REDIAL..=PROMISED).step_by(REDIAL as usize) {
-            for _ in 0..HONEST.len() * HONEST.len() {
-                let [from, to] = [self.anyone(), self.anyone()].map(|name| self.key(name));
+            for _ in 0..people.len() * people.len() {
+                let [from, to] = [(); 2]
+                    .map(|()| self.signers[people[self.dice.random_range(0..people.len())]].key());
                 if from != to && !self.fleet.is_connected(from, to) {
                     self.fleet.connect(from, to, Opening::Chosen, Link::HOTEL)?;
                 }
             }
             self.fleet.run(REDIAL)?;
-            if std::mem::replace(&mut last, digests(&self.fleet)) != last {
-                settled = elapsed;
+            for ((at, last), laptop) in gains.values_mut().zip(self.fleet.laptops().values()) {
+                if std::mem::replace(last, digest(laptop)) != *last {
+                    *at = elapsed;
+                }
             }
         }
-        Ok(settled)
+        Ok(gains.into_iter().map(|(who, (at, _))| (who, at)).collect())
     }
 
     fn describe(&self) -> String {

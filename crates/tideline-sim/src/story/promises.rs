@@ -1,6 +1,6 @@
 //! The promises of the brief and of `docs/THREAT_MODEL.md`, as checks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use tideline_check::{delivery::packs, oracle};
@@ -43,13 +43,16 @@ pub(crate) fn tells_outsiders_nothing_new(
     }
 }
 
+/// The verdicts, roster and text are the naive model's, unless there is not even a create.
+pub(super) fn check_against_model(dossier: &Dossier) -> Result<()> {
+    if dossier.graph().ids().is_empty() { Ok(()) } else { oracle::check(&dossier.now()) }
+}
+
 impl Story {
-    pub(super) fn check_promises(&mut self, settled: Millis) -> Result<Outcome> {
-        let all = self.pool()?;
-        oracle::check(&all.now())?;
-        let members = Vec::from_iter(
-            HONEST.into_iter().filter(|name| all.roster().role(self.key(name)).is_some()),
-        );
+    pub(super) fn check_promises(&mut self, settled: &BTreeMap<Key, Millis>) -> Result<Outcome> {
+        let all = self.pool(&HONEST)?;
+        check_against_model(&all)?;
+        let members = self.members(&all, &HONEST);
         self.check_convergence(&all, &members)?;
         self.check_hostile_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
@@ -64,22 +67,38 @@ impl Story {
             operations: survivors.len(),
             excluded: all.now().excluded_count(),
             members: members.len(),
-            settled,
+            settled: members.iter().map(|name| settled[&self.key(name)]).max().unwrap_or(0),
             steps: self.steps.clone(),
         })
     }
 
-    /// One replica of all that the honest people hold, which they must be able to prove. Someone
+    /// Two people who are members by all that the two of them hold need nobody else to converge.
+    pub(super) fn check_pair(&self, pair: [&str; 2]) -> Result<()> {
+        let both = self.pool(&pair)?;
+        if self.members(&both, &pair) == pair {
+            self.check_convergence(&both, &pair)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
+        among.iter().copied().filter(|name| all.roster().role(self.key(name)).is_some()).collect()
+    }
+
+    /// One replica of all that these people hold, which they must be able to prove. Someone
     /// who was never invited may have been handed a copy by an attacker, but is heard by nobody.
-    fn pool(&self) -> Result<Dossier> {
-        let mut all = self.dawn.0.clone();
+    fn pool(&self, people: &[&str]) -> Result<Dossier> {
+        let mut all = Dossier::new(self.dawn.0.id());
         let is_invited = |laptop: &&Laptop| {
             self.fleet
                 .laptops()
                 .values()
                 .any(|other| other.replica.named().any(|named| named == laptop.key()))
         };
-        for laptop in self.fleet.laptops().values().filter(is_invited) {
+        for laptop in
+            people.iter().map(|name| &self.fleet.laptops()[&self.key(name)]).filter(is_invited)
+        {
             let (theirs, ours) = (laptop.dossier().graph(), all.graph());
             let mut shared = theirs
                 .cut_of(operations(theirs).filter(|&op| ours.locate(&theirs.name(op)).is_some()));

@@ -1,5 +1,6 @@
-//! One peer's stream about one dossier. This file takes messages in; `send` gives them out.
+//! One peer's stream about one dossier. `hear` takes messages in, and `send` gives them out.
 
+mod hear;
 mod knowledge;
 mod send;
 
@@ -85,6 +86,10 @@ pub(crate) struct Session {
     pub is_source: bool,
     pub opening: Opening,
     pub has_hello: bool,
+    /// Who answers for it, going by its credentials.
+    pub introducer: Option<Key>,
+    /// How many operations were walked over for its sake, and not yet charged for.
+    pub walked: u64,
     pub pen: Pen,
     round_trip: Millis,
     epoch: Epoch,
@@ -127,6 +132,8 @@ impl Session {
             is_source: false,
             opening,
             has_hello: opening == Opening::Woken,
+            introducer: None,
+            walked: 0,
             pen: Pen::new(limits::PEN.0, limits::PEN.1),
             round_trip,
             epoch: Epoch::default(),
@@ -162,7 +169,14 @@ impl Session {
 
     /// Whether so much is unsent that the peer, which is not reading, should not be heard either.
     pub fn is_clogged(&self) -> bool {
-        self.outbox.len() > 256
+        let names = |message: &Message| match message {
+            Message::Pull(names) | Message::Tips(Tips { names: Some(Query { names, .. }), .. }) => {
+                names.len()
+            }
+            _ => 0,
+        };
+        self.outbox.len() + self.outbox.iter().map(names).sum::<usize>() / limits::UNREAD.1
+            > limits::UNREAD.0
     }
 
     /// Sends our tips for the present epoch.
@@ -216,100 +230,6 @@ impl Session {
         (self.is_welcome, self.pull_due) = (Some(hello.digest.is_some()), None);
         if self.epoch.announced.covers(&graph.whole()) {
             (self.their_digest, self.our_digest) = (Some(essentials), Some(essentials));
-        }
-    }
-}
-
-/// Hearing from the peer.
-impl Session {
-    pub fn on_tips(&mut self, graph: &Graph, tips: Tips, now: Millis) {
-        let is_new = tips.epoch > self.epoch.number;
-        if is_new {
-            self.enter(tips.epoch, tips.careful);
-        } else if tips.epoch < self.epoch.number || self.epoch.has_their_tips {
-            return;
-        }
-        self.is_welcome = Some(tips.names.is_some());
-        self.epoch.has_their_tips = true;
-        self.epoch.knowledge.is_complete = tips.names.is_some();
-        if tips.pull {
-            self.epoch.requested = graph.whole();
-        }
-        let we_owe_tips = is_new || self.rounds == 0;
-        if let Some(Query { number, names }) = tips.names {
-            let bits =
-                self.epoch.knowledge.learn(graph, &names, we_owe_tips || self.epoch.we_pulled);
-            self.say(Message::Holds(number, bits));
-        }
-        if we_owe_tips {
-            self.open_epoch(graph, true, now);
-        }
-    }
-
-    pub fn on_probe(&mut self, graph: &Graph, Query { number, names }: Query) {
-        // Only their tips and news are worth pulling, and unknown probes would pass for forks.
-        let unknown = std::mem::take(&mut self.epoch.knowledge.unknown);
-        let bits = self.epoch.knowledge.learn(graph, &names, true);
-        self.epoch.knowledge.unknown = unknown;
-        self.say(Message::Holds(number, bits));
-    }
-
-    pub fn on_holds(&mut self, graph: &Graph, number: u32, bits: &[u8]) {
-        self.epoch.knowledge.answered(graph, number, bits);
-    }
-
-    pub fn on_got(&mut self, graph: &Graph, names: &[Name]) {
-        self.epoch.knowledge.learn(graph, names, false);
-    }
-
-    pub fn on_pull(&mut self, graph: &Graph, names: &[Name]) {
-        names
-            .iter()
-            .filter_map(|name| graph.locate(name))
-            .for_each(|op| self.epoch.requested.insert(graph, op));
-    }
-
-    pub fn on_declined(&mut self, graph: &Graph, spare: Option<Key>, why: Decline, now: Millis) {
-        self.declined_by_them = Some(why);
-        match (spare, why) {
-            _ if why.is_brief() => self.paused_until = Some(now + limits::RETRY_SOON),
-            (None, _) => self.paused_until = Some(now + limits::RETRY_LATER),
-            (Some(author), _)
-                if self.unwanted.len() < limits::DECLINED_AUTHORS
-                    && self.unwanted.insert(author) =>
-            {
-                self.restart(graph, false, now);
-            }
-            (Some(_), _) => {}
-        }
-    }
-
-    /// Says whether this ends the present epoch's catch-up. It does not if the sender is to try
-    /// again in a moment, and must not be told that all is stored.
-    pub fn on_flushed(&mut self, epoch: u32) -> bool {
-        let is_current = epoch == self.epoch.number
-            && !self.epoch.they_flushed
-            && !self.epoch.we_declined.is_some_and(Decline::is_brief);
-        if is_current {
-            (self.epoch.they_flushed, self.pull_due) = (true, None);
-            self.say(Message::Stored(epoch));
-        }
-        is_current
-    }
-
-    pub fn on_stored(&mut self, epoch: u32) {
-        self.epoch.they_stored |= epoch == self.epoch.number;
-    }
-
-    pub fn on_digest(&mut self, digest: Digest, now: Millis) {
-        (self.their_digest, self.last_active) = (Some(digest), now);
-    }
-
-    /// A pack missed an ancestor. After one that we declined that is to be expected, and the sender
-    /// will start again by itself.
-    pub fn on_orphan(&mut self, graph: &Graph, epoch: u32, now: Millis) {
-        if epoch == self.epoch.number && self.epoch.we_declined.is_none() {
-            self.restart(graph, true, now);
         }
     }
 }

@@ -76,8 +76,9 @@ impl Session {
         let graph = replica.dossier.graph();
         if self.access == Access::Former && self.epoch.readable.is_none() {
             let held = &self.epoch.knowledge.confirmed;
-            self.epoch.readable =
-                Some(readable_by_former(replica.dossier, self.peer, held, replica.essentials));
+            let readable = readable_by_former(replica.dossier, self.peer, held, replica.essentials);
+            self.walked += readable.count_beyond(graph, held) as u64;
+            self.epoch.readable = Some(readable);
         }
         // Questions name operations, so a former member is asked only about what it may read.
         let (mut held, presumed) =

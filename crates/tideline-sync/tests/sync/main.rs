@@ -5,4 +5,5 @@ mod budgets;
 mod catch_up;
 mod disks;
 mod frames;
+mod guests;
 mod office;

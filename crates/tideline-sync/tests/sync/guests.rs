@@ -1,0 +1,128 @@
+//! What a removed admin can cost a peer without its storing anything.
+
+use anyhow::Result;
+use tideline_check::signer_named;
+use tideline_core::{Deed, Dossier, Key, Log, OpId, Role, graph::Name};
+use tideline_sim::disk::MemoryDisk;
+use tideline_sync::{
+    Hello, Incoming, Message, Notice, Opening, Replica, Tips, Violation, credentials, limits,
+};
+
+use crate::office::{Office, key};
+
+/// Ann has removed Out, and invited Cy behind Bob's back. Out has then appointed so many puppets.
+fn with_puppets(count: usize) -> Result<(Office, Dossier, Vec<Key>)> {
+    let mut office = Office::with(&[("bob", Role::Editor), ("out", Role::Admin)])?;
+    let mut outs = office.copy("out");
+    office.remove("ann", "out")?;
+    office.sync("ann", "bob")?;
+    office.grant("ann", "cy", Role::Editor)?;
+    office.start("cy", office.peer("ann").home());
+
+    let (signer, puppets) =
+        (signer_named("out"), Vec::from_iter((0..count).map(|nth| key(&nth.to_string()))));
+    let mut author = outs.author(&signer, 0);
+    puppets.iter().try_for_each(|&who| author.deed(&Deed::Grant(who, Role::Admin)).map(drop))?;
+    author.seal()?.commit();
+    Ok((office, outs, puppets))
+}
+
+fn hear(replica: &mut Replica<MemoryDisk>, from: Key, message: &Message) -> Result<(), Violation> {
+    replica.handle_frame(from, Incoming::check(replica.dossier().id(), &message.encode())?, 0)
+}
+
+fn greet(replica: &mut Replica<MemoryDisk>, from: Key, theirs: &Dossier) -> Result<(), Violation> {
+    let hello = Hello {
+        dossier: theirs.id(),
+        digest: None,
+        dormant: false,
+        credentials: credentials(theirs, from),
+    };
+    replica.attach(from, Opening::Accepted, 0, 0);
+    hear(replica, from, &Message::Hello(hello)).inspect_err(|_| replica.detach(from, 0))
+}
+
+fn notices(dossier: &Dossier) -> Message {
+    let graph = dossier.graph();
+    Message::Notices(
+        graph.ledger().entries().filter_map(|entry| Notice::of(graph, entry)).collect(),
+    )
+}
+
+fn tips(epoch: u32) -> Message {
+    Message::Tips(Tips { epoch, careful: false, pull: true, names: None })
+}
+
+#[test]
+fn puppets_are_heard_a_few_at_a_time_on_their_makers_budget_and_not_a_newcomers() -> Result<()> {
+    let (mut office, outs, puppets) = with_puppets(50)?;
+    let cys = office.copy("cy");
+    let bob = &mut office.fleet.laptop(key("bob"))?.replica;
+    let heard = Vec::from_iter(puppets.into_iter().filter(|&who| greet(bob, who, &outs).is_ok()));
+    assert_eq!(heard.len(), 8);
+    heard.iter().for_each(|&who| bob.handle_bad_frame(who, 0));
+    greet(bob, key("cy"), &cys)?;
+    assert!(bob.deaf_until(key("out"), 1000).is_some() && bob.deaf_until(key("cy"), 0).is_none());
+    Ok(())
+}
+
+#[test]
+fn puppets_notices_do_not_crowd_out_one_that_vouches_for_a_member() -> Result<()> {
+    let (mut office, outs, puppets) = with_puppets(20)?;
+    let cys = office.copy("cy");
+    let bob = &mut office.fleet.laptop(key("bob"))?.replica;
+    greet(bob, key("cy"), &cys)?;
+    hear(bob, key("cy"), &notices(&cys))?;
+    for (nth, &who) in puppets.iter().enumerate() {
+        let Message::Notices(all) = notices(&outs) else { unreachable!() };
+        greet(bob, who, &outs)?;
+        hear(bob, who, &Message::Notices(all[..all.len() - puppets.len() + nth + 1].into()))?;
+        bob.detach(who, 0);
+    }
+    assert_eq!(bob.outlook().role(key("cy")), Some(Role::Editor));
+    Ok(())
+}
+
+#[test]
+fn whoever_has_us_hold_many_notices_pays_each_time_that_they_are_decided() -> Result<()> {
+    let (mut office, outs, _) = with_puppets(4000)?;
+    let bob = &mut office.fleet.laptop(key("bob"))?.replica;
+    greet(bob, key("out"), &outs)?;
+    hear(bob, key("out"), &notices(&outs))?;
+    (0..10).try_for_each(|_| hear(bob, key("out"), &Message::Notices(Vec::new())))?;
+    assert!(bob.deaf_until(key("out"), 5000).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_peer_that_offers_much_and_reads_nothing_is_dropped_before_the_answers_pile_up() -> Result<()> {
+    let (mut office, outs, _) = with_puppets(0)?;
+    let bob = &mut office.fleet.laptop(key("bob"))?.replica;
+    greet(bob, key("out"), &outs)?;
+    let made_up =
+        (0..limits::NAMES as u32).map(|seq| Name::new(key("ann"), Log::Edits, seq, OpId([1; 32])));
+    let offer = Message::Got(made_up.collect());
+    let mut is_heard = |epoch: &u32| {
+        [&tips(*epoch), &offer].iter().all(|message| hear(bob, key("out"), message).is_ok())
+    };
+    assert!((1..100).take_while(&mut is_heard).count() <= 8);
+    Ok(())
+}
+
+#[test]
+fn working_out_what_a_removed_peer_may_read_is_charged_to_it() -> Result<()> {
+    let mut office = Office::of_editors(&["out"])?;
+    let outs = office.copy("out");
+    office.type_keys("ann", 'a', 500_000)?;
+    office.remove("ann", "out")?;
+    let ann = &mut office.fleet.laptop(key("ann"))?.replica;
+    greet(ann, key("out"), &outs)?;
+    let mut is_heard = |epoch: &u32| {
+        let is_heard =
+            ann.deaf_until(key("out"), 0).is_none() && hear(ann, key("out"), &tips(*epoch)).is_ok();
+        while ann.poll_message(key("out"), 0).is_some() {}
+        is_heard
+    };
+    assert!((1..200).take_while(&mut is_heard).count() <= 12);
+    Ok(())
+}
