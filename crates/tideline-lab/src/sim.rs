@@ -41,6 +41,7 @@ struct Summary {
     /// The seeds that ended with two or more honest members, so that converging meant something.
     with_members_to_compare: u64,
     slowest_to_settle_ms: u64,
+    slowest_seed: u64,
     elapsed_ms: u128,
 }
 
@@ -87,7 +88,8 @@ impl Summary {
                 self.operations += outcome.operations;
                 self.excluded += outcome.excluded;
                 self.with_members_to_compare += u64::from(outcome.members >= 2);
-                self.slowest_to_settle_ms = self.slowest_to_settle_ms.max(outcome.settled);
+                (self.slowest_to_settle_ms, self.slowest_seed) =
+                    (self.slowest_to_settle_ms, self.slowest_seed).max((outcome.settled, seed));
                 Ok(())
             }
             Err(error) => {
