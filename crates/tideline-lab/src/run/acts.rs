@@ -16,9 +16,12 @@ use tideline_core::{Act, ActError, Charter, Deed, Key, Log, Op, Role, Setting, V
 use super::{Run, stage::Case};
 use crate::{
     process::Refused,
-    script::{self, Create, Step},
+    script::{self, Create, Line},
     world::{self, World},
 };
+
+/// A paragraph.
+const PASTE_CHARS: usize = 400;
 
 impl Run<'_> {
     pub(super) fn create(
@@ -98,12 +101,14 @@ impl Run<'_> {
             run: step.run.unwrap_or(usual.run),
             deletes: step.deletes.unwrap_or(usual.deletes),
             paste_share: step.paste_share.unwrap_or(usual.paste_share),
-            paste_chars: step.paste_chars.unwrap_or(usual.paste_chars),
+            paste_chars: step.paste_chars.unwrap_or(PASTE_CHARS),
             merge_every: step.merge_every.unwrap_or(usual.merge_every),
         };
         self.pull(&step.dossier, &step.authors)?;
         let authors = self.stage.keys(&step.authors);
-        self.desk(&step.dossier, &step.authors)?.world.bulk(&authors, &bulk)?;
+        let case = self.desk(&step.dossier, &step.authors)?;
+        authors.iter().for_each(|&author| case.judge_intent(author, false));
+        case.world.bulk(&authors, &bulk)?;
         self.push(&step.authors)
     }
 
@@ -146,12 +151,11 @@ impl Run<'_> {
         (verb, request): &(&str, Value),
     ) -> Result<Option<Op>> {
         // The lab cannot falsify a running peer's clock, and twins must differ in nothing else.
-        let is_twin =
-            |line: &script::Line| matches!(&line.step, Step::Check(it) if it.twin.is_some());
-        let needs_our_clock =
-            self.line().clock_skew_s != 0 || self.script.lines().iter().any(is_twin);
-        let machine = self.era.machines.get_mut(by);
-        let Some(machine) = machine.filter(|it| it.remote.is_up() && !needs_our_clock) else {
+        let mut checks = self.script.lines().iter().filter_map(Line::check);
+        let is_skewed = self.line().clock_skew_s != 0;
+        let machine = self.era.machines.get_mut(by).filter(|it| it.remote.is_up() && !is_skewed);
+        let Some(machine) = machine.filter(|_| checks.all(|(_, check)| check.twin.is_none()))
+        else {
             return Ok(None);
         };
         let name = match machine.remote.sign(self.stage.case(dossier).id(), verb, request) {

@@ -88,7 +88,9 @@ impl Run<'_> {
         let taken = stopped - started + elsewhen.map(|it| it.end - it.start).sum::<Duration>();
         (outcome.seconds, outcome.bytes) = (seconds(taken), bytes);
         let (id, listed) = (self.stage.case(&check.dossier).id(), self.era.running(&check.peers));
-        outcome.rounds = in_parallel(listed, |it| it.rounds(id))?.into_iter().max().unwrap_or(0);
+        let partners = self.stage.keys(&check.peers);
+        let rounds = in_parallel(listed, |remote| remote.rounds(id, &partners))?;
+        outcome.rounds = rounds.into_iter().max().unwrap_or(0);
 
         let too_long =
             format!("{} s, and {} s were allowed", outcome.seconds, seconds(check.deadline()));
@@ -111,8 +113,8 @@ impl Run<'_> {
                 return Ok(timing);
             }
             // Someone who was removed after the clock started would be waited for in vain.
-            let (held, _) = self.survey(check)?;
-            *timer.outsiders.write() = self.members_and_outsiders(check, &held).1;
+            let outsiders = self.survey(check)?.outsiders;
+            *timer.outsiders.write() = outsiders;
         }
     }
 

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::zip,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
@@ -20,6 +21,7 @@ use tideline_emulator::{Host, Network};
 
 use super::{
     Run,
+    era::Era,
     lease::{Lease, Tenure},
     parallel::in_parallel,
     remote::Remote,
@@ -51,6 +53,14 @@ pub struct Timing {
     pub bytes: u64,
     /// The peers that were still behind when the lab gave up.
     pub laggards: BTreeSet<String>,
+}
+
+/// Where the peers of a check stand.
+pub struct Survey {
+    /// The tips of all the honest work that any of them holds.
+    wanted: Vec<Name>,
+    members: Vec<String>,
+    pub outsiders: Vec<String>,
 }
 
 impl Check {
@@ -105,10 +115,17 @@ impl Run<'_> {
         self.make_real(&Vec::from_iter(others.iter().chain(listed).cloned()))?;
         let meters = Vec::from_iter(checks.iter().map(|(_, check)| self.meter(check)));
         let readings = Vec::from_iter(meters.iter().map(Meter::read));
-        // Peers that are connected already do not wait while they are asked what they hold.
-        let started = Instant::now();
-        for ((&(line, check), meter), bytes_before) in checks.iter().zip(meters).zip(readings) {
-            let timer = self.start_timer(check, started, move || meter.read() - bytes_before)?;
+        let asked = Instant::now();
+        let surveys = checks.iter().map(|(_, check)| self.survey(check));
+        let surveys = surveys.collect::<Result<Vec<_>>>()?;
+        // Asking is not free time for peers that are connected already, or that it makes load.
+        let Era { wiring, loading, .. } = &self.era;
+        let is_still = wiring.online.is_empty() && wiring.syncing.is_empty() && loading.is_empty();
+        let started = if is_still { Instant::now() } else { asked };
+        for ((&(line, check), survey), (meter, before)) in
+            zip(zip(checks, surveys), zip(meters, readings))
+        {
+            let timer = self.start_timer(check, survey, started, move || meter.read() - before);
             self.era.timers.insert(line, timer);
         }
         Ok(())
@@ -117,11 +134,10 @@ impl Run<'_> {
     fn start_timer(
         &self,
         check: &Check,
+        Survey { wanted, members, outsiders }: Survey,
         started: Instant,
         bytes: impl FnOnce() -> u64 + Send + 'static,
-    ) -> Result<Timer> {
-        let (held, wanted) = self.survey(check)?;
-        let (members, outsiders) = self.members_and_outsiders(check, &held);
+    ) -> Timer {
         if check.live_within_s.is_some() {
             self.era.typists.time_among(&check.dossier, self.era.running(&members));
         }
@@ -146,12 +162,11 @@ impl Run<'_> {
             }
             report.send(Timing { started, stopped: Instant::now(), bytes: bytes(), laggards })
         });
-        Ok(Timer { outsiders, timing, _watchers: watchers })
+        Timer { outsiders, timing, _watchers: watchers }
     }
 
-    /// All that the peers of a check hold and the world knows, and the tips of their honest work. It
-    /// fetches nothing, which would take the clock's time.
-    pub(super) fn survey(&self, check: &Check) -> Result<(Cut, Vec<Name>)> {
+    /// Asks the peers of a check what they hold. It fetches nothing, which would take the clock's time.
+    pub(super) fn survey(&self, check: &Check) -> Result<Survey> {
         let case = self.stage.case(&check.dossier);
         let (id, graph) = (case.id(), case.world.graph());
         let asked = self.secretive(&check.dossier, &check.peers).filter(Remote::is_up);
@@ -167,7 +182,8 @@ impl Run<'_> {
         };
         let mut wanted = case.names(&case.honesty.within(&case.world, &held));
         wanted.extend(tips.into_iter().filter(is_news));
-        Ok((held, wanted))
+        let (members, outsiders) = self.members_and_outsiders(check, &held);
+        Ok(Survey { wanted, members, outsiders })
     }
 
     /// Sorts the peers of a check by what the rule makes of `held`.

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
-    slice,
+    slice, thread,
     time::{Duration, Instant},
 };
 
@@ -18,7 +18,7 @@ use crate::{
     script::{Fault, Traffic},
 };
 
-/// Dropping it ends all of it, the activity first.
+/// Dropping it ends all of it.
 pub struct Era {
     pub traffic: Option<(Traffic, Lease)>,
     pub attacks: Vec<Siege>,
@@ -63,10 +63,29 @@ impl Era {
         self.machines.get_mut(name).with_context(|| format!("{name} is not a real peer"))
     }
 
+    /// Those of `names` that are real.
+    pub fn remotes(&self, names: &[String]) -> Vec<Remote> {
+        names.iter().filter_map(|name| Some(self.machines.get(name)?.remote.clone())).collect()
+    }
+
     /// Those of `names` that have a process which can answer.
     pub fn running(&self, names: &[String]) -> Vec<Remote> {
-        let remotes = names.iter().filter_map(|name| Some(&self.machines.get(name)?.remote));
-        remotes.filter(|remote| remote.is_up()).cloned().collect()
+        self.remotes(names).into_iter().filter(Remote::is_up).collect()
+    }
+
+    pub fn online(&self) -> Vec<String> {
+        self.wiring.online.iter().cloned().collect()
+    }
+}
+
+impl Drop for Era {
+    /// Three hundred large processes take seconds to die one after another.
+    fn drop(&mut self) {
+        thread::scope(|scope| {
+            for machine in std::mem::take(&mut self.machines).into_values() {
+                scope.spawn(|| drop(machine));
+            }
+        });
     }
 }
 

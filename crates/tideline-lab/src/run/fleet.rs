@@ -96,7 +96,7 @@ impl Run<'_> {
                 self.era.scales.watch(name, &machine.home, process_id)?;
             }
         }
-        self.roam(names)
+        self.come_back(names)
     }
 
     fn load_screens(&self, names: &[String]) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::{ops::Range, slice};
 
 use anyhow::{Result, ensure};
-use tideline_core::{Char, Edit, Key, Op, Role, graph::Cut};
+use tideline_core::{Char, Edit, Key, Op, graph::Cut};
 
 use super::{
     Run,
@@ -29,7 +29,7 @@ impl Run<'_> {
         let op = if let Some(op) = typed {
             op
         } else {
-            case.suspect_unless(base.is_none(), key);
+            case.judge_intent(key, base.is_some());
             let left = left.unwrap_or(case.world.root());
             let anchor = case.world.dossier().anchor_between(left, right);
             case.world.edit(key, Some(&view), &Edit::Insert { anchor, text })?
@@ -52,7 +52,7 @@ impl Run<'_> {
         let request = ("edit", remote::deleting(case.landmark(chars.start), chars.len()));
         if !is_one_selection || self.act_as_user(dossier, by, &request)?.is_none() {
             let case = self.desk(dossier, author)?;
-            case.suspect_unless(true, key);
+            case.judge_intent(key, false);
             case.world.delete(key, chars)?;
         }
         self.push(author)
@@ -87,9 +87,8 @@ impl Case {
     }
 
     /// Suspects an author who backdates, or who knows that they may not edit.
-    fn suspect_unless(&mut self, is_on_present: bool, who: Key) {
-        let may_edit = self.world.seen(self.world.view(who)).require(who, Role::Editor).is_ok();
-        if !(is_on_present && may_edit) {
+    pub fn judge_intent(&mut self, who: Key, is_backdating: bool) {
+        if is_backdating || !self.belongs(who) {
             self.honesty.suspect(&self.world, who);
         }
     }

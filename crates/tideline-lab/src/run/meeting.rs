@@ -3,7 +3,6 @@
 use std::{slice, time::Duration};
 
 use anyhow::Result;
-use tideline_core::OpId;
 
 use super::{Run, lease::Lease, parallel::in_parallel, remote::Remote};
 use crate::script::{self, Names};
@@ -21,10 +20,20 @@ impl Run<'_> {
     }
 
     pub(super) fn go_online(&mut self, names: &[String]) -> Result<()> {
+        self.make_real(names)?;
+        let (present, online) = (self.era.running(&self.era.online()), &self.era.wiring.online);
+        let newcomers = Vec::from_iter(names.iter().filter(|it| !online.contains(*it)).cloned());
+        let arrivals = self.era.remotes(&newcomers);
+        let everyone = [self.era.remotes(&self.era.online()), arrivals.clone()].concat();
+        in_parallel(self.era.running(&newcomers), |remote| remote.introduce(&everyone))?;
+
         self.start_clock(names)?;
-        self.era.wiring.online.extend(names.iter().cloned());
-        self.connect(names)?;
-        self.roam(names)
+        self.era.wiring.online.extend(newcomers.iter().cloned());
+        self.connect(&newcomers)?;
+        in_parallel(self.era.running(&newcomers), |remote| remote.roam())?;
+        in_parallel(present.iter().filter(|_| !arrivals.is_empty()), |it| it.introduce(&arrivals))?;
+        self.invite_online();
+        Ok(())
     }
 
     pub(super) fn partition(&mut self, sides: &[Names]) {
@@ -56,24 +65,25 @@ impl Run<'_> {
         in_parallel(self.era.running(&names), |remote| remote.disconnect()).map(drop)
     }
 
-    /// Sets those of `names` that are online looking for partners. A member with no copy of a
-    /// dossier gets a ticket from someone online, as they would by mail.
-    pub(super) fn roam(&mut self, names: &[String]) -> Result<()> {
-        let online = Vec::from_iter(self.era.wiring.online.iter().cloned());
-        let mut arrivals = self.era.running(names);
-        arrivals.retain(|remote| online.contains(&remote.name));
-        if arrivals.is_empty() {
-            return Ok(());
-        }
-        let everyone = Vec::from_iter(online.iter().map(|it| self.era.machines[it].remote.clone()));
-        in_parallel(self.era.running(&online), |remote| {
-            remote.roam(if names.contains(&remote.name) { &everyone } else { &arrivals })
+    /// Puts back on the open network those of `names` that were there before a fault. Nobody else is
+    /// told that they are back.
+    pub(super) fn come_back(&mut self, names: &[String]) -> Result<()> {
+        let (mut online, everyone) = (self.era.online(), self.era.remotes(&self.era.online()));
+        online.retain(|name| names.contains(name));
+        in_parallel(self.era.running(&online), |it| {
+            it.introduce(&everyone).and_then(|()| it.roam())
         })?;
-        self.era.joining = Lease::default();
-        for guest in &everyone {
-            self.invite(&self.era.joining, guest, &everyone);
+        if !online.is_empty() {
+            self.invite_online();
         }
         Ok(())
+    }
+
+    /// A member with no copy of a dossier gets a ticket from someone online, as they would by mail.
+    fn invite_online(&mut self) {
+        self.era.joining = Lease::default();
+        let everyone = self.era.remotes(&self.era.online());
+        everyone.iter().for_each(|guest| self.invite(&self.era.joining, guest, &everyone));
     }
 
     /// Opens the network as it is now wired, after which these peers may come to hold anything.
@@ -98,10 +108,10 @@ impl Run<'_> {
 
     /// Has `guest` join each dossier that it lacks and to which one of `hosts` knows it was invited.
     fn invite(&self, lease: &Lease, guest: &Remote, hosts: &[Remote]) {
-        for case in self.stage.cases.values().filter(|case| !case.is_held_by(guest.key)) {
+        let invitations = self.stage.cases.values().filter(|case| case.has_seated(guest.key));
+        for case in invitations.filter(|case| !case.is_held_by(guest.key)) {
             let hosts = hosts.iter().filter(|host| case.can_invite(host.key, guest.key));
-            let (id, guest, hosts): (OpId, _, _) =
-                (case.id(), guest.clone(), Vec::from_iter(hosts.cloned()));
+            let (id, guest, hosts) = (case.id(), guest.clone(), Vec::from_iter(hosts.cloned()));
             if !hosts.is_empty() {
                 let first = usize::from(guest.key.0[0]);
                 persist(lease, move |tries| guest.join(id, &hosts[(first + tries) % hosts.len()]));

@@ -59,11 +59,16 @@ impl Remote {
         self.api.read().is_some()
     }
 
-    /// Lets it choose its own partners, and tells it where `others` are, as discovery would.
-    pub fn roam(&self, others: &[Self]) -> Result<()> {
+    /// Tells it where `others` are, as discovery would.
+    pub fn introduce(&self, others: &[Self]) -> Result<()> {
         let others = others.iter().filter(|other| other.key != self.key);
         let card = |other: &Self| json!({"key": other.key.to_string(), "address": other.address});
-        self.tell("/network", &json!({"roaming": true, "peers": Vec::from_iter(others.map(card))}))
+        self.tell("/network", &json!({"peers": Vec::from_iter(others.map(card))}))
+    }
+
+    /// Lets it choose its own partners.
+    pub fn roam(&self) -> Result<()> {
+        self.tell("/network", &json!({"roaming": true}))
     }
 
     pub fn disconnect(&self) -> Result<()> {
@@ -144,11 +149,17 @@ impl Remote {
         Ok(self.members(dossier)?.members.contains_key(&self.key.to_string()))
     }
 
-    /// The most round trips that one of its present sessions has taken.
-    pub fn rounds(&self, dossier: OpId) -> Result<u64> {
+    /// The most requests that it has made in a present session with one of `partners`.
+    pub fn rounds(&self, dossier: OpId, partners: &[Key]) -> Result<u64> {
         let path = format!("/dossiers/{dossier}/status?digest=false");
         let status: Option<Status> = unless_absent(self.ask(|api| api.get(&path)))?;
-        Ok(status.into_iter().flat_map(|it| it.peers).map(|it| it.rounds.into()).max().unwrap_or(0))
+        let sessions = status.into_iter().flat_map(|status| status.peers);
+        let is_with = |key: &str| key.parse().is_ok_and(|key| partners.contains(&key));
+        Ok(sessions
+            .filter(|it| is_with(&it.person.key))
+            .map(|it| it.rounds.into())
+            .max()
+            .unwrap_or(0))
     }
 
     pub fn text(&self, dossier: OpId) -> Result<String> {

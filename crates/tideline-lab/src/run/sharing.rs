@@ -63,13 +63,11 @@ impl Run<'_> {
         dossier: &str,
         names: &[String],
     ) -> impl Iterator<Item = Remote> {
-        let ledger = self.stage.case(dossier).world.graph().ledger();
+        let case = self.stage.case(dossier);
         let machines = names.iter().filter_map(|name| self.era.machines.get(name));
         machines
             .filter(|it| it.has_secrets || self.era.typists.have_typed(dossier, &it.remote.name))
-            .filter(|it| {
-                it.stored.contains_key(dossier) || !ledger.seats_of(it.remote.key).is_empty()
-            })
+            .filter(|it| it.stored.contains_key(dossier) || case.has_seated(it.remote.key))
             .map(|machine| machine.remote.clone())
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, rc::Rc};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 use tideline_core::{
-    Char, Key, Op, OpId,
+    Char, Key, Op, OpId, Role, View,
     graph::{Cut, Name},
 };
 use tideline_emulator::Link;
@@ -106,6 +106,18 @@ impl Case {
 
     pub fn is_held_by(&self, who: Key) -> bool {
         self.world.view(who).contains(self.world.graph(), Op(0))
+    }
+
+    /// Whether someone was ever given a seat, or was a founder.
+    pub fn has_seated(&self, who: Key) -> bool {
+        !self.world.graph().ledger().seats_of(who).is_empty()
+    }
+
+    /// Whether someone may edit, or has yet to hear otherwise.
+    pub fn belongs(&self, who: Key) -> bool {
+        let may_edit = |view: View| view.require(who, Role::Editor).is_ok();
+        may_edit(self.world.dossier().now())
+            || self.is_held_by(who) && may_edit(self.world.seen(self.world.view(who)))
     }
 
     /// Whether `host` holds the dossier and has heard that `guest` was given a seat in it.

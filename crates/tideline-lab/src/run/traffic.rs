@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Char, Key, Role};
+use tideline_core::{Char, Key};
 
 use super::{
     Run,
@@ -109,13 +109,6 @@ impl Run<'_> {
 }
 
 impl Case {
-    /// Whether someone may edit, or has yet to hear otherwise.
-    fn belongs(&self, who: Key) -> bool {
-        let may_edit = |view: tideline_core::View| view.require(who, Role::Editor).is_ok();
-        may_edit(self.world.dossier().now())
-            || self.is_held_by(who) && may_edit(self.world.seen(self.world.view(who)))
-    }
-
     /// A character that `who` holds and that is in no token, so that typing after it splits none.
     fn place_to_type(&self, who: Key, random: &mut impl Rng) -> Option<Landmark> {
         let (graph, root) = (self.world.graph(), self.world.root());

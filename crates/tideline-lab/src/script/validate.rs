@@ -121,7 +121,6 @@ impl Scope {
     }
 
     fn admit_type(&mut self, Type { dossier, by, mark, at, inside, base }: &Type) -> Result<()> {
-        ensure!(at.is_none() || inside.is_none(), "a token goes `at` a place or `inside` a mark");
         at_most(1.0, [("at", *at)])?;
         self.cast(dossier, [by])?;
         self.require(&Kind::mark(dossier), inside)?;

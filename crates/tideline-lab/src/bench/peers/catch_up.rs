@@ -123,7 +123,8 @@ impl Arguments {
         };
 
         let remotes = pair.remotes()?;
-        let [ours, theirs] = on_both(|side| remotes[side].rounds(dossier))?;
+        let [ours, theirs] =
+            on_both(|side| remotes[side].rounds(dossier, &[remotes[1 - side].key]))?;
         let cost = Some(Cost { bytes: pair.sent_bytes()? - sent_before, rounds: ours.max(theirs) });
         if typing.is_some() {
             collect_typing(pair, world, finish.keystrokes.len())?;

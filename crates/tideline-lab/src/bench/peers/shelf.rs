@@ -102,7 +102,7 @@ pub fn idle(arguments: &IdleArguments) -> Result<()> {
     let process_id = pair.process(HERE)?.id();
     let just_started = memory(process_id)?;
     let remotes = pair.remotes()?;
-    on_both(|side| remotes[side].roam(&remotes))?;
+    on_both(|side| remotes[side].introduce(&remotes).and_then(|()| remotes[side].roam()))?;
     remotes[HERE].sync(volumes[0].id, &remotes[THERE])?;
     thread::sleep(Duration::from_secs(arguments.settle_s));
 
