@@ -25,6 +25,8 @@ pub struct Outcome {
     bytes: u64,
     rounds: u64,
     why: String,
+    /// From the pause in traffic until the peers were last looked at, which includes the looking.
+    settle_seconds: f64,
     /// The longest that a watched keystroke took to reach another peer.
     #[serde(skip_serializing_if = "Option::is_none")]
     live_seconds: Option<f64>,
@@ -124,6 +126,7 @@ impl Run<'_> {
         loop {
             for trial in trials.iter_mut().filter(|trial| is_unsettled(trial)) {
                 trial.finding = Some(self.examine(trial.check));
+                trial.outcome.settle_seconds = seconds(began.elapsed());
             }
             if !trials.iter().any(is_unsettled) || began.elapsed() + POLL > SETTLING {
                 return;

@@ -1,6 +1,6 @@
 //! What an attacker holds, and what it works out once, before the first item.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
@@ -109,16 +109,22 @@ impl Armoury {
             permissions
                 .filter(|&op| self.base.contains(graph, op) && !self.footing.basis.contains(&op)),
         );
-        let mut variants = Vec::new();
-        for variant in 0..grind.max(1) {
-            let mut footing = self.footing.clone();
-            let extra = if variant == 0 { 0 } else { dice.random_range(1..=8) };
+        // Working out what a revocation links walks the whole history, so that is done once.
+        let mut author = self.dossier.author_on(self.footing.clone(), &self.signer, 0);
+        let plain = author.deed(&deed)?;
+        let after = author.graph().piece(plain).after().to_vec();
+        let (mut lowest_id, mut lowest) = (author.graph().id(plain), self.footing.clone());
+        drop(author);
+        for _ in 1..grind {
+            let (mut footing, mut draft) = (self.footing.clone(), self.dossier.draft());
+            let extra = dice.random_range(1..=8);
             footing.basis.extend(needless.choose_multiple(&mut dice, extra));
-            let mut author = self.dossier.author_on(footing.clone(), &self.signer, 0);
-            let op = author.deed(&deed)?;
-            variants.push((author.graph().id(op), footing));
+            let Footing { last_permission: prev, basis, .. } = &footing;
+            let op = draft.deed(self.signer.key(), *prev, basis, &after, &deed)?;
+            if draft.graph().id(op) < lowest_id {
+                (lowest_id, lowest) = (draft.graph().id(op), footing);
+            }
         }
-        let (_, lowest) = variants.into_iter().min_by_key(|(id, _)| *id).context("no variant")?;
         let mut author = self.dossier.author_on(lowest, &self.signer, 0);
         let op = author.deed(&deed)?;
         author.seal()?.commit();
