@@ -146,18 +146,18 @@ impl<'a> Draft<'a> {
     ) -> Result<Op, Refusal> {
         require(!text.is_empty(), "an insertion must insert something")?;
         let mut edit = Edit::Insert { anchor, text: String::new() };
-        let mut keystrokes = text.chars().enumerate();
-        while let Some((index, char)) = keystrokes.next() {
-            if let Edit::Insert { text, .. } = &mut edit {
-                text.clear();
-                text.push(char);
-            }
+        for (index, (start, char)) in text.char_indices().enumerate() {
+            edit.retype(char);
             let end = self.graph().end();
             let op = self.edit_with_id(links, &edit, ids.map(|ids| OpId(ids[index])))?;
-            if let Some(ids) = ids.filter(|_| op == end) {
-                // What follows a new operation is new too, and there is nothing to hash.
-                let graph = &mut self.dossier.graph;
-                graph.continue_typing(keystrokes.map(|(_, char)| char), &ids[index + 1..]);
+            if op == end {
+                // What follows a new keystroke is new too, and as well formed.
+                let (graph, rest) = (&mut self.dossier.graph, &text[start + char.len_utf8()..]);
+                let ids = match ids {
+                    Some(ids) => &ids[index + 1..],
+                    None => &graph.typing_ids(links.author, rest, &mut self.scratch),
+                };
+                graph.continue_typing(rest.chars(), ids);
                 return Ok(Op(graph.end().0 - 1));
             }
             if let Edit::Insert { anchor, .. } = &mut edit {

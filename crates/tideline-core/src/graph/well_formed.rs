@@ -2,8 +2,8 @@
 
 use super::{Effect, Graph, Place};
 use crate::{
-    Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Setting, Side, codec::Put, error::require,
-    limits, operation::LinkWriter,
+    Anchor, Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Setting, Side, codec::Put,
+    error::require, limits, operation::LinkWriter,
 };
 
 /// Writes links as ids, which makes the canonical encoding.
@@ -19,6 +19,37 @@ impl LinkWriter for ById<'_> {
         self.op(op, out);
         out.put_number(char - chars.start);
     }
+}
+
+/// Writes every link as one to this operation, or to the one character that it made.
+struct AllTo(OpId);
+
+impl LinkWriter for AllTo {
+    fn op(&mut self, _: Op, out: &mut Vec<u8>) {
+        out.put(&self.0.0);
+    }
+
+    fn char(&mut self, _: Char, out: &mut Vec<u8>) {
+        out.put(&self.0.0);
+        out.put_number(0);
+    }
+}
+
+/// The canonical encoding of an edit, in place of whatever `out` held.
+fn encode_edit(
+    place: &Place,
+    after: Option<Digest>,
+    edit: &Edit,
+    links: &mut impl LinkWriter,
+    out: &mut Vec<u8>,
+) {
+    out.clear();
+    out.put_byte(Log::Edits as u8);
+    out.put(&place.author.0);
+    out.put_option(place.prev, |op, out| links.op(op, out));
+    out.put_list(place.claims, |&op, out| links.op(op, out));
+    out.put_option(after, |digest, out| out.put(&digest.0));
+    edit.encode(links, out);
 }
 
 /// Collects links instead of writing them.
@@ -43,15 +74,29 @@ impl Graph {
         edit: &Edit,
         scratch: &mut Vec<u8>,
     ) -> OpId {
-        let mut links = ById(self);
-        scratch.clear();
-        scratch.put_byte(Log::Edits as u8);
-        scratch.put(&place.author.0);
-        scratch.put_option(place.prev, |op, out| links.op(op, out));
-        scratch.put_list(place.claims, |&op, out| links.op(op, out));
-        scratch.put_option(after, |digest, out| out.put(&digest.0));
-        edit.encode(&mut links, scratch);
+        encode_edit(place, after, edit, &mut ById(self), scratch);
         OpId::of(self.ledger.dossier(), scratch)
+    }
+
+    /// The ids of keystrokes that continue the last operation, itself a keystroke of typing. This is
+    /// most of the hashing that a peer ever does, and each links only the one before.
+    pub(crate) fn typing_ids(
+        &self,
+        author: Key,
+        text: &str,
+        scratch: &mut Vec<u8>,
+    ) -> Vec<[u8; 32]> {
+        let last = Op(self.end().0 - 1);
+        let (place, mut links) =
+            (Place { author, prev: Some(last), claims: &[] }, AllTo(self.id(last)));
+        let mut edit = Edit::Insert { anchor: Anchor::after(0), text: String::new() };
+        let next_id = |char| {
+            edit.retype(char);
+            encode_edit(&place, None, &edit, &mut links, scratch);
+            links.0 = OpId::of(self.ledger.dossier(), scratch);
+            links.0.0
+        };
+        text.chars().map(next_id).collect()
     }
 
     /// The digest of a set of links, unless it is empty.

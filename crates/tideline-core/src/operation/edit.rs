@@ -195,6 +195,14 @@ impl Edit {
         })
     }
 
+    /// Makes an insertion insert this one character instead, with no allocation.
+    pub(crate) fn retype(&mut self, char: char) {
+        if let Self::Insert { text, .. } = self {
+            text.clear();
+            text.push(char);
+        }
+    }
+
     /// The text that it carries, with the limit on that and a word for it.
     pub(crate) fn text(&self) -> Option<(&str, usize, &'static str)> {
         match self {
