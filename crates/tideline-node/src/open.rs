@@ -13,6 +13,7 @@ use crate::{Error, Peer, Summary, disk::LogDisk, limits, outlet::Outlet};
 const INCOMPLETE: &str = "incomplete";
 
 const SNAPSHOT: &str = "snapshot";
+const SHARED: &str = "shared";
 
 /// Something that happened to a dossier.
 #[derive(Clone, Debug)]
@@ -76,7 +77,13 @@ impl OpenDossier {
         }
         let snapshot_covers = loader.restored();
         let is_complete = records.get(INCOMPLETE)?.is_none();
-        let replica = Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
+        let mut replica =
+            Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
+        if let Some(Ok(shared)) = records.get(SHARED).ok().flatten().map(TryFrom::try_from) {
+            replica.recall_shared(Op(u32::from_le_bytes(shared)));
+            // After a crash it would be stale, and no hint is better than one that resends days.
+            _ = records.put(SHARED, &[], Durability::Cache);
+        }
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &[], Durability::Durable)?;
         }
@@ -202,6 +209,15 @@ impl OpenDossier {
         self.replica.list_changes(self.events.receiver_count() > 0);
         if is_outdated {
             self.peer.set_summary(self.summary());
+        }
+    }
+
+    /// Saves what makes the next load and the next sync quicker. A failure costs only that.
+    pub(crate) fn save_caches(&mut self) {
+        let records = self.peer.home().dossier_records(&self.dossier().id().0);
+        _ = records.put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
+        if self.needs_snapshot() {
+            self.take_snapshot()();
         }
     }
 

@@ -243,12 +243,11 @@ impl OpenDossier {
         let (peer, summary) = (self.peer.clone(), self.summary());
         std::mem::take(&mut self.outlets).values().for_each(|outlet| outlet.close());
         let has_log = peer.home().log_path(&summary.id.0).exists();
-        if !has_log {
+        if has_log {
+            self.save_caches();
+        } else {
             // A first copy that never began leaves nothing behind.
             _ = self.forget_incompleteness();
-        }
-        if self.needs_snapshot() {
-            self.take_snapshot()();
         }
         drop(self);
         if has_log && let Err(error) = summary.save(peer.home()) {

@@ -1,6 +1,6 @@
 //! A replica's side of its streams. Inputs are `handle_*`, outputs are `poll_*`, time is an argument.
 
-use tideline_core::{Key, Pen, Refusal, VerifiedPack};
+use tideline_core::{Key, Op, Pen, Refusal, VerifiedPack};
 
 use crate::{
     Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
@@ -34,6 +34,7 @@ impl<D: Disk> Replica<D> {
         let mut session =
             Session::new(peer, self.access(peer, is_source), opening, round_trip, now);
         session.is_source = is_source;
+        self.shared = self.shared();
         self.sessions.remove(&peer);
         let graph = self.dossier.graph();
         match opening {
@@ -46,6 +47,9 @@ impl<D: Disk> Replica<D> {
                     opening == Opening::Requested || !self.sessions.values().any(is_needless);
                 session.say(self.hello_to(session.access));
                 session.open_epoch(graph, pull, now);
+                if pull {
+                    session.send_early(graph, &self.essentials, self.shared);
+                }
             }
         }
         self.sessions.insert(peer, session);
@@ -53,8 +57,23 @@ impl<D: Disk> Replica<D> {
 
     /// Ends a session. What it had waiting for ancestors stays with the peer.
     pub fn detach(&mut self, peer: Key, now: Millis) {
+        self.shared = self.shared();
         self.sessions.remove(&peer);
         self.pull_news(now);
+    }
+
+    /// Every operation before this one has been seen held by another member. It is only a hint, of
+    /// what to send first, which a host may keep for [`Replica::recall_shared`].
+    pub fn shared(&self) -> Op {
+        let members = self.sessions.values().filter(|session| session.access == Access::Member);
+        members
+            .map(|session| session.first_lacking(self.dossier.graph()))
+            .fold(self.shared, Op::max)
+    }
+
+    /// Takes up a hint from before the dossier was last closed.
+    pub fn recall_shared(&mut self, shared: Op) {
+        self.shared = shared.min(self.dossier.graph().end());
     }
 
     /// Compares tips with a peer afresh, so that [`Progress::is_caught_up`] speaks of the present.

@@ -64,6 +64,9 @@ pub(crate) const SERVED_LEAST_OPERATIONS: u64 = 1_000_000;
 /// After this many authors' excluded work is declined, a session offers no more of anyone's.
 pub(crate) const DECLINED_AUTHORS: usize = 4;
 
+/// The most operations that are sent on the guess that the receiver lacks them.
+pub(crate) const EARLY_OPERATIONS: u32 = 65_536;
+
 /// How long a sender waits after a refusal that time will cure.
 pub(crate) const RETRY_SOON: Millis = 1000;
 /// How long after one that only a person can.

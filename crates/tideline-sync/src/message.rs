@@ -113,6 +113,9 @@ pub enum Message {
 }
 
 impl Message {
+    /// The epoch of a pack that was sent on a guess, before the receiver's tips were known.
+    pub const EARLY: u32 = u32::MAX;
+
     /// The frame.
     pub fn encode(&self) -> Vec<u8> {
         let mut frame = Vec::new();

@@ -75,6 +75,8 @@ pub struct Replica<D> {
     pub(crate) outlook: Outlook,
 
     pub(crate) sessions: BTreeMap<Key, Session>,
+    /// See [`Replica::shared`].
+    pub(crate) shared: Op,
     pub(crate) accounts: BTreeMap<Option<Key>, Account>,
     imported: Pen,
     pub(crate) events: VecDeque<Event>,
@@ -89,6 +91,7 @@ impl<D: Disk> Replica<D> {
             me,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
+            shared: dossier.graph().end(),
             essentials: dossier.now().essentials(),
             digest: dossier.now().essentials_digest(),
             lineage: Lineage::of(dossier.graph().ledger(), dossier.roster()),
@@ -246,7 +249,7 @@ impl<D: Disk> Replica<D> {
     /// Declares the copy complete: the user made the dossier, or brought all of it in a bundle.
     pub fn complete(&mut self) {
         if !self.is_complete && !self.dossier.graph().ledger().is_empty() {
-            self.is_complete = true;
+            (self.is_complete, self.shared) = (true, self.dossier.graph().end());
             self.events.push_back(Event::Completed);
         }
     }

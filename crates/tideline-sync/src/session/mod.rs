@@ -1,5 +1,6 @@
 //! One peer's stream about one dossier. `hear` takes messages in, and `send` gives them out.
 
+mod early;
 mod hear;
 mod knowledge;
 mod send;
@@ -63,6 +64,7 @@ struct Epoch {
     number: u32,
     knowledge: Knowledge,
     has_their_tips: bool,
+    guess: Option<early::Guess>,
     /// What they have asked for, or should get without asking.
     requested: Cut,
     /// What they know us to hold.

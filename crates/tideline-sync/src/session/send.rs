@@ -31,6 +31,7 @@ impl Session {
         } else if let Some(notices) = self.notices(replica) {
             return Some((notices, 0));
         }
+        self.settle_guess(graph);
         let owes = self.paused_until.is_none() && self.owes(replica);
         let pack = if owes && replica.may_serve { self.next_pack(replica) } else { None };
         let is_held_back = owes && !replica.may_serve;

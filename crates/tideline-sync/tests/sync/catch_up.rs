@@ -57,6 +57,29 @@ fn a_difference_both_ways_is_settled_in_one_request_each_with_nothing_sent_twice
 }
 
 #[test]
+fn offline_work_arrives_with_the_first_flight() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.type_keys("bob", 'b', 700)?;
+    office.connect("bob", "ann")?;
+    let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+    assert!(took <= ROUND_TRIP / 2 + 5, "{took} ms");
+    Ok(())
+}
+
+#[test]
+fn offline_work_sent_to_a_peer_who_lacks_its_past_costs_no_further_request() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.write("cy", "unseen by ann")?;
+    office.sync("bob", "cy")?;
+    office.type_keys("bob", 'b', 700)?;
+    office.connect("bob", "ann")?;
+    let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+    assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
+    assert_eq!((office.progress("ann", "bob").rounds, office.peer("ann").replica.held()), (1, 0));
+    Ok(())
+}
+
+#[test]
 fn a_forks_root_is_found_without_sending_the_whole_log_again() -> Result<()> {
     for (lost, rewritten) in [(300, 200), (200, 300), (250, 250)] {
         let mut office = Office::of_editors(&["bob"])?;

@@ -35,6 +35,9 @@ impl Office {
         let mut office = Self { fleet: Fleet::new(founder) };
         people.iter().try_for_each(|&(name, role)| office.grant("ann", name, role))?;
         people.iter().for_each(|(name, _)| office.start(name, office.peer("ann").home()));
+        // Had they fetched their copies from her, she would know that they hold them.
+        let ann = &mut office.fleet.laptop(key("ann"))?.replica;
+        ann.recall_shared(ann.dossier().graph().end());
         Ok(office)
     }
 
