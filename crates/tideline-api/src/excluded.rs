@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, ops::Range};
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Key, Op, Role, graph::Effect};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Answer, Kind, Person, Problem, Service, lookup,
@@ -54,6 +54,14 @@ pub struct Passage {
     pub grounds: Vec<Ground>,
 }
 
+/// Each author's passages take a walk through all the text, which a caller in a hurry can forgo.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Whose {
+    /// The key of the one person whose passages are wanted.
+    by: Option<String>,
+}
+
 /// Which passages to restore. With neither field, all of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -73,12 +81,14 @@ pub struct Restored {
 
 /// The excluded work, in its context and with the reasons.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/excluded",
-    responses((status = OK, body = Excluded)))]
+    params(("dossier" = String, Path), Whose), responses((status = OK, body = Excluded)))]
 pub(crate) async fn excluded(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(Whose { by }): Query<Whose>,
 ) -> Answer<Excluded> {
-    service.with(&dossier, |desk| Ok(Json(survey(desk.dossier())))).await
+    let by = by.as_deref().map(lookup::key).transpose()?;
+    service.with(&dossier, move |desk| Ok(Json(survey(desk.dossier(), by)))).await
 }
 
 /// Signs excluded passages as one's own work.
@@ -128,14 +138,15 @@ fn authors(dossier: &Dossier) -> impl Iterator<Item = Key> {
     BTreeSet::from_iter(dossier.graph().branches().map(|(_, branch)| branch.author)).into_iter()
 }
 
-fn survey(dossier: &Dossier) -> Excluded {
+fn survey(dossier: &Dossier, by: Option<Key>) -> Excluded {
     let (view, graph) = (dossier.now(), dossier.graph());
     let permissions = view.ledger().entries().map(|entry| graph.op_of(entry));
     let edits = authors(dossier).flat_map(|author| view.excluded_edits(author)).filter(|piece| {
         matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
     });
     let others = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
-    let passages = authors(dossier).flat_map(|author| dossier.excluded_passages(author));
+    let wanted = authors(dossier).filter(|&author| by.is_none_or(|by| by == author));
+    let passages = wanted.flat_map(|author| dossier.excluded_passages(author));
     Excluded {
         operations: view.excluded_count(),
         passages: passages.map(|passage| in_context(dossier, &passage)).collect(),

@@ -16,6 +16,7 @@ mod consequences;
 mod dismissal;
 mod documents;
 mod dossiers;
+mod editor;
 mod excluded;
 mod guard;
 mod log;

@@ -21,8 +21,9 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    Access, Kind, Problem, Service, acts, changes, dismissal, documents, dossiers, excluded, guard,
-    log, metrics, network, people, problem, service, status, transfer, verify, why,
+    Access, Kind, Problem, Service, acts, changes, dismissal, documents, dossiers, editor,
+    excluded, guard, log, metrics, network, people, problem, service, status, transfer, verify,
+    why,
 };
 
 /// Room for a bundle of the largest dossier, many times over.
@@ -73,6 +74,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(network::progress))
         .routes(routes!(network::contacts, network::steer))
         .routes(routes!(metrics::metrics))
+        .merge(editor::routes())
 }
 
 /// The API with no guard on it, for a caller in the same process.
@@ -144,6 +146,7 @@ impl Server {
         let guarded = router(service)
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(describe))
+            .merge(editor::pages())
             .layer(from_fn_with_state(access, guard::refuse_foreigners));
         // Without it an answer is merely slower.
         let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));

@@ -79,8 +79,9 @@ pub mod rule;
 mod text;
 
 pub use dossier::{
-    Act, ActError, Author, Batch, Deed, Document, Dossier, Draft, Footing, LinkSet, Links, Load,
-    Passage, Preview, Reason, Remark, Restoration, Restore, Splice, Thread, Update, View,
+    Act, ActError, Author, Batch, Deed, Difference, Document, Dossier, Draft, Footing, LinkSet,
+    Links, Load, Passage, Preview, Reason, Remark, Restoration, Restore, Splice, Thread, Update,
+    View,
 };
 pub use error::{Malformed, Refusal};
 pub use operation::{

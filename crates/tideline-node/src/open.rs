@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, rule::Roster};
-use tideline_store::Durability;
+use tideline_core::{
+    Act, Author, Dossier, Key, OpId, Preview, Refusal, Update, graph::Cut, rule::Roster,
+};
+use tideline_store::{Durability, Records};
 use tideline_sync::{Flood, Loader, Progress, Replica};
 use tokio::sync::broadcast;
 
@@ -164,9 +166,14 @@ impl OpenDossier {
         }
     }
 
-    /// The connected peers that are known to hold an operation.
-    pub fn holders(&self, op: Op) -> impl Iterator<Item = Key> {
-        self.replica.holders(op)
+    /// What each connected peer is known to hold.
+    pub fn holdings(&self) -> impl Iterator<Item = (Key, &Cut)> {
+        self.replica.holdings()
+    }
+
+    /// The small records that are kept beside the dossier's log.
+    pub fn records(&self) -> Records {
+        self.peer.home().dossier_records(&self.dossier().id().0)
     }
 
     /// Everything that happens from now on, with the changes to text. The dossier stays open for as
@@ -240,6 +247,6 @@ impl OpenDossier {
     }
 
     pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {
-        self.peer.home().dossier_records(&self.dossier().id().0).remove(INCOMPLETE)
+        self.records().remove(INCOMPLETE)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tideline_core::{
-    Act, Author, Batch, Digest, Dossier, Key, Log, Op, Pack, Pen, Preview, Refusal, Signer, Update,
+    Act, Author, Batch, Digest, Dossier, Key, Log, Pack, Pen, Preview, Refusal, Signer, Update,
     VerifiedPack, graph::Cut, rule::Roster,
 };
 
@@ -370,12 +370,9 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// The connected peers that are known to hold an operation.
-    pub fn holders(&self, op: Op) -> impl Iterator<Item = Key> {
-        self.sessions
-            .values()
-            .filter(move |session| session.holds(self.dossier.graph(), op))
-            .map(|session| session.peer)
+    /// What each connected peer is known to hold.
+    pub fn holdings(&self) -> impl Iterator<Item = (Key, &Cut)> {
+        self.sessions.values().map(|session| (session.peer, session.holdings()))
     }
 }
 

@@ -358,8 +358,8 @@ impl Session {
         self.epoch.we_pulled && self.epoch.we_declined.is_none()
     }
 
-    pub fn holds(&self, graph: &Graph, op: Op) -> bool {
-        self.epoch.knowledge.confirmed.contains(graph, op)
+    pub fn holdings(&self) -> &Cut {
+        &self.epoch.knowledge.confirmed
     }
 
     pub fn progress(&self, graph: &Graph, essentials: Digest) -> Progress {

@@ -1,0 +1,133 @@
+//! Comments on stretches of text, with replies.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{self as core, Dossier, Edit, Role, Setting, View};
+use utoipa::ToSchema;
+
+use super::{claimed_at_s, find_document, position_after, view_after};
+use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk};
+
+const QUOTE_CHARS: u32 = 160;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Thread {
+    id: String,
+    /// The id of its document.
+    document: String,
+    at: u32,
+    /// The start of what is left of the text commented on.
+    quote: String,
+    resolved: bool,
+    remarks: Vec<Remark>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Remark {
+    author: Person,
+    text: String,
+    claimed_at_s: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Commentary {
+    /// The positions are in the text as it was after so many `operations`.
+    Comment {
+        document: String,
+        operations: u32,
+        from: u32,
+        to: u32,
+        text: String,
+    },
+    Reply {
+        thread: String,
+        text: String,
+    },
+    Resolve {
+        thread: String,
+        resolved: bool,
+    },
+}
+
+/// The comments of every document.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/comments",
+    responses((status = OK, body = Vec<Thread>)))]
+pub(super) async fn threads(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Vec<Thread>> {
+    let list = |dossier: &Dossier| {
+        dossier.now().threads().iter().map(|thread| describe(dossier, thread)).collect()
+    };
+    service.with(&dossier, move |desk| Ok(Json(list(desk.dossier())))).await
+}
+
+/// Comments, replies, resolves or reopens.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/comments",
+    request_body = Commentary, responses((status = OK, body = Signed)))]
+pub(super) async fn remark(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Commentary>,
+) -> Answer<Signed> {
+    let carry_out = move |desk: &mut Desk| {
+        desk.require(Role::Editor)?;
+        let edit = request.plan(desk.dossier())?;
+        let op = desk.sign(|author| author.edit(&edit))?;
+        Ok(Json(desk.signed(op)))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+impl Commentary {
+    fn plan(self, dossier: &Dossier) -> Result<Edit, Problem> {
+        let view = dossier.now();
+        Ok(match self {
+            Self::Comment { document, operations, from, to, text } => {
+                let (root, then) =
+                    (find_document(&view, &document)?.root, view_after(dossier, operations));
+                let chars = then.shown_chars(root).flatten();
+                let mut chars = chars.take(to as usize).skip(from as usize);
+                let nothing = || Kind::Invalid.because("nothing is selected", "select some text");
+                let first = chars.next().ok_or_else(nothing)?;
+                Edit::Comment { first, last: chars.last().unwrap_or(first), text }
+            }
+            Self::Reply { thread, text } => {
+                let thread = find_thread(&view, &thread)?;
+                Edit::Reply { to: thread.remarks.last().map_or(thread.op, |last| last.op), text }
+            }
+            Self::Resolve { thread, resolved } => {
+                view.set(Setting::Resolved(find_thread(&view, &thread)?.op, resolved))
+            }
+        })
+    }
+}
+
+fn find_thread<'a>(view: &View<'a>, id: &str) -> Result<core::Thread<'a>, Problem> {
+    let thread = view.threads().into_iter().find(|it| view.graph().id(it.op).to_string() == id);
+    thread.ok_or_else(|| Kind::NotFound.because("that comment is excluded", "start a new one"))
+}
+
+fn describe(dossier: &Dossier, thread: &core::Thread) -> Thread {
+    let (view, graph) = (dossier.now(), dossier.graph());
+    let (root, at) = (dossier.root_of(thread.first), dossier.position_of(thread.first));
+    let positions = at..position_after(dossier, thread.last).min(at + QUOTE_CHARS);
+    let quoted = positions.map_while(|position| dossier.char_at(root, position));
+    let remark = |remark: &core::Remark| Remark {
+        author: Person::of(&view, remark.author),
+        text: remark.text.into(),
+        claimed_at_s: claimed_at_s(graph, remark.op),
+    };
+    Thread {
+        id: graph.id(thread.op).to_string(),
+        document: graph.id(thread.document).to_string(),
+        at,
+        quote: quoted.flat_map(|char| graph.chars(char..char + 1)).collect(),
+        resolved: thread.resolved,
+        remarks: thread.remarks.iter().map(remark).collect(),
+    }
+}

@@ -1,0 +1,92 @@
+//! Making, renaming and deleting documents.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::Deserialize;
+use tideline_core::{Anchor, Op, Role, Setting, View};
+use utoipa::ToSchema;
+
+use super::find_document;
+use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk};
+
+/// A change to the list of documents, which are given by id.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Filing {
+    /// Answers with the new document's id. It never replaces one that exists.
+    Make {
+        name: String,
+        text: String,
+    },
+    Rename {
+        document: String,
+        name: String,
+    },
+    /// Takes it off the list. Its history stays.
+    Delete {
+        document: String,
+    },
+    /// Puts a deleted one back.
+    Recover {
+        document: String,
+    },
+}
+
+/// Changes the list of documents.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/filing",
+    request_body = Filing, responses((status = OK, body = Signed)))]
+pub(super) async fn file(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Filing>,
+) -> Answer<Signed> {
+    let carry_out = move |desk: &mut Desk| {
+        desk.require(Role::Editor)?;
+        let op = request.sign(desk)?;
+        Ok(Json(desk.signed(op)))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+impl Filing {
+    fn sign(self, desk: &mut Desk) -> Result<Op, Problem> {
+        let view = desk.dossier().now();
+        let setting = match self {
+            Self::Make { name, text } => {
+                require_free(&view, &name)?;
+                return make(desk, &name, &text);
+            }
+            Self::Rename { document, name } => {
+                require_free(&view, &name)?;
+                Setting::DocumentName(find_document(&view, &document)?.op, name)
+            }
+            Self::Delete { document } => {
+                Setting::DocumentDeleted(find_document(&view, &document)?.op, true)
+            }
+            Self::Recover { document } => {
+                Setting::DocumentDeleted(lookup::operation(view.graph(), &document)?, false)
+            }
+        };
+        let edit = view.set(setting);
+        desk.sign(|author| author.edit(&edit))
+    }
+}
+
+fn make(desk: &mut Desk, name: &str, text: &str) -> Result<Op, Problem> {
+    desk.sign(|author| {
+        let root = author.new_document(name)?;
+        if !text.is_empty() {
+            author.insert(Anchor::after(root), text)?;
+        }
+        Ok(author.graph().origin(root).0)
+    })
+}
+
+fn require_free(view: &View, name: &str) -> Result<(), Problem> {
+    lookup::new_name(name)?;
+    let cause = format!("there is already a document called {name:?}");
+    view.document(name)
+        .map_or(Ok(()), |_| Err(Kind::Conflict.because(cause, "choose another name")))
+}

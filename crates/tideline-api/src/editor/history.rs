@@ -1,0 +1,189 @@
+//! Earlier versions. A version is a number: what this peer showed when it held that many operations.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::Serialize;
+use tideline_core::{Char, Difference, Dossier, Op, View, graph::Cut};
+use utoipa::ToSchema;
+
+use super::{chars_of, claimed_at_s, find_document, slice, view_after};
+use crate::{Answer, Person, Problem, Service, bundle::Bundle, service::Desk};
+
+const CONTEXT_CHARS: usize = 120;
+/// A comparison lists no more than a person would read.
+const LISTED_RUNS: usize = 2000;
+const LISTED_CHARS: usize = 200_000;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Version {
+    text: String,
+    /// Who signed its last operation.
+    author: Person,
+    /// A time that they claim it is no later than.
+    claimed_at_s: Option<u32>,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct Comparison {
+    /// How many characters only the second version has.
+    added: usize,
+    /// How many only the first has.
+    removed: usize,
+    /// The changes, in groups that are near one another, with some text around each.
+    hunks: Vec<Vec<Run>>,
+    /// Whether there are more changes than those.
+    is_cut_short: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Run {
+    text: String,
+    fate: Fate,
+    /// The key of whoever wrote it, unless it is the same in both.
+    author: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Fate {
+    Same,
+    Added,
+    Removed,
+}
+
+/// One version of a document.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/history/{document}/{version}",
+    responses((status = OK, body = Version)))]
+pub(super) async fn version(
+    State(service): State<Service>,
+    Path((dossier, document, version)): Path<(String, String, u32)>,
+) -> Answer<Version> {
+    let read = move |desk: &mut Desk| {
+        let (dossier, graph) = (desk.dossier(), desk.dossier().graph());
+        let root = find_document(&dossier.now(), &document)?.root;
+        let last = Op(version.clamp(1, graph.end().0) - 1);
+        Ok(Json(Version {
+            text: view_after(dossier, version).text(root),
+            author: Person::of(&dossier.now(), graph.author(last)),
+            claimed_at_s: claimed_at_s(graph, last),
+        }))
+    };
+    service.with(&dossier, read).await
+}
+
+/// How a document changed from one version to another.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/history/{document}/{from}/{to}",
+    responses((status = OK, body = Comparison)))]
+pub(super) async fn comparison(
+    State(service): State<Service>,
+    Path((dossier, document, from, to)): Path<(String, String, u32, u32)>,
+) -> Answer<Comparison> {
+    let read = move |desk: &mut Desk| {
+        let dossier = desk.dossier();
+        let root = find_document(&dossier.now(), &document)?.root;
+        Ok(Json(compare(&view_after(dossier, from), &view_after(dossier, to), root)))
+    };
+    service.with(&dossier, read).await
+}
+
+/// A bundle that `tideline verify` can check by itself: a version and all its history, excluded
+/// work included. Signatures are kept only at intervals, so it runs on to those that cover it.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/evidence/{version}",
+    responses((status = OK, body = [u8], content_type = "application/octet-stream")))]
+pub(super) async fn evidence(
+    State(service): State<Service>,
+    Path((dossier, version)): Path<(String, u32)>,
+) -> Result<Vec<u8>, Problem> {
+    let id = service.find(&dossier).await?;
+    let wanted = service.with(&dossier, move |desk| Ok(provable(desk.dossier(), version))).await?;
+    let (mut packs, mut cuts) = (Vec::new(), (Cut::default(), wanted));
+    // A pack at a time, so that saving and syncing go on meanwhile.
+    loop {
+        let (mut have, wanted) = cuts;
+        let next = move |desk: &mut Desk| {
+            Ok((desk.dossier().graph().next_pack(&mut have, &wanted), (have, wanted)))
+        };
+        let (Some(pack), next_cuts) = service.with(&dossier, next).await? else {
+            return Ok(
+                Bundle { dossier: id, packs: packs.iter().map(Vec::as_slice).collect() }.encode()
+            );
+        };
+        packs.push(pack);
+        cuts = next_cuts;
+    }
+}
+
+fn provable(dossier: &Dossier, version: u32) -> Cut {
+    let (graph, mut history) = (dossier.graph(), Cut::default());
+    let tips = graph.before(Op(version.clamp(1, graph.end().0))).tips(graph);
+    graph.add_provable_history(&mut history, tips);
+    history
+}
+
+fn compare(old: &View, new: &View, root: Char) -> Comparison {
+    let (differences, text) = (old.differences(new, root), chars_of(new, root));
+    let (mut comparison, mut end, mut runs) = (Comparison::default(), None, 0);
+    for difference in &differences {
+        let (at, length) = (difference.at as usize, difference.chars.len());
+        comparison.is_cut_short |=
+            runs >= LISTED_RUNS || comparison.added + comparison.removed >= LISTED_CHARS;
+        *if difference.is_added { &mut comparison.added } else { &mut comparison.removed } +=
+            length;
+        if !comparison.is_cut_short {
+            comparison.bridge(&text, end, at);
+            runs += usize::from(comparison.push(Run::of(new, difference)));
+            end = Some(if difference.is_added { at + length } else { at });
+        }
+    }
+    if let Some(end) = end.filter(|_| !comparison.is_cut_short) {
+        comparison.push(Run::same(&text, end..end + CONTEXT_CHARS));
+    }
+    comparison
+}
+
+impl Comparison {
+    /// Adds the unchanged text up to `at`, starting a new hunk if there is much of it.
+    fn bridge(&mut self, text: &[char], last_end: Option<usize>, at: usize) {
+        if let Some(end) = last_end {
+            if at - end <= 2 * CONTEXT_CHARS {
+                self.push(Run::same(text, end..at));
+                return;
+            }
+            self.push(Run::same(text, end..end + CONTEXT_CHARS));
+        }
+        self.hunks.push(Vec::new());
+        self.push(Run::same(text, at.saturating_sub(CONTEXT_CHARS)..at));
+    }
+
+    /// Says whether that made a run of its own.
+    fn push(&mut self, run: Run) -> bool {
+        let Some(hunk) = self.hunks.last_mut().filter(|_| !run.text.is_empty()) else {
+            return false;
+        };
+        let runs = hunk.len();
+        match hunk.last_mut() {
+            Some(last) if (last.fate, &last.author) == (run.fate, &run.author) => {
+                last.text += &run.text
+            }
+            _ => hunk.push(run),
+        }
+        hunk.len() > runs
+    }
+}
+
+impl Run {
+    fn same(text: &[char], positions: std::ops::Range<usize>) -> Self {
+        Self { text: slice(text, positions), fate: Fate::Same, author: None }
+    }
+
+    fn of(view: &View, difference: &Difference) -> Self {
+        let graph = view.graph();
+        Self {
+            text: graph.chars(difference.chars.clone()).iter().collect(),
+            fate: if difference.is_added { Fate::Added } else { Fate::Removed },
+            author: Some(graph.author(graph.origin(difference.chars.start).0).to_string()),
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! What someone can take with them when they are removed.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+
+use super::find_document;
+use crate::{Answer, Service, service::Desk};
+
+/// The passages of a document that this person wrote and that still show, in reading order.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/own-work/{document}",
+    responses((status = OK, body = Vec<String>)))]
+pub(super) async fn own_work(
+    State(service): State<Service>,
+    Path((dossier, document)): Path<(String, String)>,
+) -> Answer<Vec<String>> {
+    let read = move |desk: &mut Desk| {
+        let (view, graph) = (desk.dossier().now(), desk.dossier().graph());
+        let (mut passages, mut passage) = (Vec::new(), String::new());
+        for char in view.shown_chars(find_document(&view, &document)?.root).flatten() {
+            if graph.author(graph.origin(char).0) == desk.me() {
+                passage.extend(graph.chars(char..char + 1));
+            } else if !passage.is_empty() {
+                passages.push(std::mem::take(&mut passage));
+            }
+        }
+        passages.extend((!passage.is_empty()).then_some(passage));
+        Ok(Json(passages))
+    };
+    service.with(&dossier, read).await
+}

@@ -1,0 +1,85 @@
+//! The permission operations as a small graph, from which the editor draws their history.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::Serialize;
+use tideline_core::{Action, Reason, View, rule::Entry};
+use utoipa::ToSchema;
+
+use super::claimed_at_s;
+use crate::{Answer, Person, Role, Service, service::Desk, why};
+
+/// An attacker can sign any number. The log has the rest.
+const LISTED: usize = 1000;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Deed {
+    id: String,
+    kind: DeedKind,
+    author: Person,
+    /// Whom it, or the motion that it endorses, is about.
+    who: Option<Person>,
+    /// The role that it, or that motion, grants.
+    role: Option<Role>,
+    /// The ids of the permission operations that it follows directly.
+    follows: Vec<String>,
+    stands: bool,
+    /// Whether a quorum of the trustees has endorsed it.
+    is_carried: bool,
+    /// Why it stands, or does not.
+    grounds: Vec<why::Ground>,
+    claimed_at_s: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum DeedKind {
+    Create,
+    Grant,
+    Revoke,
+    Endorse,
+}
+
+/// The last thousand permission operations, ancestors first.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/permissions",
+    responses((status = OK, body = Vec<Deed>)))]
+pub(super) async fn permissions(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Vec<Deed>> {
+    let list = |desk: &mut Desk| {
+        let view = desk.dossier().now();
+        let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(LISTED));
+        Ok(Json(entries.map(|entry| describe(&view, entry)).collect()))
+    };
+    service.with(&dossier, list).await
+}
+
+fn describe(view: &View, entry: Entry) -> Deed {
+    let (ledger, op) = (view.ledger(), view.graph().op_of(entry));
+    let (permission, subject) =
+        (ledger.get(entry), ledger.get(ledger.motion(entry).unwrap_or(entry)));
+    Deed {
+        id: ledger.id(entry).to_string(),
+        kind: match permission.action {
+            Action::Create(_) => DeedKind::Create,
+            Action::Grant { .. } => DeedKind::Grant,
+            Action::Revoke { .. } => DeedKind::Revoke,
+            Action::Endorse { .. } => DeedKind::Endorse,
+        },
+        author: Person::of(view, permission.author),
+        who: subject.who().map(|who| Person::of(view, who)),
+        role: if let Action::Grant { role, .. } = subject.action {
+            Some(role.into())
+        } else {
+            None
+        },
+        follows: permission.links().map(ToString::to_string).collect(),
+        stands: !view.is_excluded(op),
+        is_carried: matches!(view.reason(op), Reason::Carried),
+        grounds: why::grounds(view, op),
+        claimed_at_s: claimed_at_s(view.graph(), op),
+    }
+}

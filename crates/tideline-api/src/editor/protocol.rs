@@ -1,0 +1,96 @@
+//! What an editor and its peer say about one document. Positions count code points.
+//!
+//! 1. The peer is the authority. Every position is in the text as of the last version that it sent.
+//! 2. The editor has one edit in flight, which names that version. If the text has moved on, the
+//!    peer drops the edit in silence: the steps that tell the editor so are already on their way.
+//! 3. On connecting, the editor lists the edits that it never saw confirmed, and the peer finds in
+//!    the graph how many of them were saved. So nothing is lost, and nothing is saved twice.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Char, Op, View, graph::Graph};
+use utoipa::ToSchema;
+
+use super::marks::Marks;
+use crate::Problem;
+
+/// Replaces a stretch of text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub(super) struct Step {
+    pub at: u32,
+    pub delete: u32,
+    pub insert: String,
+}
+
+/// The first so many operations to reach this peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub(super) struct Moment {
+    pub operations: u32,
+    /// The id of the last, which would differ if the home were put back from a backup.
+    last: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub(super) enum Request {
+    /// The first message.
+    Open {
+        /// Names the queue of edits. A later connection with the same name silences this one.
+        writer: String,
+        /// The version that the editor last had, if any.
+        version: Option<Moment>,
+        /// The edits on top of it, each as in [`Request::Edit`].
+        unconfirmed: Vec<Vec<Step>>,
+    },
+    /// One keystroke or command. Its steps are in reading order and do not touch, and the position
+    /// of each is in the text before any of them.
+    Edit { base: u32, steps: Vec<Step> },
+    /// What is on screen, and what is selected.
+    Look { base: u32, from: u32, to: u32, anchor: u32, head: u32 },
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub(super) enum Reply {
+    /// The text at the editor's version, with the first `saved` of its unconfirmed edits. If
+    /// that version is not known here, the present text and no count. [`Reply::Steps`] follows.
+    Opened { text: String, saved: Option<usize> },
+    /// What others did. Each step applies to the result of the one before.
+    Steps { version: Moment, steps: Vec<Step> },
+    /// The edit is durable.
+    Saved { version: Moment },
+    /// The edit is not, and may be tried again.
+    Refused { problem: Problem },
+    /// What to draw over the text.
+    Marks(Marks),
+}
+
+impl Moment {
+    pub fn now(graph: &Graph) -> Self {
+        let operations = graph.end().0;
+        Self { operations, last: graph.id(Op(operations - 1)).to_string() }
+    }
+
+    pub fn is_in(&self, graph: &Graph) -> bool {
+        let last = self.operations.checked_sub(1).and_then(|it| graph.ids().get(it as usize));
+        last.is_some_and(|id| id.to_string() == self.last)
+    }
+}
+
+/// The steps from one version of a document to another, in reading order.
+pub(super) fn steps_between(old: &View, new: &View, root: Char) -> Vec<Step> {
+    let (mut steps, mut end) = (Vec::<Step>::new(), None);
+    for difference in old.differences(new, root) {
+        if end != Some(difference.at) {
+            steps.push(Step { at: difference.at, delete: 0, insert: String::new() });
+        }
+        let (last, length) = (steps.len() - 1, difference.chars.len() as u32);
+        if difference.is_added {
+            steps[last].insert.extend(new.graph().chars(difference.chars));
+            end = Some(difference.at + length);
+        } else {
+            steps[last].delete += length;
+            end = Some(difference.at);
+        }
+    }
+    steps
+}

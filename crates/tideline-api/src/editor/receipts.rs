@@ -1,0 +1,135 @@
+//! Who is known to hold an edit. This decides nothing, and errs toward saying too few.
+//!
+//! Someone holds an edit if their peer said so, or if they signed something that has it in its past.
+//! The second is worked out only for admins: it is their having seen it that an ordinary removal
+//! keeps.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use serde::Serialize;
+use tideline_core::{
+    Key, Log, Op, Role,
+    codec::{Put, Reader},
+    graph::{BranchId, Cut, Graph, Name},
+};
+use tideline_store::{Durability, Records};
+use utoipa::ToSchema;
+
+use crate::service::Desk;
+
+/// What colleagues hold of this person's own edits, so that it is still known when they are away.
+const RECORD: &str = "receipts";
+const SAVE_PAUSE: Duration = Duration::from_secs(1);
+
+/// How far an edit has spread.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+pub(super) struct Reach {
+    /// How many other members are known to hold it.
+    holders: usize,
+    /// How many admins are not. It is provisional until there are none.
+    awaited: usize,
+}
+
+pub(super) struct Receipts {
+    said: BTreeMap<Key, Cut>,
+    built_on: BTreeMap<Key, Cut>,
+    records: Records,
+    saved: (Instant, Vec<u8>),
+}
+
+impl Receipts {
+    pub fn load(desk: &Desk) -> Self {
+        let graph = desk.dossier().graph();
+        let records = desk.open.records();
+        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        let (from, mut said) = (&mut Reader::new(&bytes), BTreeMap::<Key, Cut>::new());
+        while let (Ok(key), Ok(name)) = (Key::decode(from), Name::decode(from)) {
+            graph.locate(&name).inspect(|&op| said.entry(key).or_default().insert(graph, op));
+        }
+        Self { said, built_on: BTreeMap::new(), records, saved: (Instant::now(), bytes) }
+    }
+
+    pub fn update(&mut self, desk: &Desk) {
+        for (key, held) in desk.open.holdings() {
+            self.said.entry(key).or_default().merge(held);
+        }
+        let (graph, members) = (desk.dossier().graph(), desk.dossier().roster().members());
+        for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != desk.me()) {
+            let is_new = !self.built_on.contains_key(&admin);
+            let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(admin, log));
+            let tips = logs.into_iter().flatten().map(|&branch| graph.branch(branch).tip());
+            graph.add_history(self.built_on.entry(admin).or_default(), tips);
+            // A first walk can be of the whole history, and keystrokes wait behind it.
+            if is_new {
+                break;
+            }
+        }
+        if self.saved.0.elapsed() >= SAVE_PAUSE {
+            self.save(graph, desk.me());
+        }
+    }
+
+    fn save(&mut self, graph: &Graph, me: Key) {
+        let mut bytes = Vec::new();
+        for (key, held) in &self.said {
+            let own = graph.branches_of(me, Log::Edits).iter();
+            for last in own.filter_map(|&branch| held.last(graph, branch)) {
+                bytes.put(&key.0);
+                graph.name(last).encode(&mut bytes);
+            }
+        }
+        if bytes != self.saved.1 {
+            // Without it, edits merely look provisional for longer.
+            _ = self.records.put(RECORD, &bytes, Durability::Cache);
+        }
+        self.saved = (Instant::now(), bytes);
+    }
+
+    pub fn reckoner<'a>(&'a self, desk: &'a Desk) -> Reckoner<'a> {
+        let others = desk.dossier().roster().members().filter(|&(key, _)| key != desk.me());
+        let others = others.map(|(key, role)| Colleague {
+            key,
+            is_admin: role == Role::Admin,
+            holds: [self.said.get(&key), self.built_on.get(&key)],
+        });
+        Reckoner { graph: desk.dossier().graph(), others: others.collect(), ends: BTreeMap::new() }
+    }
+}
+
+struct Colleague<'a> {
+    key: Key,
+    is_admin: bool,
+    holds: [Option<&'a Cut>; 2],
+}
+
+/// Works out the reach of many edits at one moment.
+pub(super) struct Reckoner<'a> {
+    graph: &'a Graph,
+    others: Vec<Colleague<'a>>,
+    /// By branch: how much of it each member holds, and each admin, in ascending order.
+    ends: BTreeMap<BranchId, [Vec<u32>; 2]>,
+}
+
+impl Reckoner<'_> {
+    pub fn reach(&mut self, op: Op) -> Reach {
+        let (branch, seq) = self.graph.position(op);
+        let [members, admins] = self.ends.entry(branch).or_insert_with(|| {
+            let author = self.graph.branch(branch).author;
+            let end = |other: &Colleague| {
+                let known = other.holds.iter().flatten().map(|held| held.end(branch)).max();
+                if other.key == author { u32::MAX } else { known.unwrap_or(0) }
+            };
+            [false, true].map(|only_admins| {
+                let people = self.others.iter().filter(|other| other.is_admin || !only_admins);
+                let mut ends = Vec::from_iter(people.map(end));
+                ends.sort_unstable();
+                ends
+            })
+        });
+        let lacking = |ends: &[u32]| ends.partition_point(|&end| end <= seq);
+        Reach { holders: members.len() - lacking(members), awaited: lacking(admins) }
+    }
+}

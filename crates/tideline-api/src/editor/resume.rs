@@ -1,0 +1,129 @@
+//! Which of an editor's unconfirmed edits were saved. The graph is the only record that is sure to
+//! be as durable as the edits themselves, so the answer is read from there.
+
+use tideline_core::{
+    Char, Dossier, Edit, Key, Log, Op,
+    graph::{Cut, Effect},
+};
+
+use super::protocol::{Step, steps_between};
+
+/// How many of `unconfirmed` were saved after `since`, and the version that is those on top of it.
+pub(super) fn recognize(
+    dossier: &Dossier,
+    (me, root): (Key, Char),
+    since: Op,
+    unconfirmed: &[Vec<Step>],
+) -> (usize, Cut) {
+    let (graph, mut saved) = (dossier.graph(), 0);
+    let mut version = graph.before(since);
+    let mut signed = own_ops(dossier, me, since).filter_map(|op| Stroke::of(dossier, root, op));
+    for steps in unconfirmed {
+        let Some(last) = take_edit(&mut signed, steps) else { break };
+        let mut next = version.clone();
+        next.insert(graph, last);
+        // The same key, pressed somewhere else in another window, is not this edit.
+        if saved == 0 {
+            let made = steps_between(&dossier.at(version.clone()), &dossier.at(next.clone()), root);
+            if made.first().map(|step| step.at) != steps.first().map(|step| step.at) {
+                break;
+            }
+        }
+        (saved, version) = (saved + 1, next);
+    }
+    (saved, version)
+}
+
+fn own_ops(dossier: &Dossier, me: Key, since: Op) -> impl Iterator<Item = Op> {
+    let graph = dossier.graph();
+    let pieces = graph.branches_of(me, Log::Edits).iter().flat_map(|&id| {
+        let branch = graph.branch(id);
+        graph.pieces_on(id, branch.end_before(since)..branch.seqs.end)
+    });
+    let mut runs = Vec::from_iter(pieces.map(|piece| piece.first().0..piece.last().0 + 1));
+    runs.sort_unstable_by_key(|run| run.start);
+    runs.into_iter().flatten().map(Op)
+}
+
+/// What one operation did to the document.
+struct Stroke<'a> {
+    op: Op,
+    deleted: usize,
+    inserted: &'a [char],
+}
+
+impl<'a> Stroke<'a> {
+    fn of(dossier: &'a Dossier, root: Char, op: Op) -> Option<Self> {
+        let graph = dossier.graph();
+        let (first, deleted, inserted) = match graph.piece(op).effect() {
+            Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
+                (chars.start, 0, graph.chars(chars))
+            }
+            Effect::Erased { chars, .. } => (chars.start, chars.len(), &[][..]),
+            Effect::Edit(Edit::Delete { ranges }) => {
+                (ranges.first()?.start, ranges.iter().map(|chars| chars.len()).sum(), &[][..])
+            }
+            _ => return None,
+        };
+        (dossier.root_of(first) == root).then_some(Self { op, deleted, inserted })
+    }
+}
+
+/// Consumes the strokes that add up to one edit and returns the last, unless they are another's.
+fn take_edit<'a>(strokes: &mut impl Iterator<Item = Stroke<'a>>, steps: &[Step]) -> Option<Op> {
+    let text = Vec::from_iter(steps.iter().flat_map(|step| step.insert.chars()));
+    let mut to_insert = &text[..];
+    let mut to_delete: usize = steps.iter().map(|step| step.delete as usize).sum();
+    loop {
+        let stroke = strokes.next()?;
+        to_insert = to_insert.strip_prefix(stroke.inserted)?;
+        to_delete = to_delete.checked_sub(stroke.deleted)?;
+        if to_insert.is_empty() && to_delete == 0 {
+            return Some(stroke.op);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Anchor, Charter, Signer};
+
+    use super::*;
+
+    fn edit(at: u32, delete: u32, insert: &str) -> Vec<Step> {
+        vec![Step { at, delete, insert: insert.into() }]
+    }
+
+    /// Signs `signed` on top of "tide", then asks about `unconfirmed`.
+    fn resume(signed: &[Vec<Step>], unconfirmed: &[Vec<Step>]) -> (usize, String) {
+        let ann = Signer::from_seed([1; 32]);
+        let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let mut author = dossier.author(&ann, 0);
+        let root = author.new_document("notes").unwrap();
+        author.insert(Anchor::after(root), "tide").unwrap();
+        let since = author.seal().unwrap().commit().added.end;
+        for step in signed.iter().flatten() {
+            let splice = dossier.splice(root, step.at, step.delete).unwrap();
+            let mut author = dossier.author(&ann, 0);
+            author.replace(&splice, &step.insert).unwrap();
+            author.seal().unwrap().commit();
+        }
+        let (saved, version) = recognize(&dossier, (ann.key(), root), since, unconfirmed);
+        (saved, dossier.at(version).text(root))
+    }
+
+    #[test]
+    fn only_the_edits_that_were_signed_are_recognized() {
+        let typed = [edit(4, 0, "s"), edit(0, 2, "🌊"), edit(4, 0, "s")];
+        for (signed, text) in ["tide", "tides", "🌊des", "🌊dess"].into_iter().enumerate() {
+            assert_eq!(resume(&typed[..signed], &typed), (signed, text.into()));
+        }
+    }
+
+    #[test]
+    fn another_windows_keystroke_is_not_mistaken_for_ours() {
+        for other in [edit(0, 0, "s"), edit(4, 0, "x"), edit(3, 1, "")] {
+            assert_eq!(resume(&[other], &[edit(4, 0, "s")]), (0, "tide".into()));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Someone's latest work in readable pieces, from which to choose the moment that a removal reaches
+//! back to. The choice is of an operation: a thief can claim any time.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::Serialize;
+use tideline_core::{
+    Edit, Key, Log, Op, View,
+    graph::{Effect, Piece},
+};
+use utoipa::ToSchema;
+
+use super::claimed_at_s;
+use crate::{Answer, Service, lookup, service::Desk};
+
+const LISTED: usize = 300;
+const STINT_CHARS: usize = 160;
+/// How far back to look, in operations of one branch.
+const DEPTH: u32 = 50_000;
+
+/// Consecutive edits, up to the end of a sentence.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Stint {
+    /// The id of the first.
+    op: String,
+    /// The start of what they insert.
+    text: String,
+    /// How many characters they delete.
+    deleted: usize,
+    claimed_at_s: Option<u32>,
+}
+
+/// Someone's latest stints that count, newest first.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/stints/{who}",
+    responses((status = OK, body = Vec<Stint>)))]
+pub(super) async fn stints(
+    State(service): State<Service>,
+    Path((dossier, who)): Path<(String, String)>,
+) -> Answer<Vec<Stint>> {
+    let list = move |desk: &mut Desk| {
+        let view = desk.dossier().now();
+        Ok(Json(latest(&view, lookup::person(&view, &who)?)))
+    };
+    service.with(&dossier, list).await
+}
+
+fn latest(view: &View, who: Key) -> Vec<Stint> {
+    let (graph, mut stints) = (view.graph(), Vec::<(Op, String, usize)>::new());
+    for &branch in graph.branches_of(who, Log::Edits) {
+        let (oldest, first) = (graph.branch(branch).seqs.end.saturating_sub(DEPTH), stints.len());
+        for seq in view.counted(branch).flat_map(|seqs| seqs.start.max(oldest)..seqs.end) {
+            let op = graph.branch(branch).op_at(seq);
+            let (inserted, deleted) = work(view, &graph.piece(op));
+            match stints[first..].last_mut() {
+                Some((_, text, total)) if goes_on(text, &inserted) => {
+                    *text += &inserted;
+                    *total += deleted;
+                }
+                _ => stints.push((op, inserted, deleted)),
+            }
+        }
+    }
+    stints.sort_unstable_by_key(|&(op, ..)| std::cmp::Reverse(op));
+    let describe = |(op, text, deleted)| Stint {
+        op: graph.id(op).to_string(),
+        text,
+        deleted,
+        claimed_at_s: claimed_at_s(graph, op),
+    };
+    stints.into_iter().take(LISTED).map(describe).collect()
+}
+
+/// Whether `next` is a keystroke in the sentence that `text` began.
+fn goes_on(text: &str, next: &str) -> bool {
+    let has_ended = text.trim_end().ends_with(['.', '!', '?']) && !next.trim().is_empty();
+    !has_ended && text.len() < STINT_CHARS && next.chars().count() <= 1
+}
+
+fn work(view: &View, piece: &Piece) -> (String, usize) {
+    match piece.effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
+            (view.graph().chars(chars).iter().take(STINT_CHARS).collect(), 0)
+        }
+        Effect::Erased { chars, .. } => (String::new(), chars.len()),
+        Effect::Edit(Edit::Delete { ranges }) => {
+            (String::new(), ranges.iter().map(|chars| chars.len()).sum())
+        }
+        _ => (String::new(), 0),
+    }
+}

@@ -1,0 +1,39 @@
+//! How a document differs between two versions. Characters have identities, so nothing is guessed.
+
+use std::ops::Range;
+
+use super::View;
+use crate::{Char, bits::stretches};
+
+/// Characters that one of two versions shows and the other does not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Difference {
+    /// How many characters the second version shows before them.
+    pub at: u32,
+    /// The characters.
+    pub chars: Range<Char>,
+    /// Whether it is the second version that shows them.
+    pub is_added: bool,
+}
+
+impl View<'_> {
+    /// What turns this version of a document into `other`, in reading order.
+    pub fn differences(&self, other: &View, root: Char) -> Vec<Difference> {
+        let (shown, other_shown) = (self.shown(), other.shown());
+        let (mut differences, mut position) = (Vec::new(), 0);
+        for span in self.all_chars(root) {
+            let [old, new] =
+                [shown, other_shown].map(|bits| bits.window(span.start, span.len() as u32));
+            let first = differences.len();
+            for (bits, is_added) in [(old & !new, false), (new & !old, true)] {
+                differences.extend(stretches(bits, span.start).map(|chars| {
+                    let earlier = new & ((1 << (chars.start - span.start)) - 1);
+                    Difference { at: position + earlier.count_ones(), chars, is_added }
+                }));
+            }
+            differences[first..].sort_unstable_by_key(|difference| difference.chars.start);
+            position += new.count_ones();
+        }
+        differences
+    }
+}

@@ -1,0 +1,216 @@
+// CodeMirror, joined to a writer: local changes go to the peer, and the peer's come here.
+
+import { defaultKeymap, history, historyKeymap, insertNewline } from "@codemirror/commands";
+import {
+  Annotation,
+  type ChangeSet,
+  Compartment,
+  EditorState,
+  type Extension,
+  type Text,
+  Transaction,
+} from "@codemirror/state";
+import { Decoration, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
+import { effect, type Signal, signal } from "@preact/signals";
+import { Problem } from "../peer/client";
+import type { Dossier } from "../peer/dossier";
+import type { Marks, Reach } from "../peer/types";
+import { Outbox } from "../text/outbox";
+import { toPoints, toUnits, wholePoints } from "../text/units";
+import { type Screen, Writer } from "../text/writer";
+import { toggleMark } from "./formatting";
+import { cursors, drawMarks, markUnsaved, spans, threads, unsaved } from "./marks";
+import { reading } from "./reader";
+
+const fromPeer = Annotation.define<true>();
+/** Undo takes back only what was typed here. */
+const notTyped = [fromPeer.of(true), Transaction.addToHistory.of(false)];
+
+export class Editor implements Screen {
+  readonly isOpen = signal(false);
+  /** How far this person's latest edit has got. */
+  readonly latest = signal<Reach | null>(null);
+  /** The keys of the colleagues whose cursors are in the document. */
+  readonly company = signal<string[]>([]);
+  /** The keys of those who wrote what is on screen. */
+  readonly authors = signal<string[]>([]);
+  /** Who wrote the text at the cursor, and the comment on it. */
+  readonly provenance = signal("");
+  readonly thread = signal<string | undefined>(undefined);
+  /** The text that a comment is being written about. */
+  readonly subject = signal<string | null>(null);
+  readonly writer: Writer;
+
+  private view?: EditorView;
+  private stopFollowingRole?: () => void;
+  private subjectRange = { from: 0, to: 0 };
+
+  constructor(
+    private readonly dossier: Dossier,
+    private readonly document: string,
+    outbox: Outbox,
+    private readonly parent: HTMLElement,
+  ) {
+    this.writer = new Writer(dossier.path(`live/${document}`), outbox, this);
+  }
+
+  close() {
+    this.stopFollowingRole?.();
+    this.writer.leave();
+    this.view?.destroy();
+  }
+
+  get text(): string {
+    return this.view?.state.doc.toString() ?? "";
+  }
+
+  /** Selects a stretch that is given in code points. */
+  reveal(at: number, length: number) {
+    if (!this.view) return;
+    const [anchor, head] = [at, at + length].map((points) => toUnits(this.view!.state.doc, points));
+    this.view.dispatch({
+      selection: { anchor, head },
+      effects: EditorView.scrollIntoView(anchor, { y: "center" }),
+    });
+    this.view.focus();
+  }
+
+  /** Goes to a comment: where its mark has moved to, or failing that where it last was. */
+  revealThread(id: string, lastAt: number) {
+    const { state } = this.view!;
+    const mark = state.field(threads.field).iter();
+    while (mark.value && mark.value.spec.id !== id) mark.next();
+    this.reveal(mark.value ? toPoints(state.doc, mark.from) : lastAt, 0);
+  }
+
+  /** Takes the selection, or else the word at the cursor, as the subject of a comment. */
+  beginComment(): boolean {
+    if (!this.view || this.view.state.readOnly) return false;
+    const { state } = this.view;
+    const { main } = state.selection;
+    const { from, to } = main.empty ? (state.wordAt(main.head) ?? main) : main;
+    this.subjectRange = { from, to };
+    this.subject.value = state.sliceDoc(from, to);
+    return true;
+  }
+
+  async comment(text: string) {
+    const settled = this.writer.settledAt([this.subjectRange.from, this.subjectRange.to]);
+    if (!settled)
+      throw new Problem("conflict", "the text is not saved yet", "try again once it is");
+    const [
+      {
+        operations,
+        points: [from, to],
+      },
+      { document },
+    ] = [settled, this];
+    await this.dossier.ask("comments", { comment: { document, operations, from, to, text } });
+    this.endComment();
+  }
+
+  endComment() {
+    this.subject.value = null;
+    this.view?.focus();
+  }
+
+  open(text: Text, leftUnsaved: ChangeSet) {
+    const access = new Compartment();
+    const state = EditorState.create({ doc: text, extensions: [this.extensions(), access.of([])] });
+    const view = (this.view = new EditorView({ state, parent: this.parent }));
+    view.dispatch({ changes: leftUnsaved, annotations: notTyped, filter: false });
+    this.stalled(leftUnsaved);
+    this.stopFollowingRole = effect(() => {
+      const invitation = placeholder("Start writing. # makes a heading, and **stars** make bold.");
+      view.dispatch({
+        effects: access.reconfigure(
+          this.dossier.canEdit.value ? invitation : EditorState.readOnly.of(true),
+        ),
+      });
+    });
+    if (!document.activeElement?.closest("input, textarea, dialog")) view.focus();
+    this.isOpen.value = true;
+  }
+
+  change(changes: ChangeSet) {
+    this.view?.dispatch({ changes, annotations: notTyped, filter: false });
+  }
+
+  mark(marks: Marks, locate: (points: number) => number) {
+    const effects = drawMarks(marks, locate, (key) => this.dossier.person(key));
+    // Redrawing the word that an input method is working on could end its composition.
+    if (!this.view?.composing) this.view?.dispatch({ effects });
+    this.latest.value = marks.latest;
+    setKeys(
+      this.company,
+      marks.cursors.map(({ key }) => key),
+    );
+    setKeys(this.authors, marks.authors);
+  }
+
+  stalled(changes: ChangeSet) {
+    this.view?.dispatch({ effects: markUnsaved(Decoration.none, changes) });
+  }
+
+  settled() {
+    if (!this.view) return;
+    if (this.view.state.field(unsaved.field).size) this.view.dispatch({ effects: unsaved.of([]) });
+    const { anchor, head } = this.view.state.selection.main;
+    const { from } = this.view.visibleRanges[0] ?? this.view.viewport;
+    this.writer.look({ from, to: this.view.viewport.to, anchor, head });
+  }
+
+  private extensions(): Extension {
+    return [
+      reading("Document text"),
+      history(),
+      keymap.of([
+        { key: "Mod-b", run: toggleMark("**") },
+        { key: "Mod-i", run: toggleMark("_"), preventDefault: true },
+        { key: "Mod-Alt-m", run: () => this.beginComment() },
+        { key: "Enter", run: (view) => !view.state.readOnly && insertNewline(view) },
+        ...historyKeymap,
+        ...defaultKeymap,
+      ]),
+      EditorView.contentAttributes.of({ spellcheck: "true" }),
+      EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
+      EditorState.transactionFilter.of((typed) => {
+        const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);
+        return changes ? { changes, selection: typed.selection, scrollIntoView: true } : typed;
+      }),
+      EditorState.transactionExtender.of((typed) =>
+        isTyped(typed) && this.writer.obstacle.peek()
+          ? { effects: markUnsaved(typed.startState.field(unsaved.field), typed.changes) }
+          : null,
+      ),
+      [spans, unsaved, threads, cursors].map((layer) => layer.field),
+      EditorView.updateListener.of((update) => this.follow(update)),
+    ];
+  }
+
+  private follow({
+    transactions,
+    changes,
+    state,
+    selectionSet,
+    viewportChanged,
+    docChanged,
+  }: ViewUpdate) {
+    for (const transaction of transactions.filter(isTyped)) this.writer.edit(transaction.changes);
+    const { from, to } = this.subjectRange;
+    this.subjectRange = { from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) };
+    const { head } = state.selection.main;
+    this.provenance.value = spans.at(state, head)?.spec.attributes.title ?? "";
+    this.thread.value = threads.at(state, head)?.spec.id;
+    if ((selectionSet || viewportChanged) && !docChanged && !this.writer.unsaved.peek())
+      this.settled();
+  }
+}
+
+function setKeys(list: Signal<string[]>, keys: string[]) {
+  if (keys.join() !== list.peek().join()) list.value = keys;
+}
+
+function isTyped(transaction: Transaction): boolean {
+  return transaction.docChanged && !transaction.annotation(fromPeer);
+}

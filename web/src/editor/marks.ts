@@ -1,0 +1,125 @@
+// What is drawn over the text: who wrote it and who holds it, what is unsaved, comments and cursors.
+
+import {
+  type ChangeDesc,
+  type EditorState,
+  type Range,
+  StateEffect,
+  StateField,
+} from "@codemirror/state";
+import { Decoration, type DecorationSet, EditorView, WidgetType } from "@codemirror/view";
+import type { Marks, Person, Reach } from "../peer/types";
+import { count, nameOf, shorten, tint } from "../words";
+
+/** Decorations that move with the text until they are replaced. */
+class Layer {
+  readonly set = StateEffect.define<DecorationSet>();
+  readonly field = StateField.define<DecorationSet>({
+    create: () => Decoration.none,
+    update: (decorations, { changes, effects }) =>
+      effects.findLast((effect) => effect.is(this.set))?.value ?? decorations.map(changes),
+    provide: (field) => EditorView.decorations.from(field),
+  });
+
+  of(ranges: Range<Decoration>[]) {
+    return this.set.of(Decoration.set(ranges, true));
+  }
+
+  /** The first decoration that touches a position. */
+  at(state: EditorState, position: number): Decoration | undefined {
+    let found: Decoration | undefined;
+    state
+      .field(this.field)
+      .between(position, position, (_from, _to, value) => void (found ??= value));
+    return found;
+  }
+}
+
+export const [spans, unsaved, threads, cursors] = [
+  new Layer(),
+  new Layer(),
+  new Layer(),
+  new Layer(),
+];
+
+export function describeReach({ holders, awaited }: Reach): string {
+  const held = holders ? `held by ${count(holders, "colleague")}` : "only on this computer";
+  const admins = awaited === 1 ? "1 more admin has" : `${awaited} more admins have`;
+  return awaited ? `${held} · provisional until ${admins} seen it` : held;
+}
+
+export function drawMarks(
+  marks: Marks,
+  locate: (points: number) => number,
+  person: (key: string) => Person,
+) {
+  const stretch = (from: number, to: number, spec: Parameters<typeof Decoration.mark>[0]) => {
+    const [start, end] = [locate(from), locate(to)];
+    return start < end ? [Decoration.mark(spec).range(start, end)] : [];
+  };
+  let position = marks.from;
+  const written = marks.spans.flatMap(({ length, author, reach }) => {
+    const key = marks.authors[author];
+    const title = `${nameOf(person(key))} wrote this · ${describeReach(reach)}`;
+    const state = !reach.awaited ? "" : reach.holders ? "provisional" : "provisional only-here";
+    return stretch(position, (position += length), {
+      class: `written ${tint(key)} ${state}`,
+      attributes: { title },
+    });
+  });
+  const commented = marks.threads.flatMap(({ id, from, to }) =>
+    stretch(from, to, { class: "commented", id }),
+  );
+  const present = marks.cursors.flatMap(({ key, anchor, head }) => [
+    ...stretch(Math.min(anchor, head), Math.max(anchor, head), { class: `selected ${tint(key)}` }),
+    Decoration.widget({ widget: new Caret(key, nameOf(person(key))), side: -1 }).range(
+      locate(head),
+    ),
+  ]);
+  return [spans.of(written), threads.of(commented), cursors.of(present)];
+}
+
+const unsavedMark = Decoration.mark({ class: "unsaved" });
+
+/** Adds what `changes` inserts to the text that is marked unsaved. */
+export function markUnsaved(before: DecorationSet, changes: ChangeDesc) {
+  let marked = before.map(changes);
+  changes.iterChangedRanges((_from, _to, start, end) => {
+    if (start === end) return;
+    // Joined to its neighbours, so that a page typed offline is one mark and not thousands.
+    let [from, to] = [start, end];
+    marked.between(
+      start,
+      end,
+      (left, right) => void ([from, to] = [Math.min(from, left), Math.max(to, right)]),
+    );
+    marked = marked.update({
+      filterFrom: start,
+      filterTo: end,
+      filter: () => false,
+      add: [unsavedMark.range(from, to)],
+    });
+  });
+  return unsaved.set.of(marked);
+}
+
+class Caret extends WidgetType {
+  constructor(
+    private readonly key: string,
+    private readonly name: string,
+  ) {
+    super();
+  }
+
+  eq(other: Caret) {
+    return other.key === this.key && other.name === this.name;
+  }
+
+  toDOM() {
+    const caret = document.createElement("span");
+    caret.className = `caret ${tint(this.key)}`;
+    caret.dataset.name = shorten(this.name, 24);
+    caret.ariaHidden = "true";
+    return caret;
+  }
+}

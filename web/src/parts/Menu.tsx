@@ -1,0 +1,41 @@
+import { useId } from "preact/hooks";
+
+export type Choice = [label: string, choose: () => void];
+
+/** A button that reveals a few more. The browser closes it on Escape or a click elsewhere. */
+export function Menu({
+  label,
+  description,
+  choices,
+}: {
+  label: string;
+  description?: string;
+  choices: (Choice | false)[];
+}) {
+  const id = useId();
+  function place({ currentTarget }: MouseEvent) {
+    const { top, bottom, right } = (currentTarget as HTMLElement).getBoundingClientRect();
+    const isLow = bottom > innerHeight * 0.6;
+    const [above, below] = isLow
+      ? ["auto", `${innerHeight - top + 4}px`]
+      : [`${bottom + 4}px`, "auto"];
+    document.getElementById(id)!.style.inset = `${above} ${innerWidth - right}px ${below} auto`;
+  }
+  const buttons = choices
+    .filter((choice) => !!choice)
+    .map(([label, choose]) => (
+      <button onClick={() => (document.getElementById(id)!.hidePopover(), choose())}>
+        {label}
+      </button>
+    ));
+  return (
+    <>
+      <button class="quiet opens" popovertarget={id} aria-label={description} onClick={place}>
+        {label}
+      </button>
+      <div id={id} class="menu" popover="auto">
+        {buttons}
+      </div>
+    </>
+  );
+}

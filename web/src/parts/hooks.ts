@@ -1,0 +1,47 @@
+// Waiting for the peer, from a component.
+
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { coalesce } from "../peer/client";
+
+export interface Answer<T> {
+  value?: T;
+  failure?: string;
+  /** Whether it answers an earlier question than the one now being asked. */
+  isStale: boolean;
+}
+
+/** Asks again whenever `inputs` change: one question at a time, and always the latest. */
+export function useAnswer<T>(question: () => Promise<T>, inputs: unknown[]): Answer<T> {
+  const current = useMemo(() => question, inputs);
+  const latest = useRef(current);
+  latest.current = current;
+  const [answer, setAnswer] = useState<{ to?: unknown; value?: T; failure?: string }>({});
+  const refresh = useMemo(
+    () =>
+      coalesce(() => {
+        const to = latest.current;
+        return to().then(
+          (value) => setAnswer({ to, value }),
+          ({ message }) => setAnswer({ to, failure: message }),
+        );
+      }),
+    [],
+  );
+  useEffect(() => void refresh(), [current]);
+  return { ...answer, isStale: answer.to !== current };
+}
+
+/** Runs what the user asked for, and remembers why it failed. */
+export function useAction() {
+  const [{ isBusy, failure }, setState] = useState({ isBusy: false, failure: "" });
+  async function run(work: () => Promise<unknown>) {
+    if (isBusy) return;
+    setState({ isBusy: true, failure: "" });
+    const failure = await work().then(
+      () => "",
+      ({ message }) => message,
+    );
+    setState({ isBusy: false, failure });
+  }
+  return { isBusy, failure, run };
+}

@@ -1,0 +1,32 @@
+// Where the user is. It lives in the address, so that reloading and going back both work.
+
+import { signal } from "@preact/signals";
+
+export type Page = "write" | "history" | "search" | "people" | "excluded" | "sync";
+
+export interface Route {
+  dossier?: string;
+  page?: Page;
+  document?: string;
+  /** A stretch of the document to select, in code points. */
+  at?: number;
+  length?: number;
+}
+
+export const route = signal(read());
+addEventListener("hashchange", () => (route.value = read()));
+
+function read(): Route {
+  const path = location.hash.startsWith("#/") ? location.hash.slice(2) : "";
+  const [dossier, page, document, at, length] = path.split("/").map((part) => part || undefined);
+  const stretch = at ? { at: Number(at), length: Number(length ?? 0) } : {};
+  return { dossier, page: page as Page | undefined, document, ...stretch };
+}
+
+export function link({ dossier, page, document, at, length }: Route): string {
+  return `#/${[dossier, page, document, at, length].filter((part) => part !== undefined).join("/")}`;
+}
+
+export function go(to: Route, how: "assign" | "replace" = "assign") {
+  location[how](link(to));
+}

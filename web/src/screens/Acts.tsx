@@ -1,0 +1,278 @@
+// Inviting, changing a role, removing, confirming and contesting: "A person's act" in docs/RULE.md.
+
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { closeDialog, Done, openDialog } from "../parts/Dialog";
+import { Failure, Field, type Fields, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import { Shareable } from "../parts/Shareable";
+import { ask } from "../peer/client";
+import type { Dossier } from "../peer/dossier";
+import type { Consequences as Foreseen, Person, Role, Summary } from "../peer/types";
+import { claimedTime, count, nameOf, STANDINGS } from "../words";
+import { Consequences } from "./Consequences";
+import type { Within } from "./Shell";
+
+const ROLES: [Role, string][] = [
+  ["reader", "Reads everything, history included"],
+  ["editor", "Also writes and comments"],
+  ["admin", "Also invites and removes people"],
+];
+
+interface ActProps extends Within {
+  act: "grant" | "revoke" | "confirm" | "contest";
+  details?: object;
+  action: string;
+  children?: ComponentChildren;
+}
+
+/** The preview follows the dossier, and nothing can be signed until it is of what was chosen. */
+function Act({ dossier, act, details, action, children }: ActProps) {
+  const { operations, peers } = dossier.status.value!;
+  const chosen = JSON.stringify(details);
+  const preview = useAnswer(
+    async () => ({
+      chosen,
+      foreseen: await dossier.ask<Foreseen>("preview", { [act]: details ?? null }),
+    }),
+    [chosen, operations],
+  );
+  const foreseen = preview.value?.foreseen;
+  const isBehind = !peers.some((peer) => peer.state === "in_sync");
+  const sign = () => dossier.ask(act, details ?? {}).then(closeDialog);
+  return (
+    <Form
+      action={action}
+      isGrave={act !== "grant"}
+      isDisabled={!foreseen || preview.value?.chosen !== chosen}
+      submit={sign}
+      cancel={closeDialog}
+    >
+      {children}
+      <Failure message={preview.failure} />
+      {foreseen && <Consequences {...foreseen} />}
+      {!!foreseen?.revoked.length && isBehind && (
+        <p class="note warning">
+          You are not in sync with any colleague just now, so there may be work that you have not
+          seen.
+        </p>
+      )}
+    </Form>
+  );
+}
+
+function RoleChoice({ role, choose }: { role: Role; choose(role: Role): void }) {
+  return (
+    <fieldset>
+      <legend>Role</legend>
+      {ROLES.map(([value, meaning]) => (
+        <label class="choice">
+          <input
+            type="radio"
+            name="role"
+            value={value}
+            checked={value === role}
+            onChange={() => choose(value)}
+          />
+          <span>
+            {STANDINGS[value]} <small>{meaning}</small>
+          </span>
+        </label>
+      ))}
+    </fieldset>
+  );
+}
+
+export function Invite({ dossier, person }: Within & { person?: Person }) {
+  const [role, setRole] = useState<Role>("editor");
+  async function invite({ key, name }: Fields) {
+    const who = key.trim().toLowerCase();
+    // For a member this could be a demotion, which must be previewed.
+    const member = dossier.people.value.people.find(
+      ({ person, standing }) => person.key === who && ROLES.some(([role]) => role === standing),
+    );
+    if (member)
+      return openDialog(
+        "They are already a member",
+        <ChangeRole dossier={dossier} person={member.person} role={role} />,
+      );
+    await dossier.ask("grant", { who, role, name });
+    showInvitation(dossier, { key: who, name });
+  }
+  return (
+    <Form action="Invite" submit={invite} cancel={closeDialog}>
+      <Field label="Their name">
+        <input name="name" defaultValue={person?.name ?? ""} required dir="auto" />
+      </Field>
+      <Field
+        label="Their key"
+        hint="It is on their Tideline’s first page. Make sure that it really came from them."
+      >
+        <input
+          name="key"
+          defaultValue={person?.key}
+          required
+          pattern="\s*[0-9a-fA-F]{64}\s*"
+          title="64 digits and letters"
+          spellcheck={false}
+        />
+      </Field>
+      <RoleChoice role={role} choose={setRole} />
+    </Form>
+  );
+}
+
+export function showInvitation(dossier: Dossier, person: Person) {
+  openDialog(`Send this to ${nameOf(person)}`, <Invitation dossier={dossier} />);
+}
+
+function Invitation({ dossier }: Within) {
+  const { value, failure } = useAnswer(() => dossier.ask<{ ticket: string }>("ticket"), []);
+  return (
+    <>
+      <p class="soft">
+        They paste it under “Join with an invitation”. It is useless to anyone who is not a member.
+        Keep Tideline running until they have joined.
+      </p>
+      <Failure message={failure} />
+      {value && <Shareable what="invitation" text={value.ticket} />}
+      <Done />
+    </>
+  );
+}
+
+export function ChangeRole({
+  dossier,
+  person,
+  role: first,
+}: Within & { person: Person; role: Role }) {
+  const [role, setRole] = useState(first);
+  return (
+    <Act dossier={dossier} act="grant" details={{ who: person.key, role }} action="Change the role">
+      <RoleChoice role={role} choose={setRole} />
+    </Act>
+  );
+}
+
+export function remove(dossier: Dossier, person: Person) {
+  openDialog(
+    `Remove ${nameOf(person)}`,
+    <Act dossier={dossier} act="revoke" details={{ who: person.key }} action="Remove" />,
+  );
+}
+
+export function confirmRemoval(dossier: Dossier, person: Person) {
+  openDialog(
+    `Confirm the removal of ${nameOf(person)}`,
+    <Act
+      dossier={dossier}
+      act="confirm"
+      details={{ who: person.key }}
+      action="Confirm the removal"
+    />,
+  );
+}
+
+export function contest(dossier: Dossier) {
+  openDialog(
+    "Contest your removal",
+    <Act dossier={dossier} act="contest" action="Contest">
+      <p class="soft">
+        This removes whoever removed you, and anyone who backed them. The more senior stays, unless
+        the trustees decide otherwise.
+      </p>
+    </Act>,
+  );
+}
+
+interface Stint {
+  op: string;
+  text: string;
+  deleted: number;
+  claimed_at_s: number | null;
+}
+
+export function RemoveSince({ dossier, person }: Within & { person: Person }) {
+  const { value: stints, failure } = useAnswer(
+    () => dossier.ask<Stint[]>(`stints/${person.key}`),
+    [],
+  );
+  const [since, setSince] = useState<string | undefined>(undefined);
+  const chosen = stints?.findIndex(({ op }) => op === since) ?? -1;
+  return (
+    <Act dossier={dossier} act="revoke" details={{ who: person.key, since }} action="Remove">
+      <p class="soft">
+        For a stolen laptop or a vandal. Choose the earliest work that you do not trust: it and
+        everything after it is excluded. Go by the words, since a thief can fake the dates.
+      </p>
+      <Failure message={failure} />
+      <fieldset class="stints">
+        <legend>Their work, newest first</legend>
+        {stints?.map(({ op, text, deleted, claimed_at_s }, index) => (
+          <label class={`choice ${index <= chosen ? "doomed" : ""}`}>
+            <input type="radio" name="since" checked={op === since} onChange={() => setSince(op)} />
+            <span>
+              <bdi>{text.trim() || (deleted ? "" : "A comment, a name or a space")}</bdi>
+              <small>
+                {[
+                  deleted > 0 && `Deleted ${count(deleted, "character")}`,
+                  claimedTime(claimed_at_s),
+                ]
+                  .filter(Boolean)
+                  .join(" · ")}
+              </small>
+            </span>
+          </label>
+        ))}
+      </fieldset>
+    </Act>
+  );
+}
+
+interface Prospect {
+  dossier: Summary;
+  consequences: Foreseen | null;
+  problem: { cause: string } | null;
+}
+
+export function RemoveEverywhere({ person }: { person: Person }) {
+  const who = person.key;
+  const [attempts, setAttempts] = useState(0);
+  const { value, failure, isStale } = useAnswer(
+    () => ask<{ dossiers: Prospect[] }>("preview-dismissal", { who }),
+    [attempts],
+  );
+  const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
+  async function removeAll() {
+    try {
+      for (const { dossier } of possible) await ask(`dossiers/${dossier.id}/revoke`, { who });
+      closeDialog();
+    } finally {
+      setAttempts(attempts + 1);
+    }
+  }
+  return (
+    <Form
+      action={`Remove from ${count(possible.length, "dossier")}`}
+      isGrave
+      isDisabled={isStale || !possible.length}
+      submit={removeAll}
+      cancel={closeDialog}
+    >
+      <p class="soft">This reaches only the dossiers on this computer in which you are an admin.</p>
+      <Failure message={failure} />
+      {value?.dossiers.map(({ dossier, consequences, problem }) => (
+        <>
+          <h3>
+            <bdi>{dossier.name}</bdi>
+          </h3>
+          {consequences ? (
+            <Consequences {...consequences} />
+          ) : (
+            <p class="note warning">They will stay: {problem?.cause}.</p>
+          )}
+        </>
+      ))}
+    </Form>
+  );
+}

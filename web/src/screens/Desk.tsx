@@ -1,0 +1,164 @@
+// Where the writing happens: one document, its comments, and the truth about what is saved.
+
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { Editor } from "../editor/editor";
+import { describeReach } from "../editor/marks";
+import { toDocx } from "../export/docx";
+import { download, fileName } from "../export/download";
+import { offerToPrint } from "../export/print";
+import { Menu } from "../parts/Menu";
+import { Avatar, Name } from "../parts/Name";
+import type { Document } from "../peer/types";
+import { route } from "../route";
+import { blocksOf } from "../text/markdown";
+import { Outbox } from "../text/outbox";
+import { count, tint } from "../words";
+import { Comments } from "./Comments";
+import { deleteDocument, Gone, renameDocument } from "./Filing";
+import type { Within } from "./Shell";
+
+export interface AtDesk extends Within {
+  editor: Editor;
+}
+
+export function Desk({ dossier, document: id }: Within & { document: string }) {
+  const sheet = useRef<HTMLDivElement>(null);
+  const [editor, setEditor] = useState<Editor | null>(null);
+  const [showsAuthors, setShowsAuthors] = useState(false);
+  const [showsComments, setShowsComments] = useState(false);
+  const documents = dossier.documents.value;
+  const document = documents?.find((document) => document.id === id);
+  const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
+
+  useLayoutEffect(() => {
+    const parent = sheet.current!;
+    const opening = Outbox.claim(id).then((outbox) => new Editor(dossier, id, outbox, parent));
+    opening.then(setEditor);
+    return () => void opening.then((editor) => editor.close());
+  }, []);
+  useEffect(() => (editor ? offerToPrint(() => editor.text) : undefined), [editor]);
+  const { at, length = 0 } = route.value;
+  useEffect(
+    () => void (at !== undefined && editor?.reveal(at, length)),
+    [route.value, editor?.isOpen.value],
+  );
+  useEffect(() => void (editor?.subject.value && setShowsComments(true)), [editor?.subject.value]);
+
+  return (
+    <div class="desk">
+      <header class="toolbar">
+        <h1>
+          <bdi>{document?.name ?? "Document"}</bdi>
+        </h1>
+        {editor && <Company dossier={dossier} editor={editor} />}
+        <div class="tools">
+          <button
+            class="quiet"
+            aria-pressed={showsAuthors}
+            onClick={() => setShowsAuthors(!showsAuthors)}
+          >
+            Authors
+          </button>
+          <button
+            class="quiet"
+            aria-pressed={showsComments}
+            onClick={() => setShowsComments(!showsComments)}
+          >
+            Comments {open.length > 0 && <span class="badge">{open.length}</span>}
+          </button>
+          <a class="button quiet" href={dossier.link("history", { document: id })}>
+            History
+          </a>
+          {editor && document && <FileMenu dossier={dossier} editor={editor} document={document} />}
+        </div>
+      </header>
+      {documents && !document && <Gone dossier={dossier} document={id} />}
+      {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
+      <div class="desk-body">
+        <div ref={sheet} class={`sheet ${showsAuthors ? "shows-authors" : ""}`} />
+        {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
+      </div>
+      {editor && <Truth dossier={dossier} editor={editor} />}
+    </div>
+  );
+}
+
+function Company({ dossier, editor }: AtDesk) {
+  return (
+    <div class="company">
+      {editor.company.value.map((key) => (
+        <Avatar key={key} person={dossier.person(key)} />
+      ))}
+    </div>
+  );
+}
+
+function Legend({ dossier, editor }: AtDesk) {
+  return (
+    <ul class="legend" aria-label="Who wrote what is on screen">
+      {editor.authors.value.map((key) => (
+        <li key={key} class={tint(key)}>
+          <Name person={dossier.person(key)} />
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
+  const canEdit = dossier.canEdit.value;
+  return (
+    <Menu
+      label="File"
+      choices={[
+        ["Export as Markdown", () => download(fileName(document.name, "md"), editor.text)],
+        [
+          "Export for Word",
+          () => download(fileName(document.name, "docx"), toDocx(blocksOf(editor.text))),
+        ],
+        ["Print…", () => print()],
+        canEdit && ["Rename…", () => renameDocument(dossier, document)],
+        canEdit && ["Delete…", () => deleteDocument(dossier, document)],
+      ]}
+    />
+  );
+}
+
+function Truth({ dossier, editor }: AtDesk) {
+  const [state, words] = truth({ dossier, editor });
+  return (
+    <footer class="truth">
+      <p
+        class={`state ${state}`}
+        data-testid="truth"
+        role={state === "unsaved" ? "alert" : undefined}
+      >
+        {words}
+      </p>
+      <p class="provenance">{editor.provenance}</p>
+    </footer>
+  );
+}
+
+function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
+  const [obstacle, latest] = [editor.writer.obstacle.value, editor.latest.value];
+  if (obstacle) {
+    const edits = editor.writer.unsaved.value;
+    const cause = obstacle === "unreachable" ? "Tideline is not answering." : obstacle.message;
+    return [
+      "unsaved",
+      edits
+        ? `${count(edits, "edit")} not saved, but kept in this browser. ${cause}`
+        : `${cause} What you type is kept in this browser.`,
+    ];
+  }
+  if (!editor.isOpen.value || !dossier.status.value) return ["waiting", "Opening…"];
+  if (editor.writer.isBehind.value) return ["waiting", "Saving…"];
+  if (dossier.isRemoved.value) return ["waiting", "Your copy stops here"];
+  if (!dossier.status.value.complete)
+    return ["waiting", "Still arriving. You can write once it is all here."];
+  if (!dossier.canEdit.value) return ["waiting", "You can read this, but not change it"];
+  return latest
+    ? [latest.awaited ? "provisional" : "settled", `Saved · ${describeReach(latest)}`]
+    : ["settled", "Nothing to save yet"];
+}

@@ -1,0 +1,69 @@
+// A version as a file that a stranger can check.
+
+import { useState } from "preact/hooks";
+import { download } from "../export/download";
+import { closeDialog, Done } from "../parts/Dialog";
+import { Form } from "../parts/Form";
+import { Name } from "../parts/Name";
+import { ask, request } from "../peer/client";
+import type { Person } from "../peer/types";
+import { count } from "../words";
+import type { Within } from "./Shell";
+
+interface Verified {
+  operations: number;
+  excluded: number;
+  authors: { person: Person; operations: number }[];
+}
+
+export function Evidence({ dossier, version }: Within & { version: number }) {
+  const [verified, setVerified] = useState<Verified | null>(null);
+  const name = `evidence-${dossier.id.slice(0, 8)}-${version}.tideline`;
+  async function save() {
+    const file = await (await request(dossier.path(`evidence/${version}`))).blob();
+    setVerified(await ask<Verified>("verify", file));
+    download(name, file);
+  }
+  if (!verified) {
+    return (
+      <Form action="Save the evidence file" submit={save} cancel={closeDialog}>
+        <p>
+          Anyone with Tideline can check this file, and see who signed each edit, on a computer that
+          has never seen the dossier.
+        </p>
+        <p class="note warning">
+          <strong>It contains the history of the whole dossier:</strong> every document and comment,
+          with deleted and excluded text included. Give it only to someone who may read all of that.
+        </p>
+        <p class="soft">
+          Signatures are kept at intervals, so the file of an earlier version runs on to the next
+          ones, and may hold later edits too.
+        </p>
+      </Form>
+    );
+  }
+  return (
+    <>
+      <p>
+        Saved and checked: {count(verified.operations, "edit")}, of which{" "}
+        {verified.excluded.toLocaleString("en")} excluded.
+      </p>
+      {verified.operations > version && (
+        <p class="note warning">
+          That is {count(verified.operations - version, "edit")} beyond the version that you chose.
+        </p>
+      )}
+      <ul class="consequences">
+        {verified.authors.map(({ person, operations }) => (
+          <li>
+            <Name person={person} withKey /> signed {count(operations, "edit")}
+          </li>
+        ))}
+      </ul>
+      <p class="soft">
+        To check it elsewhere: <code>tideline verify {name}</code>
+      </p>
+      <Done />
+    </>
+  );
+}

@@ -1,0 +1,116 @@
+// Making, importing, renaming and deleting documents.
+
+import { closeDialog, openDialog } from "../parts/Dialog";
+import { Field, type Fields, Form } from "../parts/Form";
+import { Problem } from "../peer/client";
+import type { Dossier } from "../peer/dossier";
+import type { Document } from "../peer/types";
+import { go } from "../route";
+
+async function file(dossier: Dossier, filing: object): Promise<string> {
+  const { op } = await dossier.ask<{ op: string }>("filing", filing);
+  await dossier.readDocuments();
+  return op;
+}
+
+function show(dossier: Dossier, document?: string) {
+  closeDialog();
+  go({ dossier: dossier.id, page: "write", document });
+}
+
+export function newDocument(dossier: Dossier) {
+  const make = async ({ name }: Fields) =>
+    show(dossier, await file(dossier, { make: { name, text: "" } }));
+  openDialog(
+    "New document",
+    <Form action="Make the document" submit={make} cancel={closeDialog}>
+      <Field label="Name of the document">
+        <input name="name" required dir="auto" />
+      </Field>
+    </Form>,
+  );
+}
+
+export function importDocuments(dossier: Dossier) {
+  let files: File[] = [];
+  async function bringIn() {
+    const texts = await Promise.all(files.map(textOf));
+    let last: string | undefined;
+    for (const [index, text] of texts.entries()) {
+      last = await file(dossier, { make: { name: freeName(dossier, files[index].name), text } });
+    }
+    show(dossier, last);
+  }
+  openDialog(
+    "Import documents",
+    <Form action="Import" submit={bringIn} cancel={closeDialog}>
+      <Field
+        label="Markdown or text files"
+        hint="Each becomes a new document. Nothing here is replaced."
+      >
+        <input
+          type="file"
+          multiple
+          required
+          accept=".md,.markdown,.txt,text/*"
+          onChange={({ currentTarget }) => (files = [...currentTarget.files!])}
+        />
+      </Field>
+    </Form>,
+  );
+}
+
+async function textOf(file: File): Promise<string> {
+  const bytes = await file.arrayBuffer();
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(bytes).replace(/\r\n/g, "\n");
+  } catch {
+    throw new Problem("invalid", `“${file.name}” is not plain text`, "save it as UTF-8 text first");
+  }
+}
+
+function freeName(dossier: Dossier, fileName: string): string {
+  const taken = new Set(dossier.documents.value?.map(({ name }) => name));
+  const stem = fileName.replace(/(?<=.)\.(md|markdown|txt)$/i, "");
+  let name = stem;
+  for (let number = 2; taken.has(name); number++) name = `${stem} (${number})`;
+  return name;
+}
+
+export function renameDocument(dossier: Dossier, { id, name }: Document) {
+  const rename = ({ name }: Fields) =>
+    file(dossier, { rename: { document: id, name } }).then(closeDialog);
+  openDialog(
+    "Rename the document",
+    <Form action="Rename" submit={rename} cancel={closeDialog}>
+      <Field label="Name of the document">
+        <input name="name" defaultValue={name} required dir="auto" />
+      </Field>
+    </Form>,
+  );
+}
+
+export function deleteDocument(dossier: Dossier, { id, name }: Document) {
+  const remove = () => file(dossier, { delete: { document: id } }).then(closeDialog);
+  openDialog(
+    "Delete the document",
+    <Form action="Delete" isGrave submit={remove} cancel={closeDialog}>
+      <p>
+        “<bdi>{name}</bdi>” will leave everyone’s list. Its text stays in the dossier’s history, on
+        every member’s computer.
+      </p>
+    </Form>,
+  );
+}
+
+/** In place of a document that is not on the list. */
+export function Gone({ dossier, document }: { dossier: Dossier; document: string }) {
+  return (
+    <div class="banner">
+      <p>This document has been deleted, or all of it is excluded.</p>
+      {dossier.canEdit.value && (
+        <Form action="Undelete" submit={() => file(dossier, { recover: { document } })} />
+      )}
+    </div>
+  );
+}

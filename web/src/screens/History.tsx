@@ -1,0 +1,194 @@
+// Earlier versions of a document. A version is a number: how many edits this computer then held.
+
+import { EditorState } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { reading } from "../editor/reader";
+import { openDialog } from "../parts/Dialog";
+import { Failure } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import type { Person } from "../peer/types";
+import { difference, textOf } from "../text/units";
+import { claimedTime, count, nameOf } from "../words";
+import { Evidence } from "./Evidence";
+import type { Within } from "./Shell";
+
+interface Version {
+  text: string;
+  author: Person;
+  claimed_at_s: number | null;
+}
+
+interface Comparison {
+  added: number;
+  removed: number;
+  hunks: { text: string; fate: "same" | "added" | "removed"; author: string | null }[][];
+  is_cut_short: boolean;
+}
+
+interface Of extends Within {
+  document: string;
+}
+
+export function History({ dossier, document }: Of) {
+  const latest = useAnswer(() => dossier.ask<{ operations: number }>("status?digest=false"), []);
+  return latest.value ? (
+    <Versions dossier={dossier} document={document} latest={latest.value.operations} />
+  ) : (
+    <Failure message={latest.failure} />
+  );
+}
+
+function Versions({ dossier, document, latest }: Of & { latest: number }) {
+  const [version, setVersion] = useState(latest);
+  const [earlier, setEarlier] = useState<number | null>(null);
+  const name = dossier.documents.value?.find(({ id }) => id === document)?.name;
+  return (
+    <div class="desk">
+      <header class="toolbar">
+        <h1>
+          History of <bdi>{name}</bdi>
+        </h1>
+        <div class="tools">
+          <button
+            class="quiet"
+            aria-pressed={earlier !== null}
+            onClick={() => setEarlier(earlier === null ? Math.ceil(version * 0.9) - 1 || 1 : null)}
+          >
+            Compare
+          </button>
+          <button
+            class="quiet"
+            onClick={() =>
+              openDialog("Export as evidence", <Evidence dossier={dossier} version={version} />)
+            }
+          >
+            Evidence…
+          </button>
+          <a class="button" href={dossier.link("write", { document })}>
+            Back to writing
+          </a>
+        </div>
+      </header>
+      <div class="sliders">
+        {earlier !== null && (
+          <Slider label="From" value={earlier} latest={latest} move={setEarlier} />
+        )}
+        <Slider
+          label={earlier === null ? "Version" : "To"}
+          value={version}
+          latest={latest}
+          move={setVersion}
+        />
+      </div>
+      {earlier === null ? (
+        <Past dossier={dossier} document={document} version={version} />
+      ) : (
+        <Changes dossier={dossier} document={document} from={earlier} to={version} />
+      )}
+    </div>
+  );
+}
+
+function Slider({
+  label,
+  value,
+  latest,
+  move,
+}: {
+  label: string;
+  value: number;
+  latest: number;
+  move(value: number): void;
+}) {
+  return (
+    <label>
+      <span>{label}</span>
+      <input
+        type="range"
+        min={1}
+        max={latest}
+        value={value}
+        aria-label={label}
+        onInput={({ currentTarget }) => move(currentTarget.valueAsNumber)}
+      />
+      <small>{value === latest ? "latest" : `edit ${value.toLocaleString("en")}`}</small>
+    </label>
+  );
+}
+
+function Past({ dossier, document, version }: Of & { version: number }) {
+  const { value, failure, isStale } = useAnswer(
+    () => dossier.ask<Version>(`history/${document}/${version}`),
+    [version],
+  );
+  const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
+  useLayoutEffect(() => {
+    const extensions = [reading("Text of this version"), EditorState.readOnly.of(true)];
+    view.current = new EditorView({ parent: sheet.current!, extensions });
+    return () => view.current!.destroy();
+  }, []);
+  useEffect(() => {
+    const { state } = view.current!;
+    if (value) view.current!.dispatch({ changes: difference(state.doc, textOf(value.text)) });
+  }, [value]);
+  return (
+    <>
+      <Failure message={failure} />
+      <div class="desk-body" aria-busy={isStale}>
+        <div ref={sheet} class="sheet past" />
+      </div>
+      <footer class="truth">
+        <p>
+          {value &&
+            `As this computer showed it after an edit by ${nameOf(value.author)}, dated ${claimedTime(value.claimed_at_s)} or earlier.`}
+        </p>
+      </footer>
+    </>
+  );
+}
+
+function Changes({ dossier, document, from, to }: Of & { from: number; to: number }) {
+  const { value, failure, isStale } = useAnswer(
+    () => dossier.ask<Comparison>(`history/${document}/${from}/${to}`),
+    [from, to],
+  );
+  const run = ({ text, fate, author }: Comparison["hunks"][0][0]) => {
+    const title = author ? `${nameOf(dossier.person(author))} wrote this` : undefined;
+    return fate === "added" ? (
+      <ins title={title}>{text}</ins>
+    ) : fate === "removed" ? (
+      <del title={title}>{text}</del>
+    ) : (
+      text
+    );
+  };
+  return (
+    <>
+      <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
+        <Failure message={failure} />
+        {value?.hunks.map((hunk) => (
+          <blockquote class="excerpt" dir="auto">
+            {hunk.map(run)}
+          </blockquote>
+        ))}
+        {value?.hunks.length === 0 && <p class="soft">This document is the same in both.</p>}
+        {value?.is_cut_short && (
+          <p class="note">
+            There are more changes than these. Choose versions that are closer together.
+          </p>
+        )}
+      </section>
+      <footer class="truth">
+        <p>
+          {value && (
+            <>
+              <ins>{count(value.added, "character")} added</ins> ·{" "}
+              <del>{count(value.removed, "character")} removed</del>
+            </>
+          )}
+        </p>
+      </footer>
+    </>
+  );
+}

@@ -1,0 +1,95 @@
+// The first run, and the list of dossiers.
+
+import { useEffect } from "preact/hooks";
+import { openDialog } from "../parts/Dialog";
+import { Failure, Field, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import { Shareable } from "../parts/Shareable";
+import { ask } from "../peer/client";
+import type { Person, Summary } from "../peer/types";
+import { link } from "../route";
+import { count, STANDINGS } from "../words";
+import { Join, NewDossier } from "./Founding";
+
+const Brand = () => (
+  <p class="brand">
+    <img src="/icon.svg" alt="" /> Tideline
+  </p>
+);
+
+export function Welcome({ named }: { named(): void }) {
+  return (
+    <main class="front">
+      <Brand />
+      <h1>Write together, with no server in between</h1>
+      <p class="lead">
+        Your work is saved on this computer, and goes straight to your colleagues’ whenever they can
+        be reached. There is no account to make.
+      </p>
+      <Form
+        action="Continue"
+        submit={({ name }) => ask("identity", { name: name.trim() }).then(named)}
+      >
+        <Field label="Your name" hint="Colleagues see it beside your cursor and your comments.">
+          <input name="name" required autofocus autocomplete="name" dir="auto" />
+        </Field>
+      </Form>
+    </main>
+  );
+}
+
+export function Home({ me }: { me: Person }) {
+  const { value: dossiers, failure } = useAnswer(() => ask<Summary[]>("dossiers"), []);
+  useEffect(() => void (document.title = "Tideline"), []);
+  return (
+    <main class="front">
+      <Brand />
+      <h1>
+        Hello, <bdi>{me.name}</bdi>
+      </h1>
+      <section>
+        <h2>Your dossiers</h2>
+        <Failure message={failure} />
+        {dossiers?.length === 0 && (
+          <p class="soft">
+            None yet. A dossier is a set of documents, and the people who may work on them.
+          </p>
+        )}
+        <ul class="cards">
+          {dossiers?.map((dossier) => (
+            <Card key={dossier.id} {...dossier} />
+          ))}
+        </ul>
+        <div class="buttons start">
+          <button class="primary" onClick={() => openDialog("New dossier", <NewDossier me={me} />)}>
+            New dossier
+          </button>
+          <button onClick={() => openDialog("Join a dossier", <Join me={me} />)}>
+            Join with an invitation
+          </button>
+        </div>
+      </section>
+      <section>
+        <h2>Your key</h2>
+        <p class="soft">
+          To be invited, give this to one of the dossier’s admins. It is not a secret.
+        </p>
+        <Shareable what="key" text={me.key} />
+      </section>
+    </main>
+  );
+}
+
+function Card({ id, name, role, operations, complete }: Summary) {
+  const standing = !complete ? "Still arriving" : role ? STANDINGS[role] : "Removed";
+  return (
+    <li>
+      <a href={link({ dossier: id, page: "write" })}>
+        <bdi>{name ?? "Untitled dossier"}</bdi>
+        <small>
+          {standing} · {count(operations, "edit")}
+        </small>
+      </a>
+    </li>
+  );
+}

@@ -1,0 +1,116 @@
+// What the user is told when permissions change.
+
+import { download } from "../export/download";
+import { Failure } from "../parts/Form";
+import { useAction } from "../parts/hooks";
+import { Name } from "../parts/Name";
+import type { Dossier } from "../peer/dossier";
+import type { Notice } from "../peer/notices";
+import type { Excluded } from "../peer/types";
+import { Outbox } from "../text/outbox";
+import { count, shorten } from "../words";
+import { contest } from "./Acts";
+import type { Within } from "./Shell";
+
+/** They never take the focus, since the user may be in the middle of a word. */
+export function Notices({ dossier }: Within) {
+  return (
+    <div class="notices" role="status" aria-label="Notices">
+      {dossier.notices.shown.value.map((notice) => (
+        <Card dossier={dossier} notice={notice} />
+      ))}
+    </div>
+  );
+}
+
+function Card({ dossier, notice }: Within & { notice: Notice }) {
+  const dismiss = () => dossier.notices.dismiss(notice);
+  const tally = (edits: Map<string, number>, fate: string) =>
+    [...edits].slice(0, 5).map(([key, number]) => (
+      <p>
+        {count(number, "edit")} by <Name person={dossier.person(key)} /> {fate}.
+      </p>
+    ));
+  return (
+    <div class="notice">
+      {notice.removals.slice(-5).map(({ by, who, role }) => (
+        <p class="headline">
+          <Name person={by} /> {role ? "demoted" : "removed"} <Name person={who} />
+          {role && ` to ${role}`}.
+        </p>
+      ))}
+      {notice.overturned.slice(-5).map(({ author, who }) => (
+        <p>
+          <Name person={author} />
+          ’s removal of <Name person={who!} /> no longer stands.
+        </p>
+      ))}
+      {tally(notice.excluded, "now excluded")}
+      {notice.sample && (
+        <p>
+          <del dir="auto">{shorten(notice.sample, 140)}</del>
+        </p>
+      )}
+      {tally(notice.restored, "counted again")}
+      <div class="buttons start">
+        {notice.excluded.size > 0 && (
+          <a class="button" href={dossier.link("excluded")} onClick={dismiss}>
+            Read what went
+          </a>
+        )}
+        <button class="quiet" onClick={dismiss}>
+          Dismiss
+        </button>
+      </div>
+    </div>
+  );
+}
+
+export function Removed({ dossier }: Within) {
+  const { failure, run } = useAction();
+  const removal = dossier.deeds.value.findLast(
+    ({ kind, stands, who }) => kind === "revoke" && stands && who?.key === dossier.me,
+  );
+  const isFinal = dossier.standing.value === "final";
+  const exportWork = async () => download("My work.md", await ownWork(dossier));
+  return (
+    <section class="banner" aria-label="You have been removed">
+      <p role="alert">
+        <strong>
+          {removal ? (
+            <>
+              <Name person={removal.author} /> removed you from this dossier.
+            </>
+          ) : (
+            "You are no longer in this dossier: the admin who invited you was removed."
+          )}
+        </strong>{" "}
+        Your copy stops here. Work of yours that they had not seen is excluded, but not destroyed.{" "}
+        {isFinal ? "Only a new invitation can undo this." : "You can contest this."}
+      </p>
+      <div class="buttons start">
+        <button onClick={() => run(exportWork)}>Export my work</button>
+        {!isFinal && <button onClick={() => contest(dossier)}>Contest…</button>}
+      </div>
+      <Failure message={failure} />
+    </section>
+  );
+}
+
+/** All that this person wrote: what is excluded, what was never saved, and what still counts. */
+async function ownWork(dossier: Dossier): Promise<string> {
+  const { passages, others } = await dossier.ask<Excluded>(`excluded?by=${dossier.me}`);
+  const sections: [title: string, passages: string[]][] = passages
+    .filter((passage) => !passage.is_deletion)
+    .map(({ document, text }) => [`Excluded from ${document}`, [text]]);
+  sections.push([
+    "Excluded comments",
+    others.flatMap(({ author, text }) => (author.key === dossier.me && text ? [text] : [])),
+  ]);
+  for (const { id, name } of dossier.documents.value ?? []) {
+    sections.push([`Typed in ${name} and not saved`, Outbox.unsavedIn(id)]);
+    sections.push([`Still in ${name}`, await dossier.ask(`own-work/${id}`)]);
+  }
+  const written = sections.filter(([, passages]) => passages.length);
+  return written.map(([title, passages]) => `# ${title}\n\n${passages.join("\n\n")}\n`).join("\n");
+}

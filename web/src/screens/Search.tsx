@@ -1,0 +1,84 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import { Failure } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import { Name } from "../parts/Name";
+import { count } from "../words";
+import type { Within } from "./Shell";
+
+/** The peer lists no more. */
+const MOST_HITS = 200;
+
+interface Hit {
+  document: string;
+  at: number;
+  before: string;
+  text: string;
+  after: string;
+}
+
+export function Search({ dossier }: Within) {
+  const [words, setWords] = useState("");
+  const box = useRef<HTMLInputElement>(null);
+  useEffect(() => box.current?.focus(), []);
+  const {
+    value: hits = [],
+    failure,
+    isStale,
+  } = useAnswer(
+    async () => (words ? dossier.ask<Hit[]>(`search?${new URLSearchParams({ words })}`) : []),
+    [words],
+  );
+  const remarks = dossier.threads.value.flatMap((thread) =>
+    thread.remarks
+      .filter(({ text }) => words && text.toLowerCase().includes(words.toLowerCase()))
+      .map((remark) => ({ ...thread, ...remark })),
+  );
+  const nameOf = (document: string) => (
+    <bdi>{dossier.documents.value?.find(({ id }) => id === document)?.name}</bdi>
+  );
+  const total =
+    hits.length < MOST_HITS
+      ? count(hits.length + remarks.length, "result")
+      : `The first ${MOST_HITS} results`;
+  return (
+    <div class="page">
+      <h1>Search</h1>
+      <input
+        ref={box}
+        type="search"
+        dir="auto"
+        aria-label="Search the dossier"
+        placeholder="Words in any document or comment"
+        onInput={({ currentTarget }) => setWords(currentTarget.value)}
+      />
+      <Failure message={failure} />
+      <p class="soft" role="status">
+        {words && (isStale ? "Searching…" : total)}
+      </p>
+      <ul class="cards hits">
+        {hits.map(({ document, at, before, text, after }) => (
+          <li>
+            <a href={dossier.link("write", { document, at, length: [...text].length })}>
+              <small>{nameOf(document)}</small>
+              <span dir="auto">
+                …{before}
+                <mark>{text}</mark>
+                {after}…
+              </span>
+            </a>
+          </li>
+        ))}
+        {remarks.map(({ document, at, author, text }) => (
+          <li>
+            <a href={dossier.link("write", { document, at })}>
+              <small>
+                Comment by <Name person={author} /> in {nameOf(document)}
+              </small>
+              <span dir="auto">{text}</span>
+            </a>
+          </li>
+        ))}
+      </ul>
+    </div>
+  );
+}

@@ -1,0 +1,170 @@
+// One dossier: its documents and pages down the side, and the chosen one beside them.
+
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { Failure } from "../parts/Form";
+import { Dossier } from "../peer/dossier";
+import { go, type Page, route } from "../route";
+import { Desk } from "./Desk";
+import { Excluded } from "./Excluded";
+import { importDocuments, newDocument } from "./Filing";
+import { History } from "./History";
+import { Notices, Removed } from "./Notices";
+import { People } from "./People";
+import { Search } from "./Search";
+import { Sync } from "./Sync";
+
+export interface Within {
+  dossier: Dossier;
+}
+
+export function Shell({ id, me }: { id: string; me: string }) {
+  const dossier = useMemo(() => new Dossier(id, me), []);
+  const [isListOpen, setListOpen] = useState(false);
+  useEffect(() => () => dossier.close(), []);
+  useEffect(() => setListOpen(false), [route.value]);
+  return (
+    <div class={`shell ${isListOpen ? "list-open" : ""}`}>
+      <nav aria-label="Dossier">
+        <div class="nav-head">
+          <a class="back" href="#/">
+            ‹ All dossiers
+          </a>
+          <Title dossier={dossier} />
+          <button
+            class="quiet opens nav-toggle"
+            aria-expanded={isListOpen}
+            onClick={() => setListOpen(!isListOpen)}
+          >
+            Menu
+          </button>
+        </div>
+        <Documents dossier={dossier} />
+        <Pages dossier={dossier} />
+      </nav>
+      <main>
+        <Failure message={dossier.failure.value} />
+        {dossier.isRemoved.value && <Removed dossier={dossier} />}
+        <Content dossier={dossier} />
+        <Notices dossier={dossier} />
+      </main>
+    </div>
+  );
+}
+
+function Title({ dossier }: Within) {
+  const name = dossier.status.value?.name ?? "";
+  useEffect(() => void (document.title = `${name} · Tideline`), [name]);
+  return (
+    <p class="dossier-name">
+      <bdi>{name}</bdi>
+    </p>
+  );
+}
+
+function Documents({ dossier }: Within) {
+  const { page, document: current } = route.value;
+  return (
+    <div class="nav-group documents">
+      <ul aria-label="Documents">
+        {dossier.documents.value?.map(({ id, name }) => (
+          <li key={id}>
+            <a
+              href={dossier.link("write", { document: id })}
+              aria-current={id === current && (page === "write" || page === "history") && "page"}
+            >
+              <bdi>{name}</bdi>
+            </a>
+          </li>
+        ))}
+      </ul>
+      {dossier.canEdit.value && (
+        <div class="nav-actions">
+          <button class="quiet" onClick={() => newDocument(dossier)}>
+            + New document
+          </button>
+          <button class="quiet" onClick={() => importDocuments(dossier)}>
+            Import
+          </button>
+        </div>
+      )}
+    </div>
+  );
+}
+
+function Pages({ dossier }: Within) {
+  const status = dossier.status.value;
+  const alerts = dossier.isAdmin.value ? (status?.alerts.length ?? 0) : 0;
+  const peers = status?.peers ?? [];
+  const isStuck = status?.disk_full || peers.some((peer) => peer.stuck);
+  const connection = !dossier.isReachable.value
+    ? "stopped"
+    : isStuck
+      ? "stuck"
+      : peers.length
+        ? `${peers.length} connected`
+        : "offline";
+  const pages: [Page, string, string | false, boolean?][] = [
+    ["search", "Search", false],
+    ["people", "People", alerts > 0 && `${alerts} to review`, true],
+    ["excluded", "Excluded work", !!status?.excluded && status.excluded.toLocaleString("en")],
+    ["sync", "Sync", connection, isStuck || !dossier.isReachable.value],
+  ];
+  return (
+    <ul class="nav-group pages">
+      {pages.map(([page, label, badge, isUrgent]) => (
+        <li>
+          <a href={dossier.link(page)} aria-current={route.value.page === page && "page"}>
+            {label} {badge && <small class={isUrgent ? "badge warning" : ""}>{badge}</small>}
+          </a>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+function Content({ dossier }: Within) {
+  const { page, document: id } = route.value;
+  const documents = dossier.documents.value;
+  if (page === "search") return <Search dossier={dossier} />;
+  if (page === "people") return <People dossier={dossier} />;
+  if (page === "excluded") return <Excluded dossier={dossier} />;
+  if (page === "sync") return <Sync dossier={dossier} />;
+  if (id)
+    return page === "history" ? (
+      <History key={id} dossier={dossier} document={id} />
+    ) : (
+      <Desk key={id} dossier={dossier} document={id} />
+    );
+  if (!documents) return <p class="page soft">Opening…</p>;
+  return documents.length ? (
+    <Open dossier={dossier} document={documents[0].id} />
+  ) : (
+    <Blank dossier={dossier} />
+  );
+}
+
+function Open({ dossier, document }: Within & { document: string }) {
+  useEffect(() => go({ dossier: dossier.id, page: "write", document }, "replace"), []);
+  return null;
+}
+
+function Blank({ dossier }: Within) {
+  return (
+    <div class="page">
+      <h1>No documents yet</h1>
+      {dossier.canEdit.value && (
+        <>
+          <p class="lead">
+            Start one, or bring in Markdown and text files. Invite colleagues under People.
+          </p>
+          <div class="buttons start">
+            <button class="primary" onClick={() => newDocument(dossier)}>
+              Start a document
+            </button>
+            <button onClick={() => importDocuments(dossier)}>Import files</button>
+          </div>
+        </>
+      )}
+    </div>
+  );
+}

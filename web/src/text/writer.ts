@@ -1,0 +1,209 @@
+// Keeps one document in step with the peer. The rules are in tideline-api's `editor/protocol.rs`.
+
+import { ChangeSet, Text } from "@codemirror/state";
+import { computed, signal } from "@preact/signals";
+import { Line, Problem } from "../peer/client";
+import type { Marks, Moment, Reply, Step } from "../peer/types";
+import type { Outbox } from "./outbox";
+import { Queue } from "./queue";
+import { compose, difference, textOf, toPoints } from "./units";
+
+/** So many steps are applied in a few milliseconds, after which keystrokes get their turn. */
+const STEPS_AT_ONCE = 48;
+const KEEP_PAUSE_MS = 100;
+const RETRY_MS = 2000;
+/** A peer that has said nothing of an edit for this long is as good as gone. */
+const PATIENCE_MS = 1500;
+
+export interface Screen {
+  /** The first text, and the edits on top of it that an earlier page left unsaved. */
+  open(text: Text, unsaved: ChangeSet): void;
+  change(changes: ChangeSet): void;
+  mark(marks: Marks, locate: (points: number) => number): void;
+  /** These edits are not being saved. */
+  stalled(unsaved: ChangeSet): void;
+  /** The peer has everything, and may be told where the user is looking. */
+  settled(): void;
+}
+
+export class Writer {
+  readonly unsaved = signal(0);
+  readonly isBehind = computed(() => this.unsaved.value > 0);
+  /** Why edits are not being saved, if they are not. */
+  readonly obstacle = signal<"unreachable" | Problem | null>(null);
+
+  private readonly line: Line<Reply>;
+  private queue?: Queue;
+  /** Absent while the text is between two of the peer's versions. */
+  private version?: Moment;
+  private isLive = false;
+  private isInFlight = false;
+  private hasEnded = false;
+  private inbox = Promise.resolve();
+  private keeping?: number;
+  private waiting?: number;
+
+  constructor(
+    path: string,
+    private readonly outbox: Outbox,
+    private screen?: Screen,
+  ) {
+    this.line = new Line(path, {
+      opened: () => this.inTurn(() => this.greet()),
+      heard: (reply) => this.inTurn(() => this.hear(reply)),
+      closed: () => this.inTurn(() => this.lose()),
+    });
+    addEventListener("beforeunload", this.warnOfLoss);
+    addEventListener("pagehide", this.keep);
+  }
+
+  edit(changes: ChangeSet) {
+    this.queue?.push(changes);
+    this.proceed();
+  }
+
+  /** Says what is on screen and selected, unless the peer's text is not that text. */
+  look(positions: { from: number; to: number; anchor: number; head: number }) {
+    const settled = this.settledAt(Object.values(positions));
+    if (!settled) return;
+    const [from, to, anchor, head] = settled.points;
+    this.line.send({ type: "look", base: settled.operations, from, to, anchor, head });
+  }
+
+  /** Positions on screen as the peer knows them, unless it has yet to save some of that text. */
+  settledAt(positions: number[]): { operations: number; points: number[] } | undefined {
+    const { queue, version } = this;
+    if (!queue || queue.length || !version || !this.isLive) return;
+    const points = positions.map((units) => toPoints(queue.confirmed, units));
+    return { operations: version.operations, points };
+  }
+
+  /** Lets go of the screen. What is unsaved is still saved if it can be, and otherwise kept. */
+  leave() {
+    this.screen = undefined;
+    this.proceed();
+  }
+
+  private inTurn(work: () => void | Promise<void>) {
+    this.inbox = this.inbox.then(() => (this.hasEnded ? undefined : work())).catch(reportError);
+  }
+
+  private greet() {
+    const kept = this.queue
+      ? { version: this.version, edits: this.queue.steps }
+      : this.outbox.read();
+    const [version, unconfirmed] = [kept?.version, kept?.edits ?? []];
+    this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed });
+  }
+
+  private lose() {
+    this.isLive = this.isInFlight = false;
+    this.stall("unreachable");
+    this.proceed();
+  }
+
+  private stall(obstacle: "unreachable" | Problem) {
+    const isNews = !this.obstacle.peek();
+    this.obstacle.value = obstacle;
+    if (isNews && this.queue) this.screen?.stalled(this.queue.changes);
+  }
+
+  private wait(delayMs: number, then: () => void) {
+    clearTimeout(this.waiting);
+    this.waiting = window.setTimeout(then, delayMs);
+  }
+
+  private async hear(reply: Reply) {
+    switch (reply.type) {
+      case "opened":
+        this.version = undefined;
+        return this.queue ? this.reopen(this.queue, reply) : this.open(reply);
+      case "steps":
+        await this.applySteps(reply.steps);
+        [this.version, this.isLive, this.isInFlight] = [reply.version, true, false];
+        if (this.obstacle.value === "unreachable" || !this.queue!.length)
+          this.obstacle.value = null;
+        return this.proceed();
+      case "saved":
+        this.queue!.confirm(1);
+        [this.version, this.isInFlight, this.obstacle.value] = [reply.version, false, null];
+        return this.proceed();
+      case "refused":
+        this.isInFlight = false;
+        this.stall(new Problem("refused", reply.problem.cause));
+        return this.screen ? this.wait(RETRY_MS, () => this.proceed()) : this.end();
+      case "marks":
+        return this.screen?.mark(reply, this.queue!.locator());
+    }
+  }
+
+  private open({ text, saved }: { text: string; saved: number | null }) {
+    const queue = (this.queue = new Queue(textOf(text)));
+    // On a text that they were not made for, deletions could strike anything.
+    const harmless = (step: Step) => (saved === null ? { ...step, delete: 0 } : step);
+    for (const steps of this.outbox.read()?.edits.slice(saved ?? 0) ?? [])
+      queue.pushSteps(steps.map(harmless));
+    this.screen?.open(queue.confirmed, queue.changes);
+  }
+
+  private reopen(queue: Queue, { text, saved }: { text: string; saved: number | null }) {
+    queue.confirm(saved ?? 0);
+    const theirs = textOf(text);
+    // They differ only if the peer's home has been put back from a backup.
+    if (!theirs.eq(queue.confirmed)) this.applyChanges(difference(queue.confirmed, theirs));
+  }
+
+  private async applySteps(steps: Step[]) {
+    this.version = undefined;
+    for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
+      if (done) await nextTask();
+      this.applyChanges(compose(this.queue!.confirmed, steps.slice(done, done + STEPS_AT_ONCE)));
+    }
+  }
+
+  private applyChanges(theirs: ChangeSet) {
+    const changes = this.queue!.rebase(theirs);
+    this.screen?.change(changes);
+  }
+
+  private proceed() {
+    const steps = this.queue?.first;
+    this.unsaved.value = this.queue?.length ?? 0;
+    if (!this.screen && (!steps || !this.isLive)) return this.end();
+    this.keeping ??= window.setTimeout(this.keep, KEEP_PAUSE_MS);
+    if (!this.isLive || !this.version || this.isInFlight) return;
+    if (!steps) return this.screen?.settled();
+    this.isInFlight = true;
+    this.line.send({ type: "edit", base: this.version.operations, steps });
+    this.wait(PATIENCE_MS, () => this.isInFlight && this.stall("unreachable"));
+  }
+
+  /** What is kept may be a little out of date: the peer will say how much of it was saved. */
+  private readonly keep = (): boolean => {
+    clearTimeout(this.keeping);
+    this.keeping = undefined;
+    const { queue, version } = this;
+    return !queue || (!!version && this.outbox.write({ version, edits: queue.steps }));
+  };
+
+  private readonly warnOfLoss = (event: BeforeUnloadEvent) => {
+    if (!this.keep() && this.queue?.length) event.preventDefault();
+  };
+
+  /** Unless there is unsaved text that could not be kept, in which case it goes on trying. */
+  private end() {
+    if (!this.keep() && this.queue?.length) return;
+    [this.queue, this.hasEnded] = [undefined, true];
+    this.line.end();
+    this.outbox.release();
+    removeEventListener("beforeunload", this.warnOfLoss);
+    removeEventListener("pagehide", this.keep);
+  }
+}
+
+/** Unlike a timer, this is not slowed in a window that is hidden. */
+function nextTask(): Promise<unknown> {
+  const { port1, port2 } = new MessageChannel();
+  port2.postMessage(null);
+  return new Promise((wake) => (port1.onmessage = wake));
+}

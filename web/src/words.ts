@@ -1,0 +1,39 @@
+// How numbers, times and people are put into words.
+
+import type { Person, Standing } from "./peer/types";
+
+export function count(number: number, noun: string): string {
+  return `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+}
+
+/** Times are only ever claimed, and decide nothing. */
+export function claimedTime(seconds: number | null): string {
+  const style = { dateStyle: "medium", timeStyle: "short" } as const;
+  return seconds ? new Date(seconds * 1000).toLocaleString(undefined, style) : "";
+}
+
+export function shortKey(key: string): string {
+  return key.slice(0, 8);
+}
+
+export function nameOf(person: Person): string {
+  return person.name ?? shortKey(person.key);
+}
+
+/** The class that gives a person their colour. */
+export function tint(key: string): string {
+  return `tint-${parseInt(key[0], 16) % 8}`;
+}
+
+export const STANDINGS: Record<Standing, string> = {
+  admin: "Admin",
+  editor: "Editor",
+  reader: "Reader",
+  final: "Removed, final",
+  contestable: "Removed, contestable",
+};
+
+export function shorten(text: string, length: number): string {
+  const chars = [...text.slice(0, 2 * length + 2)];
+  return chars.length > length ? `${chars.slice(0, length).join("")}…` : text;
+}
