@@ -1,12 +1,14 @@
 .PHONY: build test lint
 
-build:
+build: editor
 	cargo build --release --locked
 
-test:
+test: editor
 	cargo test --workspace --locked
+	$(MAKE) test-editor
 
-lint:
+lint: web/node_modules
+	npm --prefix web run lint
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
@@ -55,3 +57,26 @@ scripts: build
 	failed=0; for name in $(SCRIPTS); do \
 		target/release/tideline-lab run scripts/full/$$name.jsonl || failed=1; \
 	done; exit $$failed
+
+# The editor is built first, and Cargo then puts it inside the program.
+.PHONY: editor
+editor: web/node_modules
+	npm --prefix web run build
+
+web/node_modules: web/package-lock.json
+	npm --prefix web ci --no-audit --no-fund --ignore-scripts
+	touch $@
+
+# These drive a real Chromium, found on the PATH, against real peers.
+.PHONY: test-editor bench-editor pictures
+test-editor: editor
+	cargo build --workspace --locked
+	npm --prefix web test
+
+bench-editor: build
+	TIDELINE=$(CURDIR)/target/release/tideline npm --prefix web run bench
+
+# Every screen, light, dark and narrow, into web/test-results/pictures.
+pictures: editor
+	cargo build --workspace --locked
+	npm --prefix web run pictures

@@ -143,10 +143,11 @@ impl Server {
     /// Answers until the future is dropped.
     pub async fn serve(self, service: Service) -> Result<(), Problem> {
         let access = Arc::new(self.access);
-        let guarded = router(service)
+        let api = router(service)
             .layer(from_fn_with_state(access.clone(), guard::require_token))
-            .route("/openapi.json", get(describe))
-            .merge(editor::pages())
+            .route("/openapi.json", get(describe));
+        // In this order, it is the API that answers for an unknown path.
+        let guarded = (editor::pages().merge(api))
             .layer(from_fn_with_state(access, guard::refuse_foreigners));
         // Without it an answer is merely slower.
         let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));

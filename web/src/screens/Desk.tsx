@@ -160,5 +160,5 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   if (!dossier.canEdit.value) return ["waiting", "You can read this, but not change it"];
   return latest
     ? [latest.awaited ? "provisional" : "settled", `Saved · ${describeReach(latest)}`]
-    : ["settled", "Nothing to save yet"];
+    : ["settled", "Saved"];
 }

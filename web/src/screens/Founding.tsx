@@ -103,7 +103,7 @@ export function Join({ me }: { me: Person }) {
         <textarea name="ticket" rows={4} required spellcheck={false} />
       </Field>
       {progress && (
-        <label class="field" role="status">
+        <label class="field" aria-live="polite">
           <span>
             {progress.done
               ? `Copied and checked ${count(progress.done, "edit")}…`

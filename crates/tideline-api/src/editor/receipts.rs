@@ -37,7 +37,9 @@ pub(super) struct Receipts {
     said: BTreeMap<Key, Cut>,
     built_on: BTreeMap<Key, Cut>,
     records: Records,
-    saved: (Instant, Vec<u8>),
+    record: Vec<u8>,
+    /// Since when the record has differed from the one on disk.
+    unsaved_since: Option<Instant>,
 }
 
 impl Receipts {
@@ -49,7 +51,7 @@ impl Receipts {
         while let (Ok(key), Ok(name)) = (Key::decode(from), Name::decode(from)) {
             graph.locate(&name).inspect(|&op| said.entry(key).or_default().insert(graph, op));
         }
-        Self { said, built_on: BTreeMap::new(), records, saved: (Instant::now(), bytes) }
+        Self { said, built_on: BTreeMap::new(), records, record: bytes, unsaved_since: None }
     }
 
     pub fn update(&mut self, desk: &Desk) {
@@ -67,12 +69,13 @@ impl Receipts {
                 break;
             }
         }
-        if self.saved.0.elapsed() >= SAVE_PAUSE {
-            self.save(graph, desk.me());
+        self.update_record(graph, desk.me());
+        if self.unsaved_since.is_some_and(|since| since.elapsed() >= SAVE_PAUSE) {
+            self.save();
         }
     }
 
-    fn save(&mut self, graph: &Graph, me: Key) {
+    fn update_record(&mut self, graph: &Graph, me: Key) {
         let mut bytes = Vec::new();
         for (key, held) in &self.said {
             let own = graph.branches_of(me, Log::Edits).iter();
@@ -81,11 +84,17 @@ impl Receipts {
                 graph.name(last).encode(&mut bytes);
             }
         }
-        if bytes != self.saved.1 {
-            // Without it, edits merely look provisional for longer.
-            _ = self.records.put(RECORD, &bytes, Durability::Cache);
+        if bytes != self.record {
+            self.record = bytes;
+            self.unsaved_since.get_or_insert_with(Instant::now);
         }
-        self.saved = (Instant::now(), bytes);
+    }
+
+    fn save(&mut self) {
+        if self.unsaved_since.take().is_some() {
+            // Without it, edits merely look provisional for longer.
+            _ = self.records.put(RECORD, &self.record, Durability::Cache);
+        }
     }
 
     pub fn reckoner<'a>(&'a self, desk: &'a Desk) -> Reckoner<'a> {
@@ -96,6 +105,12 @@ impl Receipts {
             holds: [self.said.get(&key), self.built_on.get(&key)],
         });
         Reckoner { graph: desk.dossier().graph(), others: others.collect(), ends: BTreeMap::new() }
+    }
+}
+
+impl Drop for Receipts {
+    fn drop(&mut self) {
+        self.save();
     }
 }
 

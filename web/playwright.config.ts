@@ -1,0 +1,21 @@
+import { defineConfig } from "@playwright/test";
+import { chromium } from "./tests/support/chromium";
+
+export default defineConfig({
+  testDir: "tests",
+  fullyParallel: true,
+  workers: 2,
+  reporter: "list",
+  timeout: 120_000,
+  expect: { timeout: 20_000 },
+  use: {
+    launchOptions: { executablePath: chromium },
+    viewport: { width: 1200, height: 760 },
+    actionTimeout: 20_000,
+  },
+  projects: [
+    { name: "tests", testMatch: "*.test.ts" },
+    { name: "bench", testMatch: "bench.ts", timeout: 900_000 },
+    { name: "pictures", testMatch: "pictures.ts" },
+  ],
+});

@@ -1,0 +1,146 @@
+import { execFileSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect } from "@playwright/test";
+import { strFromU8, unzipSync } from "fflate";
+import { TIDELINE } from "./support/laptop";
+import { agree, dialog, downloaded, press, sheet, test, visit } from "./support/office";
+
+test("two newcomers get from nothing to a shared document, one by keyboard alone", async ({
+  office,
+}) => {
+  const [anns, bens] = [
+    await office.browse(await office.laptop("ann")),
+    await office.browse(await office.laptop("ben")),
+  ];
+  await bens.getByLabel("Your name").fill("Ben");
+  await press(bens, "Continue");
+  const key = await bens.locator(".shareable code").innerText();
+
+  const enter = async (text: string) => {
+    await anns.keyboard.type(text);
+    await anns.keyboard.press("Enter");
+  };
+  const tabTo = async (role: "button" | "link" | "textbox", name: string) => {
+    const target = anns.getByRole(role, { name }).first();
+    await target.waitFor();
+    await expect
+      .poll(
+        async () =>
+          (await target.and(anns.locator(":focus")).count()) || anns.keyboard.press("Tab"),
+        { intervals: [0] },
+      )
+      .toBe(1);
+  };
+  const choose = (role: "button" | "link", name: string) => tabTo(role, name).then(() => enter(""));
+  await tabTo("textbox", "Your name");
+  await enter("Ann");
+  await choose("button", "New dossier");
+  await enter("Harbour");
+  await choose("button", "Start a document");
+  await enter("Story");
+  await expect(sheet(anns)).toBeFocused();
+  await anns.keyboard.type("First words");
+  await choose("link", "People");
+  await choose("button", "Invite…");
+  await anns.keyboard.type("Ben");
+  await tabTo("textbox", "Their key");
+  await enter(key);
+  const invitation = await anns.locator(".shareable code").innerText();
+
+  await press(bens, "Join with an invitation");
+  await bens.getByLabel("Invitation").fill("nonsense");
+  await press(bens, "Join");
+  await expect(bens.getByRole("alert")).toBeVisible();
+  await bens.getByLabel("Invitation").fill(invitation);
+  await agree(bens, "Join");
+  await expect(sheet(bens)).toHaveText("First words");
+  await visit(bens, "Sync");
+  await expect(bens.getByRole("list", { name: "Connected" })).toContainText(/Ann.*Up to date/);
+});
+
+test("a comment follows its text, takes replies, and is resolved", async ({ office }) => {
+  const [ann, ben] = await office.found("🌊 The price was high", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  await anns.keyboard.press("Control+Shift+ArrowLeft");
+  await anns.keyboard.press("Control+Alt+m");
+  await anns.getByLabel("Your comment").fill("How high?");
+  await office.insert(ben, 0, "🦀 Meanwhile. ");
+  await expect(sheet(anns)).toContainText("Meanwhile");
+  await press(anns, "Comment");
+
+  await expect(bens.locator(".commented")).toHaveText("high");
+  await press(bens, /^Comments/);
+  await press(bens, "Reply");
+  await bens.getByLabel("Your reply").fill("Four million.");
+  await press(bens, "Reply");
+  await expect(anns.locator(".thread")).toContainText(/Ann.*How high\?.*Ben.*Four million/);
+  await press(anns, "Resolve");
+  await expect(bens.locator(".commented")).toHaveCount(0);
+  await expect(bens.getByText("1 resolved")).toBeVisible();
+});
+
+test("a file is imported, found by search, and exported in each form", async ({ office }) => {
+  const [ann] = await office.found("Nothing here.");
+  const page = await office.open(ann);
+  const text = "# Title\n\n🌊 A **Bold** <claim> [sic].\n\n- one\n- two\n";
+  await press(page, "Import");
+  await page
+    .getByLabel("Markdown or text files")
+    .setInputFiles({ name: "memo.md", mimeType: "text/markdown", buffer: Buffer.from(text) });
+  await agree(page, "Import");
+
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("bold");
+  await page.locator(".hits a", { hasText: "Bold" }).click();
+  await expect.poll(() => page.evaluate(() => String(getSelection()))).toBe("Bold");
+
+  await press(page, "File");
+  expect(String(await downloaded(page, "Export as Markdown"))).toBe(text);
+  await press(page, "File");
+  const word = strFromU8(unzipSync(await downloaded(page, "Export for Word"))["word/document.xml"]);
+  expect(word).toMatch(
+    /Heading1.*>Title<.*<w:b\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*•.*one/s,
+  );
+  await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  await expect(page.locator("#printed strong")).toHaveText("Bold");
+});
+
+test("history shows and compares versions, and its evidence verifies on a stranger's machine", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("The pier was sold.", { Dee: "editor" });
+  const first = (await office.ask(ann, "status")).operations;
+  await office.ask(dee, "edit", {
+    document: "Harbour story",
+    at: 13,
+    delete: 4,
+    insert: "given away",
+  });
+  const page = await office.open(ann);
+  await expect(sheet(page)).toHaveText("The pier was given away.");
+  await visit(page, "History");
+
+  await press(page, "Evidence…");
+  await expect(dialog(page)).toContainText("excluded text included");
+  const file = join(office.folder, "evidence");
+  writeFileSync(file, await downloaded(page, "Save the evidence file"));
+  const verified = JSON.parse(
+    String(
+      execFileSync(TIDELINE, ["--home", join(office.folder, "stranger"), "--json", "verify", file]),
+    ),
+  );
+  expect(verified.digest).toBe((await office.ask(ann, "status")).digest);
+  expect(
+    verified.authors.map(({ person }: { person: { name: string } }) => person.name).sort(),
+  ).toEqual(["Ann", "Dee"]);
+  await agree(page, "Done");
+
+  await press(page, "Compare");
+  await page.getByRole("slider", { name: "From" }).fill(String(first));
+  await expect(page.locator(".changes del")).toHaveText("sold");
+  await expect(page.locator(".changes ins")).toHaveText("given away");
+  await press(page, "Compare");
+  await page.getByRole("slider", { name: "Version" }).fill(String(first));
+  await expect(sheet(page)).toHaveText("The pier was sold.");
+});

@@ -1,0 +1,156 @@
+import { expect } from "@playwright/test";
+import {
+  agree,
+  dialog,
+  downloaded,
+  manage,
+  press,
+  sheet,
+  test,
+  truth,
+  visit,
+} from "./support/office";
+
+test("a removal in mid-edit keeps the cursor, says what went, and can be restored", async ({
+  office,
+}) => {
+  const [ann, ben, dee] = await office.found("Seen.\nBen: ", { Ben: "editor", Dee: "editor" });
+  const [anns, bens, dees] = [
+    await office.open(ann),
+    await office.open(ben),
+    await office.open(dee),
+  ];
+  await ann.disconnect();
+  await office.sync(ben, dee);
+  await dees.keyboard.press("Control+Home");
+  await dees.keyboard.type("The mayor 🖋 signed. ");
+  await expect(sheet(bens)).toContainText("The mayor 🖋 signed. Seen.");
+
+  await manage(anns, "Dee", "Remove…");
+  await expect(dialog(anns)).toContainText("will be removed, and cannot undo it");
+  await expect(dialog(anns)).toContainText("You are not in sync with any colleague");
+  await agree(anns, "Remove");
+
+  await bens.keyboard.type("typing ");
+  await Promise.all([
+    bens.keyboard.type("right through it ", { delay: 20 }),
+    office.sync(ben, ann),
+  ]);
+  const notices = bens.getByRole("status", { name: "Notices" });
+  await expect(notices).toContainText(
+    "Ann removed Dee.20 edits by Dee now excluded.The mayor 🖋 signed.",
+  );
+  await bens.keyboard.type("all");
+  await expect.poll(() => office.text(ann)).toBe("Seen.\nBen: typing right through it all");
+
+  await expect(dees.getByRole("region", { name: "You have been removed" })).toContainText(
+    "Ann removed you",
+  );
+  await expect(truth(dees)).toHaveText("Your copy stops here");
+  expect(String(await downloaded(dees, "Export my work"))).toContain("The mayor 🖋 signed.");
+
+  await visit(bens, "Read what went");
+  await expect(bens.locator(".card")).toContainText(
+    /The mayor 🖋 signed. Seen.*Why: Ann.* revoked Dee/s,
+  );
+  await press(bens, "Restore");
+  await expect.poll(() => office.text(ann)).toMatch(/^The mayor 🖋 signed. Seen./);
+});
+
+test("what a removed author had not yet saved stays on screen, and in their export", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("Draft.", { Dee: "editor" });
+  const page = await office.open(dee);
+  await page.route("**/api/identity", (route) => route.abort());
+  await dee.kill();
+  await page.keyboard.type(" Last wordz");
+  await page.keyboard.press("Backspace");
+  await page.keyboard.type("s.");
+  await office.ask(ann, "revoke", { who: "Dee" });
+  await dee.up();
+  await office.sync(dee, ann);
+  await page.unrouteAll();
+
+  await expect(truth(page)).toContainText(/not saved.*you are removed/);
+  await expect(page.locator(".sheet .unsaved")).toHaveText(" Last words.");
+  expect(String(await downloaded(page, "Export my work"))).toContain(" Last words.");
+});
+
+test("a duel goes to the senior, until the trustees confirm otherwise", async ({ office }) => {
+  const [ann, ben, cat] = await office.found("Text.", { Ben: "admin", Cat: "admin" }, [
+    "Ann",
+    "Ben",
+    "Cat",
+  ]);
+  const [anns, bens, cats] = [
+    await office.open(ann),
+    await office.open(ben),
+    await office.open(cat),
+  ];
+  await manage(bens, "Ann", "Remove…");
+  await expect(dialog(bens)).toContainText("can contest it");
+  await ann.disconnect();
+  await agree(bens, "Remove");
+  await manage(anns, "Ben", "Remove…");
+  await agree(anns, "Remove");
+  await office.sync(cat, ben);
+  await office.sync(cat, ann);
+
+  await visit(cats, "People");
+  const history = cats.getByRole("list", { name: "Permission history" }).getByRole("listitem");
+  await expect(history.filter({ hasText: "Ann removed Ben Stands" })).toContainText("A duel");
+  await expect(history.filter({ hasText: "Ben removed Ann Does not stand" })).toHaveCount(1);
+  await office.sync(ben, cat);
+  await expect(bens.getByRole("button", { name: "Contest…" })).toBeVisible();
+
+  for (const page of [cats, anns]) {
+    await press(page, "Confirm…");
+    await agree(page, "Confirm the removal");
+    await office.sync(cat, ann);
+  }
+  await expect(cats.getByRole("list", { name: "People" })).toContainText("Removed, final");
+  await expect(cats.getByRole("button", { name: "Confirm…" })).toHaveCount(0);
+});
+
+test("a senior contests a junior's removal, and is back", async ({ office }) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "admin" });
+  const page = await office.open(ann);
+  await office.ask(ben, "revoke", { who: "Ann" });
+  await press(page, "Contest…");
+  await agree(page, "Contest");
+  await expect(page.getByRole("status", { name: "Notices" })).toContainText(
+    "Ben’s removal of Ann no longer stands",
+  );
+  await sheet(page).press("!");
+  await expect.poll(() => office.text(ann)).toContain("!");
+});
+
+test("an admin demotes, removes as of a moment, and removes everywhere, each after a preview", async ({
+  office,
+}) => {
+  const [ann, ben, dee] = await office.found("", { Ben: "admin", Dee: "editor" });
+  await office.insert(dee, 0, "Honest work. ");
+  await office.insert(dee, 13, "A thief's lie.");
+  const page = await office.open(ann);
+  await expect(sheet(page)).toContainText("lie");
+  await manage(page, "Dee", "Remove as of a moment…");
+  await page.getByLabel("A thief's lie.").check();
+  await expect(dialog(page)).toContainText("1 edit by Dee will be excluded: “A thief's lie.”");
+  await agree(page, "Remove");
+  expect(await office.text(ann)).toBe("Honest work. ");
+
+  await manage(page, "Ben", "Change role…");
+  await page.getByLabel("Reader").check();
+  await agree(page, "Change the role");
+  await expect(page.getByRole("status", { name: "Notices" })).toContainText(
+    "Ann demoted Ben to reader",
+  );
+
+  const { dossier } = await ann.ask("dossiers", { name: "Second" });
+  await ann.ask(`dossiers/${dossier}/grant`, { who: ben.key, role: "editor" });
+  await manage(page, "Ben", "Remove from all dossiers…");
+  await agree(page, "Remove from 2 dossiers");
+  for (const id of [dossier, office.dossier])
+    expect((await ann.ask(`dossiers/${id}/members`)).removed[ben.key]).toBe("final");
+});

@@ -1,0 +1,79 @@
+// A real `tideline up`, with a home of its own. It talks only to those whom a test tells it to.
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+
+export const TIDELINE =
+  process.env.TIDELINE ?? fileURLToPath(new URL("../../../target/debug/tideline", import.meta.url));
+
+export class Laptop {
+  key = "";
+  origin = "http://127.0.0.1:0";
+  token = "";
+  private listen = "";
+  private process?: ChildProcess;
+
+  constructor(
+    readonly name: string,
+    readonly home: string,
+  ) {}
+
+  /** After a restart, the editor is at the same address. */
+  async up() {
+    const addresses = ["--listen", "127.0.0.1:0", "--api", new URL(this.origin).host];
+    const flags = ["--home", this.home, "up", "--manual", "--no-open", ...addresses];
+    this.process = spawn(TIDELINE, flags, { stdio: ["ignore", "pipe", "inherit"] });
+    const [line] = await once(createInterface(this.process.stdout!), "line");
+    ({
+      key: this.key,
+      listen: this.listen,
+      api: this.origin,
+      token: this.token,
+    } = JSON.parse(line));
+  }
+
+  async kill(signal: NodeJS.Signals = "SIGKILL") {
+    const { process } = this;
+    this.process = undefined;
+    if (process?.kill(signal)) await once(process, "exit");
+  }
+
+  pause() {
+    this.process!.kill("SIGSTOP");
+  }
+
+  resume() {
+    this.process!.kill("SIGCONT");
+  }
+
+  async request(path: string, body?: object): Promise<Response> {
+    const response = await fetch(`${this.origin}/api/${path}`, {
+      method: body ? "POST" : "GET",
+      body: JSON.stringify(body),
+      headers: {
+        authorization: `Bearer ${this.token}`,
+        "content-type": "application/json",
+        connection: "close",
+      },
+    });
+    if (!response.ok) throw new Error(`${this.name}, ${path}: ${await response.text()}`);
+    return response;
+  }
+
+  async ask(path: string, body?: object) {
+    return (await this.request(path, body)).json();
+  }
+
+  /** The two stay connected afterwards. */
+  sync(dossier: string, other: Laptop) {
+    return this.ask(`dossiers/${dossier}/sync?digest=false`, {
+      with: `${other.key}@${other.listen}`,
+    });
+  }
+
+  disconnect() {
+    return this.ask("network", { disconnect: true });
+  }
+}

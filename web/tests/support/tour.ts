@@ -1,0 +1,154 @@
+// Every screen, with something on it: for checking accessibility and safety, and for looking at.
+
+import { expect, type Page } from "@playwright/test";
+import { dialog, manage, type Office, press, sheet, visit } from "./office";
+
+const STORY = `# Who sold the harbour?
+
+The north pier changed hands in March, **without a public tender**. The buyer was a company registered _eleven days earlier_.
+
+> Nobody asked us. We read about it on the gate.
+
+## What we can prove
+
+- The deed is dated 14 March.
+- The council met on the 16th.
+
+`;
+
+/** Every name and every text is followed by `tail`. */
+export async function tour(
+  office: Office,
+  stop: (name: string, page: Page) => Promise<void>,
+  tail = "",
+) {
+  const newcomer = await office.browse(await office.laptop("newcomer"));
+  await stop("welcome", newcomer);
+  const [ann, ben, cat, dee] = await office.found(
+    STORY + tail,
+    { Ben: "admin", Cat: "admin", Dee: "editor" },
+    ["Ann", "Ben", "Cat"],
+  );
+  const append = async (laptop: typeof ann, text: string) =>
+    office.insert(laptop, [...(await office.text(laptop))].length, text + tail);
+  for (const name of ["Interview notes", "Timeline"])
+    await office.ask(ann, "filing", { make: { name: name + tail, text: "" } });
+  for (const { key, name } of [ann, ben, cat, dee])
+    await office.ask(ann, "name", { who: key, name: name + tail });
+  await append(cat, "The price was four million, about a third of the last valuation. ");
+  for (const laptop of [cat, ben, dee]) await office.sync(laptop, ann);
+
+  const page = await office.browse(ann);
+  const within = async (name: string) => {
+    await expect(dialog(page).locator("button:disabled")).toHaveCount(0);
+    await stop(name, page);
+    await page.keyboard.press("Escape");
+  };
+  await expect(page.locator(".cards a")).toBeVisible();
+  await stop("home", page);
+  await press(page, "New dossier");
+  await press(page, "Add a trustee");
+  await within("new-dossier");
+  await press(page, "Join with an invitation");
+  await within("join");
+
+  await page.locator(".cards a").click();
+  const [{ id: document }] = await office.ask(ann, "documents");
+  const from = STORY.indexOf("eleven");
+  await office.ask(cat, "comments", {
+    comment: {
+      document,
+      operations: 1e9,
+      from,
+      to: from + 19,
+      text: `Do we have the registry extract?${tail}`,
+    },
+  });
+  const [{ id: thread }] = await office.ask(cat, "comments");
+  await office.ask(cat, "comments", {
+    reply: { thread, text: `Found it, in the timeline.${tail}` },
+  });
+  await office.open(cat);
+  await press(page, /^Comments/);
+  await expect(page.locator(".caret")).toHaveCount(1);
+  await expect(page.locator(".remark")).toHaveCount(2);
+  await stop("writing", page);
+  await press(page, /^Comments/);
+  await press(page, "Authors");
+  await press(page, "File");
+  await within("authors");
+  await press(page, "Authors");
+
+  await Promise.all([ben.disconnect(), cat.disconnect()]);
+  await append(dee, "The mayor signed the deed himself. ");
+  await expect(sheet(page)).toContainText("The mayor signed");
+  await office.ask(cat, "revoke", { who: dee.key });
+  await office.sync(ann, cat);
+  await expect(page.locator(".notice del")).toBeVisible();
+  await stop("notice", page);
+  await visit(page, "Read what went");
+  await expect(page.locator(".card mark")).toBeVisible();
+  await stop("excluded", page);
+
+  await office.ask(ben, "revoke", { who: ann.key });
+  await office.ask(ann, "revoke", { who: ben.key });
+  await office.sync(ben, ann);
+  await visit(page, "People");
+  await expect(page.getByText("Does not stand")).toBeVisible();
+  await expect
+    .poll(async () => (await page.locator(".notice").count()) && press(page, "Dismiss"))
+    .toBe(0);
+  await stop("people", page);
+  await page
+    .getByRole("heading", { name: "How it came to this" })
+    .evaluate((heading) => heading.scrollIntoView());
+  await stop("duel", page);
+  await press(page, "Invite…");
+  await within("invite");
+  for (const [name, choice] of [
+    ["invitation", "Show the invitation"],
+    ["role", "Change role…"],
+    ["remove-since", "Remove as of a moment…"],
+    ["remove-everywhere", "Remove from all dossiers…"],
+  ]) {
+    await manage(page, `Cat${tail}`, choice);
+    await within(name);
+  }
+
+  await visit(page, "Sync");
+  await stop("sync", page);
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("the ");
+  await expect(page.locator(".hits mark").first()).toBeVisible();
+  await stop("search", page);
+  await visit(page, "Harbour story");
+  await visit(page, "History");
+  await expect(page.locator(".past")).toContainText("harbour");
+  await stop("history", page);
+  await press(page, "Compare");
+  await page.getByRole("slider", { name: "From" }).fill("10");
+  await expect(page.locator(".changes ins").first()).toBeVisible();
+  await stop("compare", page);
+  await press(page, "Evidence…");
+  await within("evidence");
+
+  await stop("removed", await office.open(ben));
+  await visit(page, "Back to writing");
+  await expect(sheet(page)).toBeFocused();
+  await ann.kill();
+  await page.keyboard.press("Control+End");
+  await page.keyboard.type("Typed while it was down.");
+  await stop("unsaved", page);
+}
+
+/** Light, dark and narrow, ending as it began. */
+export async function inEachGuise(page: Page, look: (guise: string) => Promise<unknown>) {
+  const wide = page.viewportSize()!;
+  await look("light");
+  await page.emulateMedia({ colorScheme: "dark" });
+  await look("dark");
+  await page.emulateMedia({ colorScheme: "light" });
+  await page.setViewportSize({ width: 380, height: wide.height });
+  await look("narrow");
+  await page.setViewportSize(wide);
+}

@@ -1,0 +1,82 @@
+import { expect } from "@playwright/test";
+import { press, sheet, shown, test, truth } from "./support/office";
+
+test("two people type at once in any script, and every keystroke is one operation", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("🌊 A: \n🌊 B: ", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  await anns.keyboard.press("Control+Home");
+  await anns.keyboard.press("End");
+  const before = (await office.ask(ann, "status")).operations;
+
+  const [hers, his] = [
+    "cafe\u0301 👩‍👩‍👧 שלום 𝒳 and more words",
+    "مرحبا 🦀🦀 n\u0303 naïve, and so on",
+  ];
+  await Promise.all([anns.keyboard.type(hers), bens.keyboard.type(his)]);
+  await Promise.all([anns.keyboard.type("🐚"), bens.keyboard.type("🐚")]);
+  await Promise.all([anns.keyboard.press("Backspace"), bens.keyboard.press("Backspace")]);
+
+  const expected = `🌊 A: ${hers}\n🌊 B: ${his}`;
+  for (const page of [anns, bens]) await expect.poll(() => shown(page)).toBe(expected);
+  await expect
+    .poll(async () => (await office.ask(ann, "status")).operations)
+    .toBe(before + [...hers, ...his].length + 4);
+  for (const laptop of [ann, ben]) await expect.poll(() => office.text(laptop)).toBe(expected);
+  await expect(anns.locator(".caret")).toHaveAttribute("data-name", "Ben");
+  await press(anns, "Authors");
+  await expect(anns.locator('.written[title^="Ben wrote"]').last()).toContainText("and so on");
+});
+
+test("an input method composes undisturbed while a colleague types on the same line", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("start ", { Ben: "editor" });
+  const page = await office.open(ann);
+  const method = await page.context().newCDPSession(page);
+  for (const [round, text] of ["う", "うし", "うしお"].entries()) {
+    await method.send("Input.imeSetComposition", {
+      text,
+      selectionStart: text.length,
+      selectionEnd: text.length,
+    });
+    await office.insert(ben, 0, "😀");
+    await expect.poll(() => shown(page)).toBe(`${"😀".repeat(round + 1)}start ${text}`);
+  }
+  await method.send("Input.insertText", { text: "潮" });
+  await page.keyboard.type("!");
+  await expect.poll(() => office.text(ben)).toBe("😀😀😀start 潮!");
+  expect(await shown(page)).toBe("😀😀😀start 潮!");
+});
+
+test("undo takes back one's own edits and nobody else's", async ({ office }) => {
+  const [ann, ben] = await office.found("Tide: ", { Ben: "editor" });
+  const page = await office.open(ann);
+  await page.keyboard.insertText("high");
+  await expect.poll(() => office.text(ben)).toBe("Tide: high");
+  await office.insert(ben, 8, "[ben]");
+  await expect(sheet(page)).toHaveText("Tide: hi[ben]gh");
+  await page.keyboard.press("Control+z");
+  await expect.poll(() => office.text(ben)).toBe("Tide: [ben]");
+});
+
+test("work done offline is provisional, and merges on return", async ({ office }) => {
+  const [ann, ben] = await office.found("Notes.", { Ben: "editor" });
+  const page = await office.open(ben);
+  await ben.disconnect();
+  await page.keyboard.type(" From the field.");
+  await office.insert(ann, 0, "Desk. ");
+  await expect(truth(page)).toHaveText(
+    "Saved · only on this computer · provisional until 1 more admin has seen it",
+  );
+  await expect(page.locator(".only-here")).toHaveText(" From the field.");
+
+  await office.sync(ben, ann);
+  await expect(sheet(page)).toHaveText("Desk. Notes. From the field.");
+  await expect(truth(page)).toHaveText("Saved · held by 1 colleague");
+  await expect(page.locator(".provisional")).toHaveCount(0);
+  await ben.disconnect();
+  await page.reload();
+  await expect(truth(page)).toHaveText("Saved · held by 1 colleague");
+});
