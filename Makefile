@@ -26,7 +26,7 @@ mutants:
 # Puts each scheme of admission that lost in place of the real one. What it costs is in target/mutants.
 .PHONY: schemes
 schemes:
-	crates/tideline-check/mutants.sh crates/tideline-sync/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- budgets
+	crates/tideline-check/mutants.sh crates/tideline-sync/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- --nocapture excluded_work plain_writing a_relay honest_work
 
 # The simulator at length, where `make test` tries a few hundred seeds.
 SIM_SEEDS ?= 0..100000

@@ -28,3 +28,8 @@ fn forks_that_only_a_removed_peer_accepted_reach_the_members() -> Result<()> {
 fn a_write_that_failed_yet_lasted_costs_at_most_one_more_allowance() -> Result<()> {
     [264, 5437, 9731].into_iter().try_for_each(|seed| run(seed).map(drop))
 }
+
+#[test]
+fn members_converge_though_the_removed_believe_everyone_removed() -> Result<()> {
+    run(55_074).map(drop)
+}

@@ -31,8 +31,7 @@ impl<D: Disk> Replica<D> {
     pub fn attach(&mut self, peer: Key, opening: Opening, round_trip: Millis, now: Millis) {
         let needs_source = !self.is_complete || self.stranded() > 0;
         let is_source = needs_source && matches!(opening, Opening::Requested | Opening::Chosen);
-        let mut session =
-            Session::new(peer, self.access(peer, is_source), opening, round_trip, now);
+        let mut session = Session::new(peer, self.access(peer), opening, round_trip, now);
         session.is_source = is_source;
         self.shared = self.shared();
         self.sessions.remove(&peer);
@@ -198,9 +197,11 @@ impl<D: Disk> Replica<D> {
     fn handle_hello(&mut self, peer: Key, hello: &Hello, now: Millis) -> Result<(), Violation> {
         let id = self.dossier.id();
         let session = self.sessions.get(&peer).ok_or(Violation::OutOfTurn)?;
-        let is_heard = session.access == Access::Member
-            || self.lineage.names(peer)
-            || Notice::chain_names(id, &hello.credentials, peer);
+        let knows_nobody = self.dossier.graph().ledger().is_empty();
+        let is_heard =
+            (if knows_nobody { session.is_source } else { session.access == Access::Member })
+                || self.lineage.names(peer)
+                || Notice::chain_names(id, &hello.credentials, peer);
         if hello.dossier != id || !is_heard {
             return Err(Violation::Stranger);
         }
@@ -236,11 +237,12 @@ impl<D: Disk> Replica<D> {
 
     /// Returns the work that it caused.
     fn handle_message(&mut self, peer: Key, message: Message, now: Millis) -> u64 {
-        let graph = self.dossier.graph();
+        let (graph, pull) =
+            (self.dossier.graph(), self.bulk_source().is_none_or(|source| source == peer));
         let Some(session) = self.sessions.get_mut(&peer) else { return 0 };
         match message {
             Message::Tips(tips) => {
-                session.on_tips(graph, tips, now);
+                session.on_tips(graph, tips, pull, now);
                 return cost::EPOCH;
             }
             Message::Declined { spare, why } => {
@@ -295,7 +297,7 @@ impl<D: Disk> Replica<D> {
         match outcome {
             Ok(new) => {
                 let duplicates = pack.operations() as u64 - u64::from(new);
-                session.on_taken(graph, &pack, new.into(), duplicates);
+                session.on_taken(graph, &pack, new.into(), duplicates, now);
                 if new > 0 {
                     let mut pen = std::mem::replace(&mut session.pen, Pen::new(0, 0));
                     self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
@@ -327,8 +329,28 @@ impl<D: Disk> Replica<D> {
             && self.sessions.get(&peer).is_some_and(|session| session.is_source && is_fit(session))
     }
 
+    /// Who is bringing a first copy, or all that follows a damaged block. Any operation asked of
+    /// another meanwhile would bring its whole past a second time.
+    fn bulk_source(&self) -> Option<Key> {
+        let is_bulk =
+            |session: &&Session| !self.is_complete || (session.is_source && self.stranded() > 0);
+        self.sessions
+            .values()
+            .filter(|session| session.is_catching_up())
+            .find(is_bulk)
+            .map(|session| session.peer)
+    }
+
     /// Asks for whatever is on offer and is not already on its way from elsewhere.
     fn pull_news(&mut self, now: Millis) {
+        if self.bulk_source().is_some() {
+            return;
+        } else if !self.is_complete
+            && let Some(next) = self.sessions.values_mut().find(|session| session.is_in_reserve())
+        {
+            // Only asking for everything can complete a copy.
+            return next.restart(self.dossier.graph(), false, now);
+        }
         for peer in Vec::from_iter(self.peers()) {
             let others = Vec::from_iter(
                 self.sessions.values().filter(|other| other.peer != peer && other.is_dependable()),

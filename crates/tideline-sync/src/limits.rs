@@ -48,8 +48,8 @@ pub(crate) const FLOOD_FORKS: usize = 32;
 /// So does this much weight off their longest path.
 pub(crate) const FLOOD_WEIGHT: u64 = 8 * MIB;
 
-/// The excluded edits kept for someone who cannot edit, and their puppets: 400,000 keystrokes.
-pub(crate) const ALLOWANCE_WEIGHT: u64 = 24 * MIB;
+/// The excluded edits kept for someone who cannot edit, and their puppets: 300,000 keystrokes.
+pub(crate) const ALLOWANCE_WEIGHT: u64 = 16 * MIB;
 /// The branches likewise.
 pub const ALLOWANCE_BRANCHES: usize = 128;
 /// The permission operations that do not pass, likewise.
@@ -75,6 +75,9 @@ pub(crate) const RETRY_LATER: Millis = 30_000;
 pub(crate) const PULL_PATIENCE: Millis = 150;
 /// The same for a whole catch-up, when several partners were dialled at once.
 pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
+/// So many operations are a bulk: whoever brings one earns that patience afresh, and nothing is
+/// pushed to a peer that lacks one and is fetching it elsewhere.
+pub(crate) const BULK_OPERATIONS: usize = 10_000;
 /// How long a dossier must be still before digests are compared.
 pub(crate) const STILLNESS: Millis = 1000;
 /// The longest wait between attempts to repair a difference of digests.

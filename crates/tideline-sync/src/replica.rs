@@ -176,12 +176,12 @@ impl<D: Disk> Replica<D> {
         self.events.pop_front()
     }
 
-    pub(crate) fn access(&self, peer: Key, is_source: bool) -> Access {
+    pub(crate) fn access(&self, peer: Key) -> Access {
         let roster = self.dossier.roster();
         let is_vouched =
             self.outlook.vouched.as_ref().is_some_and(|roster| roster.role(peer).is_some());
         // With no roster there is nothing to give away. Any later, and damage would open the door.
-        let is_believed = is_source && self.dossier.graph().ledger().is_empty();
+        let is_believed = self.dossier.graph().ledger().is_empty();
         if roster.role(peer).is_some() || is_vouched || is_believed {
             Access::Member
         } else {
@@ -284,7 +284,7 @@ impl<D: Disk> Replica<D> {
     ) -> Result<u32, NotTaken<D::Error>> {
         let (mut account, was_member) = match origin {
             Origin::Peer { sender, .. } => {
-                (*self.account(sender), self.access(sender, false) == Access::Member)
+                (*self.account(sender), self.access(sender) == Access::Member)
             }
             Origin::Trusted => Default::default(),
         };
@@ -362,9 +362,8 @@ impl<D: Disk> Replica<D> {
 
     pub(crate) fn review_access(&mut self, now: Millis) {
         self.outlook.review(self.dossier.graph().ledger(), self.dossier.roster());
-        let accesses = Vec::from_iter(
-            self.sessions.values().map(|session| self.access(session.peer, session.is_source)),
-        );
+        let accesses =
+            Vec::from_iter(self.sessions.values().map(|session| self.access(session.peer)));
         for (session, access) in self.sessions.values_mut().zip(accesses) {
             session.permissions_changed(self.dossier.graph(), access, now);
         }

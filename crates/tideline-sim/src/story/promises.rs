@@ -52,8 +52,9 @@ impl Story {
     pub(super) fn check_promises(&mut self, settled: &BTreeMap<Key, Millis>) -> Result<Outcome> {
         let all = self.pool(&HONEST)?;
         check_against_model(&all)?;
-        let members = self.members(&all, &HONEST);
-        self.check_convergence(&all, &members)?;
+        let within_reach = self.pool(&self.on_speaking_terms(&all))?;
+        let members = self.members(&within_reach, &HONEST);
+        self.check_convergence(&within_reach, &members)?;
         self.check_hostile_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
         let survivors = BTreeSet::from_iter(held.copied());
@@ -80,6 +81,16 @@ impl Story {
         } else {
             Ok(())
         }
+    }
+
+    /// The members, and whoever believes in one of them. A removed peer that thinks them all removed
+    /// too cannot be shown otherwise without being sent newer text, and rightly keeps what it has.
+    fn on_speaking_terms(&self, all: &Dossier) -> Vec<&'static str> {
+        let members = self.members(all, &HONEST);
+        let believes = |name: &str| {
+            !self.members(self.fleet.laptops()[&self.key(name)].dossier(), &members).is_empty()
+        };
+        HONEST.into_iter().filter(|name| members.contains(name) || believes(name)).collect()
     }
 
     fn members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {

@@ -2,14 +2,15 @@
 
 use tideline_core::{
     Digest, Key,
-    graph::{Graph, Name},
+    graph::{Cut, Graph, Name},
 };
 
 use super::Session;
 use crate::{Decline, Message, Millis, Query, Tips, limits};
 
 impl Session {
-    pub fn on_tips(&mut self, graph: &Graph, tips: Tips, now: Millis) {
+    /// If our own tips are owed, they go with `pull`.
+    pub fn on_tips(&mut self, graph: &Graph, tips: Tips, pull: bool, now: Millis) {
         let is_new = tips.epoch > self.epoch.number;
         if is_new {
             self.enter(tips.epoch, tips.careful);
@@ -19,17 +20,19 @@ impl Session {
         self.is_welcome = Some(tips.names.is_some());
         self.epoch.has_their_tips = true;
         self.epoch.knowledge.is_complete = tips.names.is_some();
-        if tips.pull {
-            self.epoch.requested = graph.whole();
-        }
+        self.epoch.they_look_elsewhere = !tips.pull;
+        self.epoch.requested = if tips.pull { graph.whole() } else { Cut::default() };
         let we_owe_tips = is_new || self.rounds == 0;
         if let Some(Query { number, names }) = tips.names {
-            let bits =
-                self.epoch.knowledge.learn(graph, &names, we_owe_tips || self.epoch.we_pulled);
+            let bits = self.epoch.knowledge.learn(
+                graph,
+                &names,
+                if we_owe_tips { pull } else { self.epoch.we_pulled },
+            );
             self.say(Message::Holds(number, bits));
         }
         if we_owe_tips {
-            self.open_epoch(graph, true, now);
+            self.open_epoch(graph, pull, now);
         }
     }
 

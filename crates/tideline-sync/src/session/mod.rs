@@ -75,6 +75,7 @@ struct Epoch {
     readable: Option<Cut>,
     we_declined: Option<Decline>,
     we_pulled: bool,
+    they_look_elsewhere: bool,
     we_flushed: bool,
     they_flushed: bool,
     they_stored: bool,
@@ -249,10 +250,13 @@ impl Session {
         }
     }
 
-    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u64, duplicates: u64) {
+    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u64, duplicates: u64, now: Millis) {
         pack.signed()
             .filter_map(|name| graph.locate(&name))
             .for_each(|op| self.epoch.knowledge.confirmed.insert(graph, op));
+        if new >= limits::BULK_OPERATIONS as u64 && self.is_catching_up() {
+            self.pull_due = Some(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
+        }
         self.received += new;
         self.duplicates += duplicates;
         if new > 0 {
@@ -267,7 +271,13 @@ impl Session {
 
     /// Sends an operation without waiting to be asked.
     pub fn push(&mut self, graph: &Graph, op: Op) {
-        self.epoch.requested.insert(graph, op);
+        let is_far_behind = || {
+            graph.whole().count_beyond(graph, &self.epoch.knowledge.confirmed)
+                >= limits::BULK_OPERATIONS
+        };
+        if !(self.epoch.they_look_elsewhere && is_far_behind()) {
+            self.epoch.requested.insert(graph, op);
+        }
     }
 
     pub fn permissions_changed(&mut self, graph: &Graph, access: Access, now: Millis) {
@@ -351,6 +361,11 @@ impl Session {
 
     pub fn is_caught_up(&self) -> bool {
         self.epoch.they_flushed && self.epoch.they_stored
+    }
+
+    /// Whether this is a member whom we have not asked for everything.
+    pub fn is_in_reserve(&self) -> bool {
+        self.access == Access::Member && self.epoch.has_their_tips && !self.epoch.we_pulled
     }
 
     /// Whether we asked for everything in this epoch, and took all that came.

@@ -88,7 +88,7 @@ fn a_removed_members_forks_and_puppets_stop_at_the_allowance() -> Result<()> {
         [fork(1, 1), fork(20_000, 1), fork(4, 50_000), Attack::Puppets { base: Base::Anywhere }]
     {
         let (office, grown) = withstand("out", attack, 10_000)?;
-        assert!(0 < grown && grown <= 25 * MIB, "{grown}");
+        assert!(0 < grown && grown <= 17 * MIB, "{grown}");
         assert!(office.peer("ann").dossier().graph().branches().len() < 400);
         assert!(!is_marked(&office.text("ann")));
     }
@@ -139,7 +139,9 @@ fn excluded_work_beyond_the_allowance_stays_with_its_author_who_is_told() -> Res
     office.type_keys("bob", 'b', 700_000)?;
     office.connect("bob", "ann")?;
     office.fleet.run(10_000)?;
-    assert!((400_000..600_000).contains(&office.peer("ann").dossier().now().excluded_count()));
+    let kept = office.peer("ann").dossier().now().excluded_count();
+    println!("{kept} of 700,000 excluded keystrokes were kept");
+    assert!((250_000..400_000).contains(&kept));
     assert_eq!(
         office.progress("bob", "ann").declined_by_them,
         Some(Decline::Allowance(key("bob")))
@@ -194,6 +196,7 @@ fn honest_work_on_a_fork_that_others_refused_arrives_with_that_fork() -> Result<
     let allowed = forks(&office);
     office.write("bob", "built on forks")?;
     office.sync("bob", "ann")?;
+    println!("forks kept: {allowed}, and {} with honest work on them", forks(&office));
     assert_eq!([office.text("ann"), office.text("bob")], ["built on forks"; 2]);
     assert!(forks(&office) > allowed.max(128));
     Ok(())

@@ -1,7 +1,7 @@
 //! Reconciliation and spreading among honest members.
 
 use anyhow::{Context, Result};
-use tideline_core::Role;
+use tideline_core::{Pack, Role};
 use tideline_sim::{Link, laptop::Home};
 use tideline_sync::{Event, Hello, Incoming, Message, Opening};
 
@@ -220,5 +220,41 @@ fn a_dormant_peer_that_differs_is_sent_tips() -> Result<()> {
         answer_to_dormant_bob(&mut office)?[..],
         [Message::Hello(_), Message::Tips(_)]
     ));
+    Ok(())
+}
+
+#[test]
+fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_goes() -> Result<()>
+{
+    for (dials, loses_source) in [(true, false), (false, false), (true, true), (false, true)] {
+        let partners = ["ann", "bob", "cy"];
+        let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
+        office.type_keys("ann", 'a', 400_000)?;
+        partners.iter().for_each(|name| office.start(name, office.peer("ann").home()));
+        office.start("dee", Home::default());
+        // The text is one letter, so a very slow link stands in for a long history.
+        let link = Link { delay: 40, bytes_per_ms: 3 };
+        for partner in partners {
+            let (from, to) = if dials { ("dee", partner) } else { (partner, "dee") };
+            office.fleet.connect(key(from), key(to), Opening::Chosen, link)?;
+            office.fleet.run(1)?;
+        }
+        let record = office.record();
+        for (step, name) in partners.repeat(6).into_iter().enumerate() {
+            office.write(name, "x")?;
+            office.fleet.run(250)?;
+            if loses_source && step == 5 {
+                office.fleet.isolate(key("ann"));
+            }
+        }
+        office.fleet.run(5000)?;
+        assert!(office.peer("dee").replica.is_complete());
+        let operations = |(_, message): &(_, Message)| match message {
+            Message::Pack { bytes, .. } => Pack::decode(bytes).map_or(0, |pack| pack.operations()),
+            _ => 0,
+        };
+        let sent: usize = record.borrow().iter().map(operations).sum();
+        assert!(loses_source || sent < 401_000, "{sent} operations were sent (dials: {dials})");
+    }
     Ok(())
 }
