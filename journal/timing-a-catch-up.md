@@ -56,3 +56,7 @@ the wide shape (191 ms at worst) and 128 ms for one spot.
 | Start to readable text | **432 ms** | 200 ms |
 | An open dossier | **123 MB** of memory, 69 MB of disk | 120 MB, 100 MB |
 | Idle with 22 dossiers | **44 MB** (34 MB just after starting), 0.03% of a core | 30 MB, 1% |
+
+`bench laptop` did not finish at its full size, twice: the second run was stopped five minutes after its
+dossiers were made. The cause had not been found when this was written. With 22 dossiers of 500,000 operations, the
+open one took 0.35 s and all took 2.2 s; with four of two million, 0.57 s and 1.8 s.
