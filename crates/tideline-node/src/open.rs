@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tideline_core::{
-    Act, Author, Dossier, Key, OpId, Preview, Refusal, Update, graph::Cut, rule::Roster,
+    Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, graph::Cut, rule::Roster,
 };
 use tideline_store::{Durability, Records};
 use tideline_sync::{Flood, Loader, Progress, Replica};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tideline_core::{
-    Act, Author, Batch, Digest, Dossier, Key, Log, Pack, Pen, Preview, Refusal, Signer, Update,
+    Act, Author, Batch, Digest, Dossier, Key, Log, Op, Pack, Pen, Preview, Refusal, Signer, Update,
     VerifiedPack, graph::Cut, rule::Roster,
 };
 
