@@ -11,6 +11,8 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 
+use tokio::sync::watch;
+
 use crate::limits;
 
 /// A peer's own word on where it listens, which others can pass on but not alter.
@@ -29,6 +31,14 @@ impl Record {
         message.put_number(serial);
         encode_addresses(addresses, &mut message);
         message
+    }
+
+    pub fn is_genuine(&self) -> bool {
+        tideline_core::verify(
+            self.key,
+            &Self::message(self.serial, &self.addresses),
+            &self.signature,
+        )
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -50,7 +60,10 @@ impl Record {
 
 #[derive(Debug, Default)]
 pub(crate) struct AddressBook {
-    records: BTreeMap<Key, Record>,
+    /// Each with the edition in which it was learned.
+    records: BTreeMap<Key, (Record, u64)>,
+    /// How many records have been learned since the peer started.
+    edition: watch::Sender<u64>,
     /// From the user, a ticket, or a connection that worked.
     hints: BTreeMap<Key, Vec<SocketAddr>>,
     /// From the local network, where anyone can say anything. Never saved.
@@ -60,7 +73,7 @@ pub(crate) struct AddressBook {
 
 impl AddressBook {
     pub fn of(&self, key: Key) -> Vec<SocketAddr> {
-        let recorded = self.records.get(&key).map(|record| &record.addresses);
+        let recorded = self.record(key).map(|record| &record.addresses);
         let mut addresses = Vec::new();
         for &address in [self.hints.get(&key), recorded, self.neighbours.get(&key)]
             .into_iter()
@@ -99,41 +112,51 @@ impl AddressBook {
     /// Signs a new record of our own, if our addresses have changed.
     pub fn announce(&mut self, signer: &Signer, mut addresses: Vec<SocketAddr>, now_s: u32) {
         addresses.truncate(limits::ADDRESSES);
-        let (key, last) = (signer.key(), self.records.get(&signer.key()));
+        let (key, last) = (signer.key(), self.record(signer.key()));
         if last.is_none_or(|last| last.addresses != addresses) {
             let serial = last.map_or(0, |last| last.serial.saturating_add(1)).max(now_s);
             let signature = signer.sign(&Record::message(serial, &addresses));
-            self.records.insert(key, Record { key, serial, addresses, signature });
+            self.accept(Record { key, serial, addresses, signature });
+        }
+    }
+
+    pub fn is_news(&self, record: &Record) -> bool {
+        self.record(record.key).is_none_or(|known| known.serial < record.serial)
+    }
+
+    /// Takes a genuine record, if it is news.
+    pub fn accept(&mut self, record: Record) {
+        if self.is_news(&record) {
+            self.edition.send_modify(|edition| *edition += 1);
+            self.records.insert(record.key, (record, *self.edition.borrow()));
             self.is_unsaved = true;
         }
     }
 
-    /// Takes a record if it is genuine and newer than the one known, and says whether it was.
-    pub fn accept(&mut self, record: Record) -> bool {
-        let is_news =
-            self.records.get(&record.key).is_none_or(|known| known.serial < record.serial)
-                && tideline_core::verify(
-                    record.key,
-                    &Record::message(record.serial, &record.addresses),
-                    &record.signature,
-                );
-        if is_news {
-            self.records.insert(record.key, record);
-            self.is_unsaved = true;
-        }
-        is_news
+    pub fn watch(&self) -> watch::Receiver<u64> {
+        self.edition.subscribe()
     }
 
-    /// Our own record, and those of some other members.
-    pub fn sample(&self, me: Key, members: impl Iterator<Item = Key>) -> Vec<Record> {
-        let others = members.filter(|&key| key != me).filter_map(|key| self.records.get(&key));
+    /// Our own record and those of some `others`; or of these, only what is newer than an edition.
+    pub fn sample(
+        &self,
+        me: Key,
+        others: impl Iterator<Item = Key>,
+        since: Option<u64>,
+    ) -> Vec<Record> {
+        let fresh = |key| self.records.get(&key).filter(|(_, learned)| Some(*learned) > since);
+        let others = others.filter(|&key| key != me).filter_map(fresh);
         let others = others.choose_multiple(&mut rand::rng(), limits::GOSSIP_RECORDS - 1);
-        self.records.get(&me).into_iter().chain(others).cloned().collect()
+        fresh(me).into_iter().chain(others).map(|(record, _)| record.clone()).collect()
+    }
+
+    fn record(&self, key: Key) -> Option<&Record> {
+        self.records.get(&key).map(|(record, _)| record)
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        out.put_list(&Vec::from_iter(self.records.values()), |record, out| record.encode(out));
+        out.put_list(&Vec::from_iter(self.records.values()), |(record, _), out| record.encode(out));
         out.put_list(&Vec::from_iter(&self.hints), |(key, addresses), out| {
             out.put(&key.0);
             encode_addresses(addresses, out);
@@ -148,7 +171,7 @@ impl AddressBook {
             |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_addresses(from)?));
         let hints = from.list(usize::MAX, "an address book", hint)?.into_iter().collect();
         Ok(Self {
-            records: records.into_iter().map(|record| (record.key, record)).collect(),
+            records: records.into_iter().map(|record| (record.key, (record, 0))).collect(),
             hints,
             ..Self::default()
         })

@@ -1,11 +1,16 @@
 //! Address records spread among a dossier's members on its streams, whether it is open or not.
 //!
-//! Each side sends its own record and a random few of the others'. Whoever learns something asks
-//! for another few, so a newcomer soon knows most members and everyone else sends one frame.
+//! Each side begins with its own record and a few of the others', and from then on passes on
+//! whatever it learns. Whoever learns much from a frame asks for another few, so a newcomer soon
+//! knows most members. A member whom nobody can find would be cut off by one lost address book.
 
 use tideline_core::{
     Key, Malformed, OpId,
     codec::{Put, Reader},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
 };
 
 use crate::{Peer, addresses::Record, limits};
@@ -18,49 +23,80 @@ pub(crate) struct Gossip {
     peer: Peer,
     dossier: OpId,
     remote: Key,
-    frames_left: usize,
+    edition: watch::Receiver<u64>,
+    /// The edition of the address book that has been offered, if any has.
+    offered: Option<u64>,
+    next_offer: Instant,
+    /// Frames are heard at one in each pause, with a burst. This is when the burst is whole again.
+    rested_at: Instant,
 }
 
 impl Gossip {
     pub fn new(peer: Peer, dossier: OpId, remote: Key) -> Self {
-        Self { peer, dossier, remote, frames_left: limits::GOSSIP_FRAMES }
+        let (edition, now) = (peer.state().book.watch(), Instant::now());
+        Self {
+            peer,
+            dossier,
+            remote,
+            edition,
+            offered: None,
+            next_offer: now + limits::GOSSIP_PAUSE,
+            rested_at: now,
+        }
     }
 
     pub fn is_gossip(frame: &[u8]) -> bool {
         frame.first() == Some(&TAG)
     }
 
-    /// A frame of records, unless the other peer is no member.
-    pub fn offer(&self, wants_more: bool) -> Option<Vec<u8>> {
+    /// Waits until there is something to tell, and returns the frame. Cancel-safe.
+    pub async fn next_news(&mut self) -> Vec<u8> {
+        loop {
+            let offered = self.offered;
+            _ = self.edition.wait_for(|&edition| Some(edition) != offered).await;
+            sleep_until(self.next_offer).await;
+            self.next_offer = Instant::now() + limits::GOSSIP_PAUSE;
+            self.offered = Some(*self.edition.borrow());
+            if let Some(frame) = self.offer(offered, false) {
+                return frame;
+            }
+        }
+    }
+
+    /// A frame of records, learned after an edition if one is given. There is none for a non-member.
+    fn offer(&self, since: Option<u64>, wants_more: bool) -> Option<Vec<u8>> {
         let state = self.peer.state();
         let summary =
             state.summary(self.dossier).filter(|summary| summary.is_member(self.remote))?;
-        let records = state.book.sample(self.peer.key(), summary.members.iter().copied());
+        let others = summary.members.iter().copied().filter(|&key| key != self.remote);
+        let records = state.book.sample(self.peer.key(), others, since);
         let mut frame = vec![TAG, wants_more.into()];
         frame.put_list(&records, Record::encode);
-        Some(frame)
+        (wants_more || !records.is_empty()).then_some(frame)
     }
 
     /// Takes a frame, and returns the answer if one is due.
     pub fn hear(&mut self, frame: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
-        self.frames_left =
-            self.frames_left.checked_sub(1).ok_or(Malformed::TooLarge("the gossip"))?;
-        let from = &mut Reader::new(&frame[1..]);
-        let (wants_more, records) =
-            (from.flag()?, from.list(limits::GOSSIP_RECORDS, "gossip", Record::decode)?);
-        let mut learned = 0;
-        {
-            let mut state = self.peer.state();
-            let Some(summary) = state.summary(self.dossier) else { return Ok(None) };
-            for record in records.into_iter().filter(|record| summary.is_member(record.key)) {
-                learned += usize::from(state.book.accept(record));
-            }
+        let now = Instant::now();
+        if self.rested_at > now + limits::GOSSIP_PAUSE * limits::GOSSIP_BURST {
+            return Ok(None);
         }
-        if learned > 0 {
+        self.rested_at = self.rested_at.max(now) + limits::GOSSIP_PAUSE;
+        let from = &mut Reader::new(&frame[1..]);
+        let (wants_more, mut records) =
+            (from.flag()?, from.list(limits::GOSSIP_RECORDS, "gossip", Record::decode)?);
+        {
+            let state = self.peer.state();
+            let Some(summary) = state.summary(self.dossier) else { return Ok(None) };
+            records.retain(|record| summary.is_member(record.key) && state.book.is_news(record));
+        }
+        records.retain(Record::is_genuine);
+        let is_curious = records.len() > limits::GOSSIP_RECORDS / 8;
+        if !records.is_empty() {
+            let mut state = self.peer.state();
+            records.into_iter().for_each(|record| state.book.accept(record));
             self.peer.reconsider_partners();
         }
-        // Both sides count, so stopping at half leaves room for the answers still on their way.
-        let is_curious = learned > 1 && self.frames_left > limits::GOSSIP_FRAMES / 2;
-        Ok((wants_more || is_curious).then(|| self.offer(is_curious)).flatten())
+        Ok((wants_more || is_curious).then(|| self.offer(None, is_curious)).flatten())
     }
 }

@@ -52,12 +52,13 @@ pub const ROTATION: (Duration, Duration) = (Duration::from_secs(8), Duration::fr
 /// A connection with no stream for this long is closed.
 pub const UNUSED_CONNECTION: Duration = Duration::from_secs(5);
 
-/// Addresses are exchanged this long after a stream opens, so as not to delay its catch-up.
-pub const GOSSIP_DELAY: Duration = Duration::from_secs(3);
+/// A stream offers addresses this long after it opens, so as not to delay its catch-up, and then at
+/// most so often.
+pub const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
 /// How many address records go in one frame.
 pub const GOSSIP_RECORDS: usize = 32;
-/// How many such frames one stream may carry each way.
-pub const GOSSIP_FRAMES: usize = 32;
+/// How many such frames are heard faster than that.
+pub const GOSSIP_BURST: u32 = 32;
 /// The most addresses kept for one peer.
 pub const ADDRESSES: usize = 8;
 /// The most peers heard of on the local network whose addresses are kept.

@@ -25,8 +25,10 @@ use crate::{
 const REVIEW: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
 /// The least time between reviews, so that a storm of events does not become one of work.
 const PAUSE: Duration = Duration::from_millis(20);
-/// How often our own addresses are checked, and the book saved.
-const HOUSEKEEPING: Duration = Duration::from_secs(5);
+/// How often our own addresses are checked.
+const ANNOUNCEMENT: Duration = Duration::from_secs(5);
+/// The least time between saves of the address book.
+const SAVE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Company {
@@ -37,11 +39,15 @@ struct Company {
 
 /// Runs until the peer shuts down.
 pub(crate) async fn keep_company(peer: Peer) {
-    let (mut company, mut next_housekeeping) = (Company::default(), Instant::now());
+    let (mut company, mut next_announcement, mut next_save) =
+        (Company::default(), Instant::now(), Instant::now());
     while !peer.state().is_shutting_down {
-        if Instant::now() >= next_housekeeping && !peer.state().is_manual {
-            next_housekeeping = Instant::now() + HOUSEKEEPING;
+        if Instant::now() >= next_announcement && !peer.state().is_manual {
+            next_announcement = Instant::now() + ANNOUNCEMENT;
             peer.announce_addresses();
+        }
+        if Instant::now() >= next_save && peer.state().book.is_unsaved {
+            next_save = Instant::now() + SAVE;
             let saver = peer.clone();
             tokio::task::spawn_blocking(move || saver.save_addresses());
         }

@@ -282,9 +282,10 @@ impl Peer {
             std::mem::take(&mut book.is_unsaved).then(|| book.encode())
         };
         if let Some(Err(error)) =
-            unsaved.map(|bytes| self.home().records().put(ADDRESSES, &bytes, Durability::Cache))
+            unsaved.map(|bytes| self.home().records().put(ADDRESSES, &bytes, Durability::Durable))
         {
             tracing::debug!(%error, "addresses could not be saved");
+            self.state().book.is_unsaved = true;
         }
     }
 

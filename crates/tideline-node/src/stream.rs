@@ -11,7 +11,7 @@ use tideline_sync::{
 };
 use tokio::{
     sync::oneshot,
-    time::{sleep, sleep_until, timeout},
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -111,8 +111,6 @@ struct Task {
     receiver: FrameReceiver,
     outlet: Outlet,
     gossip: Gossip,
-    /// When to offer addresses, until that has been done.
-    gossip_at: Option<Instant>,
     has_heard: bool,
     ending: Ending,
     worker: Option<Worker>,
@@ -133,7 +131,6 @@ impl Task {
         let (remote, (outlet, writing)) = (Key(link.connection.remote_key()), Outlet::new(sender));
         let mut task = Self {
             gossip: Gossip::new(peer.clone(), dossier, remote),
-            gossip_at: Some(Instant::now() + limits::GOSSIP_DELAY),
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
             outlet: outlet.clone(),
             has_heard: hello.is_some(),
@@ -274,12 +271,10 @@ impl Task {
     /// The next frame of the sync protocol. Gossip is dealt with on the way. Cancel-safe.
     async fn next_frame(&mut self, limit_bytes: usize) -> Option<Vec<u8>> {
         loop {
-            let gossip_at = self.gossip_at.filter(|_| self.has_heard);
             let received = tokio::select! {
                 received = self.receiver.receive(limit_bytes) => received.ok()?,
-                () = sleep_until(gossip_at.unwrap_or_else(Instant::now).into()), if gossip_at.is_some() => {
-                    self.gossip_at = None;
-                    self.gossip.offer(false).into_iter().for_each(|frame| self.outlet.send_frame(frame));
+                news = self.gossip.next_news(), if self.has_heard => {
+                    self.outlet.send_frame(news);
                     continue;
                 }
                 () = sleep(limits::HELLO_PATIENCE), if !self.has_heard => return None,
