@@ -49,6 +49,10 @@ impl Report {
         Self::of(&mut lab_after_prologue(directory.path(), steps)?)
     }
 
+    fn verdicts(&self) -> Vec<bool> {
+        self.lines.iter().map(|line| line["ok"] == true).collect()
+    }
+
     fn line(&self, label: &str) -> Result<&Value> {
         let line = self.lines.iter().find(|line| line["label"] == label);
         line.with_context(|| format!("no `{label}` in {}", self.transcript))
@@ -189,8 +193,27 @@ fn delay_bandwidth_and_partitions_are_really_in_the_path() -> Result<()> {
     assert!(figure("far", "seconds")? > 0.9, "{}", report.transcript);
     assert!(figure("narrow", "seconds")? > figure("narrow", "bytes")? * 8.0 / 200e3 / 2.0);
     assert!(figure("narrow", "bytes")? > 10e3, "{}", report.transcript);
-    let verdicts = Vec::from_iter(report.lines.iter().map(|line| line["ok"] == true));
-    assert_eq!(verdicts, [true, true, false, false], "{}", report.transcript);
+    assert_eq!(report.verdicts(), [true, true, false, false], "{}", report.transcript);
+    Ok(())
+}
+
+#[test]
+fn an_acknowledged_edit_that_a_power_cut_takes_fails_the_check() -> Result<()> {
+    let crash = |kind| json!({"do": "crash", "peers": ["p1"], "kind": kind});
+    let restart = json!({"do": "restart", "peers": ["p1"]});
+    let typing = json!({"do": "type", "dossier": "d", "by": "p1", "mark": "saved", "at": 0});
+    let cycle = |disk, end, label| {
+        let checked = check(label, &json!({"within_s": if label == "lost" { 2 } else { 120 }}));
+        let (restart, rewind) = (restart.clone(), json!({"do": "rewind"}));
+        [rewind, crash(disk), restart.clone(), typing.clone(), crash(end), restart, sync(), checked]
+    };
+    let cycles = [
+        cycle("shutdown", "power-loss", "synced"),
+        cycle("lying-disk", "kill", "cached"),
+        cycle("lying-disk", "power-loss", "lost"),
+    ];
+    let report = Report::of_steps(cycles.as_flattened())?;
+    assert_eq!(report.verdicts(), [true, true, false], "{}", report.transcript);
     Ok(())
 }
 
@@ -203,8 +226,7 @@ fn a_failed_step_fails_the_checks_up_to_the_next_rewind() -> Result<()> {
         sync(),
         check("resumed", &json!({})),
     ])?;
-    let verdicts = [&report.line("skipped")?["ok"], &report.line("resumed")?["ok"]];
-    assert!(!report.succeeded && verdicts == [false, true], "{}", report.transcript);
+    assert!(!report.succeeded && report.verdicts() == [false, true], "{}", report.transcript);
     Ok(())
 }
 

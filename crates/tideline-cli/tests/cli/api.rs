@@ -92,3 +92,27 @@ fn the_websocket_tells_of_each_change() -> Result<()> {
     assert_eq!(next()?["text"], change);
     Ok(())
 }
+
+#[test]
+fn an_edit_from_a_character_follows_it_wherever_it_has_moved() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let edit = |from: Value, at: u32, delete: u32, insert: &str| {
+        let request =
+            json!({"document": "x", "from": from, "at": at, "delete": delete, "insert": insert});
+        api.post::<Value>("/dossiers/d/edit", &request)
+    };
+    let tide = edit(Value::Null, 0, 0, "tide")?;
+    let letter = |offset: u32| json!({"name": tide["name"], "offset": offset});
+    edit(Value::Null, 0, 0, "the ")?;
+    edit(letter(3), 1, 0, "s")?;
+    edit(letter(0), 0, 1, "")?;
+    let last = edit(letter(0), 1, 0, "s")?;
+    assert!(edit(letter(4), 0, 0, "beyond").is_err());
+    assert_eq!(api.get_bytes("/dossiers/d/documents/x")?, b"the sides");
+    let tips: Value = api.get("/dossiers/d/tips")?;
+    assert!(tips["names"].as_array().is_some_and(|names| names.contains(&last["name"])));
+    Ok(())
+}

@@ -92,6 +92,10 @@ impl Machine {
                 self.process.iter().try_for_each(Process::pause)?;
             }
             Fault::DiskFull => self.disk.set_full(true)?,
+            Fault::LyingDisk => {
+                self.shut_down(network)?;
+                self.disk.ignore_syncs()?;
+            }
             Fault::LinkDrop => network.set_isolated(self.host, true),
         }
         Ok(())

@@ -181,6 +181,7 @@ pub enum Fault {
     PowerLoss,
     DiskFull,
     LinkDrop,
+    LyingDisk,
 }
 
 #[derive(Clone, Debug, Deserialize)]
