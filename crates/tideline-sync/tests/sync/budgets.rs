@@ -29,7 +29,7 @@ fn besieged() -> Result<Office> {
 }
 
 /// The weight that Ann gains from an attack. Beside it, a catch-up and a revocation must then take
-/// at most twice the round trip and a half that they would alone.
+/// at most twice the round trip that they would alone.
 fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
     let mut office = besieged()?;
     let (weight, disk) = (office.weight("ann"), office.peer("ann").replica.disk().size_bytes());
@@ -53,7 +53,7 @@ fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
     println!(
         "{by} {attack:?}: weight {grown}, disk {stored}, {branches} branches, {held} held, caught up in {took} ms; {tally:?}"
     );
-    assert!(took <= 3 * ROUND_TRIP, "{took} ms");
+    assert!(took <= 2 * ROUND_TRIP, "{took} ms");
     // Each branch has a signature on disk besides.
     assert!(stored as u64 <= grown + 128 * branches as u64);
     Ok((office, grown))

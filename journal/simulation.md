@@ -1,0 +1,50 @@
+# Simulation
+
+**The problem.** The protocol has epochs, presumptions, probes, budgets and two kinds of peer, and its bugs need three faults
+in the right order. Real processes try a few such orders a minute. `tideline-sync` has no I/O, so the same code can live
+through a whole day of them in about 30 ms, and live through it again from a seed.
+
+**A story** (`crates/tideline-sim/src/story`) is 10 to 80 random steps among six honest people and three hostile keys: typing,
+granting, removing, confirming and contesting on wrong clocks; dialling over links of different delays; partitions, crashes,
+restored backups, empty disks, lost blocks, full disks, writes that fail and yet last, and compaction; and every attack that
+the lab runs on real sockets, by the same attackers. Then the faults stop, and the promises are checked.
+
+    tideline-lab sim --seeds 0..100000     # make sim
+    tideline-lab sim --seeds 12833         # tells that story
+
+**What it leaves out.** The processor takes no time. Histories are some fifty operations, so no budget of weight is reached:
+those have [tests of their own](admission.md). The node is not in it: its choice of partners, address book and closed
+dossiers are tested with real processes. A simulated disk loses whole blocks, which is what the store makes of any damage.
+
+## What it found
+
+Two bugs, both in [the journal of admission](admission.md): a damaged peer gave its text to strangers, and a flood could keep
+out a revocation. They showed in about 1 seed in 150 and 1 in 4,000. The plain tests on the same virtual clock had already
+found two more: a sender did not wait for the answer to its probes, and so sent 20,000 operations to repair a fork of 300; and
+a peer with a full disk said that all was stored. Each seed that failed is a test in `tests/stories.rs`.
+
+The leak was found by accident. The check on what outsiders are sent had an exception for the source of a first copy, copied
+from the code, and so shared its mistake. What failed was another check, because a stranger had typed into a dossier that she
+should never have had. The exception is gone.
+
+## Checks that were wrong
+
+Four checks failed where the system was right, and were replaced. Each now excuses one case, and no more.
+
+| The check said | The case | It now says |
+|---|---|---|
+| Members converge on all that any honest person holds | An attacker handed edits to someone who was never invited, and whom nobody may hear | All that any invited person holds |
+| The same | Seed 55,074: a removed peer believed every member removed, and had the last copy of some edits | Leaving out such a peer. The threat model lists this. |
+| Nothing that the outcast signs counts | Honest trustees confirmed a removal, and the motion that they carried was the outcast's | Unless it was endorsed |
+| No peer keeps more than 128 of the outcast's forks | A peer had lost the revocation, or had a failed write come back after a restart | Unless some peer took the outcast for a member; and 128 more for each such write |
+
+## Can it fail?
+
+`make mutants` breaks the system in the ways of `crates/tideline-sim/mutants.txt`, and runs only the simulator's short test.
+It catches all nine: three in the engine, and six in the protocol, among them the two bugs above.
+
+One mutant survived, and is not in the list: ignoring notices that vouch for a member. Two members who each believe the other
+removed need two removals and two regrants heard crosswise, and 400 random stories never made them. A written test does.
+
+Frames have a fuzzer too (`make fuzz`): honest frames, damaged and in any order, from a member or the removed, after which two
+honest peers must still converge. 80,995 runs and 1,500 seeded ones found nothing.
