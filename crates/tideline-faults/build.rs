@@ -11,6 +11,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Ok(fs::write(library, [])?);
     }
     let mut compiler = cc::Build::new().opt_level(2).debug(false).try_get_compiler()?.to_command();
-    compiler.args(["-shared", "-fPIC", "-pthread", "shim/shim.c", "-o"]).arg(library);
+    compiler.args(["-shared", "-fPIC", "-pthread", "shim/shim.c", "-o"]).arg(library).arg("-ldl");
     if compiler.status()?.success() { Ok(()) } else { Err("the shim did not compile".into()) }
 }

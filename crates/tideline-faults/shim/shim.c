@@ -9,6 +9,7 @@
 #undef _FILE_OFFSET_BITS
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -22,6 +23,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 _Static_assert(sizeof(off_t) == 8, "the calls with and without 64 in their names must agree");
@@ -274,6 +276,16 @@ static int sync_with(long call, int fd) {
 
 int fsync(int fd) { return sync_with(SYS_fsync, fd); }
 int fdatasync(int fd) { return sync_with(SYS_fdatasync, fd); }
+
+// The time of day is false, if asked for. Timers and timeouts run on other clocks, which stay true.
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    static int (*real)(clockid_t, struct timespec *);
+    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+    int result = real(clock, time);
+    const char *skew = clock == CLOCK_REALTIME ? getenv("TIDELINE_FAULTS_SKEW_S") : NULL;
+    if (result == 0 && skew) time->tv_sec += atoll(skew);
+    return result;
+}
 
 __attribute__((alias("open"))) int open64(const char *, int, ...);
 __attribute__((alias("pwrite"))) ssize_t pwrite64(int, const void *, size_t, off64_t);

@@ -81,3 +81,8 @@ impl Disk {
         self.journal.clear()
     }
 }
+
+/// Sets the time of day wrong in the process that `command` starts, if a [`Disk`] is attached to it.
+pub fn falsify_clock(command: &mut Command, ahead_s: i64) -> &mut Command {
+    command.env("TIDELINE_FAULTS_SKEW_S", ahead_s.to_string())
+}

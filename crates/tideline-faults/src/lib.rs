@@ -14,5 +14,5 @@ mod disk;
 mod journal;
 mod tampering;
 
-pub use disk::Disk;
+pub use disk::{Disk, falsify_clock};
 pub use tampering::{copy_home, flip_bytes};

@@ -12,7 +12,7 @@ use std::{env, thread};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
-use tideline_faults::{Disk, copy_home, flip_bytes};
+use tideline_faults::{Disk, copy_home, falsify_clock, flip_bytes};
 
 struct Machine {
     root: TempDir,
@@ -168,4 +168,15 @@ fn exactly_the_reported_bytes_are_flipped() {
     });
     assert_eq!(changed.collect::<Vec<_>>(), reported);
     assert_eq!(reported.len(), 30);
+}
+
+#[test]
+fn a_false_clock_is_what_a_process_sees() {
+    let machine = Machine::new();
+    let seconds = |ahead_s| {
+        let mut date = Command::new("date");
+        let output = falsify_clock(machine.disk.attach(date.arg("+%s")), ahead_s).output().unwrap();
+        String::from_utf8(output.stdout).unwrap().trim().parse::<i64>().unwrap()
+    };
+    assert!(seconds(0) - seconds(-1_000_000) > 900_000);
 }

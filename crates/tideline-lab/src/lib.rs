@@ -7,6 +7,7 @@ pub mod attack;
 pub mod bench;
 pub mod demo;
 pub mod histories;
+pub mod intruder;
 pub mod judge;
 pub mod laptop;
 pub mod output;

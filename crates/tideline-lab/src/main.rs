@@ -8,6 +8,8 @@ use clap::Parser;
 #[derive(Debug, Parser)]
 #[command(version)]
 enum Command {
+    /// Attacks peers that are already running on this machine
+    Attack(tideline_lab::intruder::Arguments),
     /// Runs a benchmark
     Bench(tideline_lab::bench::Arguments),
     /// Decides histories in the scenario form with the real engine, in several orders of arrival
@@ -26,6 +28,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Attack(arguments) => tideline_lab::intruder::run(&arguments),
         Command::Bench(arguments) => tideline_lab::bench::run(&arguments),
         Command::Judge(arguments) => tideline_lab::judge::run(&arguments),
         Command::Sim(arguments) => tideline_lab::sim::run(&arguments),

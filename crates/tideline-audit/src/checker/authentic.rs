@@ -1,0 +1,61 @@
+//! Operations in honest people's names, against what those people asked for.
+
+use std::collections::{HashMap, HashSet};
+
+use tideline_model::scenario::{Act, Operation};
+
+use super::{Verdict, content::Content, evidence::Evidence};
+use crate::record::{Event, Request, short};
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    let (mut tokens, mut deletions) = (HashSet::new(), HashMap::<&str, i64>::new());
+    for entry in evidence.entries {
+        let peer = entry.peer.as_str();
+        match &entry.event {
+            Event::Asked(Request::Insert(_, token)) => tokens.extend([(peer, token.to_string())]),
+            Event::Asked(Request::Delete(_)) => *deletions.entry(peer).or_default() += 1,
+            Event::Signed(request, id) => {
+                // It is missing if its only copy was destroyed before anyone had listed it.
+                let Some(operation) = evidence.operations.get(short(id)) else { continue };
+                let is_right = operation.by == peer && fulfils(evidence, operation, request);
+                verdict.require(is_right, || {
+                    format!("{} answered {request:?} with {operation:?}", evidence.who(entry))
+                });
+            }
+            _ => {}
+        }
+    }
+    // All before the document itself is the setting of the stage.
+    let is_document = |edit: &Operation| evidence.content(edit) == Some(&Content::Document);
+    let later = evidence.listed.iter().skip_while(|edit| !is_document(edit)).skip(1);
+    for edit in later.filter(|it| it.act == Act::Edit && evidence.honest.contains(it.by.as_str())) {
+        let was_asked = match evidence.content(edit) {
+            Some(Content::Insert(_, text)) => tokens.remove(&(edit.by.as_str(), text.clone())),
+            Some(Content::Delete(_)) => {
+                let left = deletions.entry(&edit.by).or_default();
+                *left -= 1;
+                *left >= 0
+            }
+            Some(Content::Document) | None => false,
+        };
+        verdict.require(was_asked, || format!("its author never asked for {edit:?}"));
+    }
+    verdict
+}
+
+fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> bool {
+    match (request, &operation.act, evidence.content(operation)) {
+        (Request::Insert(_, token), _, Some(Content::Insert(_, text))) => text.chars().eq([*token]),
+        (Request::Grant(person, wanted), Act::Grant { who, role }, _) => {
+            (person, wanted) == (who, role)
+        }
+        (Request::Revoke(person) | Request::Confirm(person), Act::Revoke { who, .. }, _) => {
+            person == who
+        }
+        (Request::Delete(_), _, Some(Content::Delete(_)))
+        | (Request::Confirm(_), Act::Endorse { .. }, _)
+        | (Request::Contest, Act::Revoke { .. }, _) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,45 @@
+//! The brief's own sentence, checked on the verdicts that peers gave and not on the model's: an edit
+//! counts only if its author held permission in its past, and no revocation of them is concurrent.
+
+use std::collections::HashSet;
+
+use tideline_model::{
+    graph::Graph,
+    scenario::{Act, Operation, Role},
+};
+
+use super::{Verdict, evidence::Evidence};
+use crate::record::short;
+
+pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
+    let mut verdict = Verdict::default();
+    let precedes = |earlier: &Operation, later: &Operation| {
+        graph.past(graph.index(&later.id)).contains(&graph.index(&earlier.id))
+    };
+    for &(entry, reading) in &evidence.readings {
+        let excluded: HashSet<_> = reading.excluded.iter().map(String::as_str).collect();
+        let effective = evidence.log(reading).filter(|it| !excluded.contains(short(&it.id)));
+        let (edits, deeds): (Vec<_>, Vec<_>) = effective.partition(|it| it.act == Act::Edit);
+        let unauthorized = edits.iter().find(|edit| {
+            let is_permitted = deeds.iter().any(|it| permits(it, &edit.by) && precedes(it, edit));
+            let mut revocations = deeds.iter().filter(|deed| revokes(deed, &edit.by));
+            !is_permitted || revocations.any(|it| !precedes(it, edit) && !precedes(edit, it))
+        });
+        verdict.require(unauthorized.is_none(), || {
+            format!("{} counts {unauthorized:?}", evidence.who(entry))
+        });
+    }
+    verdict
+}
+
+fn permits(deed: &Operation, author: &str) -> bool {
+    match &deed.act {
+        Act::Create(charter) => charter.admins.iter().any(|admin| admin == author),
+        Act::Grant { who, role } => who == author && *role >= Role::Editor,
+        _ => false,
+    }
+}
+
+pub fn revokes(deed: &Operation, person: &str) -> bool {
+    matches!(&deed.act, Act::Revoke { who, .. } if who == person)
+}

@@ -1,0 +1,73 @@
+//! How things stand once the faults are over.
+//!
+//! Who is a member is decided from all that any honest peer holds in the end, the removed included.
+//! Otherwise two camps that each believed the other removed would both pass.
+
+use super::{Verdict, evidence::Evidence};
+use crate::record::{Event, Key, Micros, Reading, Roster, short};
+
+const ALLOWED: Micros = 10_000_000;
+
+/// The verdict, and how many milliseconds the slowest member took.
+pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
+    let mut verdict = Verdict::default();
+    let (Some(healed), Some(roster)) = (healed(evidence), final_roster(evidence)) else {
+        verdict.require(false, || "the record does not end in calm".to_owned());
+        return (verdict, None);
+    };
+    let last_words = evidence.last_words();
+    let members = roster.members.keys().filter(|key| evidence.honest.contains(key.as_str()));
+    let members: Vec<_> = members.collect();
+    let finals = members.iter().filter_map(|member| last_words.get(member.as_str())?.1);
+    let Ok(goal) = evidence.model(&evidence.union(finals)) else { return (verdict, None) };
+    let mut slowest = None;
+    for member in members {
+        let is_there = |it: &Reading| it.text == goal.text && it.roster == goal.roster;
+        let took = arrival(evidence, member, healed, is_there).map(|at| at - healed);
+        verdict.require(took.is_some_and(|took| took <= ALLOWED), || match took {
+            Some(took) => format!("{} took {} ms", short(member), took / 1000),
+            None => format!("{} never showed what the members hold between them", short(member)),
+        });
+        slowest = slowest.max(Some(took.unwrap_or(Micros::MAX)));
+    }
+    (verdict, slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000))
+}
+
+/// Everyone who is removed in the end, and has a copy, is warned of it.
+pub fn told(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    let Some(roster) = final_roster(evidence) else { return verdict };
+    for (peer, (entry, reading)) in evidence.last_words() {
+        let Some(reading) = reading.filter(|reading| reading.status.complete) else { continue };
+        if roster.removed.contains_key(peer) {
+            let is_warned = reading.status.alerts.iter().any(|alert| alert.concern == "removed");
+            verdict.require(is_warned, || format!("{} does not know", evidence.who(entry)));
+        }
+    }
+    verdict
+}
+
+fn healed(evidence: &Evidence) -> Option<Micros> {
+    evidence.entries.iter().rfind(|entry| matches!(entry.event, Event::Healed)).map(|it| it.to)
+}
+
+fn final_roster(evidence: &Evidence) -> Option<Roster> {
+    let finals = evidence.last_words().into_values().filter_map(|(_, reading)| reading);
+    Some(evidence.model(&evidence.union(finals)).ok()?.roster)
+}
+
+/// The end of the first reading after healing from which on a peer showed nothing but the goal.
+fn arrival(
+    evidence: &Evidence,
+    peer: &Key,
+    healed: Micros,
+    is_there: impl Fn(&Reading) -> bool,
+) -> Option<Micros> {
+    let entries = evidence.entries.iter().rev().take_while(|entry| entry.to >= healed);
+    let answers = entries.filter(|it| it.peer == *peer).filter_map(|entry| match &entry.event {
+        Event::Read(reading) => Some(is_there(reading).then_some(entry.to)),
+        Event::NoCopy => Some(None),
+        _ => None,
+    });
+    answers.map_while(|arrived| arrived).last()
+}

@@ -1,0 +1,111 @@
+//! A record, arranged for the questions that the checks ask of it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use anyhow::{Result, ensure};
+use tideline_model::{
+    graph::{Graph, Malformed},
+    rule,
+    scenario::{Act, History, Operation},
+    text::{OperationId, Text},
+};
+
+use super::content::{Content, bytes, decipher};
+use crate::record::{Entry, Event, Reading, Roster, short};
+
+pub struct Evidence<'a> {
+    pub entries: &'a [Entry],
+    /// Every operation that any peer ever listed, ancestors first.
+    pub listed: Vec<&'a Operation>,
+    /// The same, by short id.
+    pub operations: HashMap<&'a str, &'a Operation>,
+    pub contents: HashMap<OperationId, Content>,
+    /// The keys that ran a real peer.
+    pub honest: BTreeSet<&'a str>,
+    pub readings: Vec<(&'a Entry, &'a Reading)>,
+}
+
+/// What a peer must show, according to the naive model.
+pub struct State {
+    pub text: String,
+    pub roster: Roster,
+    /// Short ids.
+    pub excluded: BTreeSet<String>,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn gather(entries: &'a [Entry]) -> Result<Self> {
+        let (mut listed, mut readings, mut honest) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut operations, mut quoted) = (HashMap::new(), HashMap::new());
+        for entry in entries {
+            match &entry.event {
+                Event::Started => honest.extend([entry.peer.as_str()]),
+                Event::Read(reading) => readings.push((entry, reading)),
+                Event::Quoted(id, Some(text)) => quoted.extend([(id.as_str(), text.as_str())]),
+                Event::Listed(operation) if !operations.contains_key(short(&operation.id)) => {
+                    operations.insert(short(&operation.id), operation);
+                    listed.push(operation);
+                }
+                _ => {}
+            }
+        }
+        let mut ids = readings.iter().flat_map(|(_, reading)| &reading.log);
+        ensure!(ids.all(|id| operations.contains_key(id.as_str())), "the record is not whole");
+        let contents = decipher(&listed, &quoted);
+        Ok(Self { entries, listed, operations, contents, honest, readings })
+    }
+
+    /// The peer and the time of an entry, by which it can be found in the record.
+    pub fn who(&self, entry: &Entry) -> String {
+        format!("{} at {}", short(&entry.peer), entry.to)
+    }
+
+    pub fn log(&self, reading: &'a Reading) -> impl Iterator<Item = &'a Operation> {
+        reading.log.iter().map(|id| self.operations[id.as_str()])
+    }
+
+    pub fn content(&self, edit: &Operation) -> Option<&Content> {
+        self.contents.get(&bytes(&edit.id))
+    }
+
+    /// Each honest peer's last word: a reading, or that it has no copy.
+    pub fn last_words(&self) -> BTreeMap<&'a str, (&'a Entry, Option<&'a Reading>)> {
+        let words = self.entries.iter().filter_map(|entry| match &entry.event {
+            Event::Read(reading) => Some((entry.peer.as_str(), (entry, Some(reading)))),
+            Event::NoCopy => Some((entry.peer.as_str(), (entry, None))),
+            _ => None,
+        });
+        words.collect()
+    }
+
+    pub fn history(&self, ids: impl IntoIterator<Item = &'a String>) -> History {
+        let operations = ids.into_iter().map(|id| self.operations[short(id)].clone());
+        History { name: String::new(), operations: operations.collect() }
+    }
+
+    /// The history that these readings have between them.
+    pub fn union(&self, readings: impl Iterator<Item = &'a Reading>) -> History {
+        let held: HashSet<_> = readings.flat_map(|it| &it.log).map(String::as_str).collect();
+        self.history(self.listed.iter().map(|it| &it.id).filter(|id| held.contains(short(id))))
+    }
+
+    pub fn model(&self, history: &History) -> Result<State, Malformed> {
+        let outcome = rule::decide(&Graph::new(history)?).outcome();
+        let mut text = Text::default();
+        for edit in history.operations.iter().filter(|operation| operation.act == Act::Edit) {
+            match self.content(edit) {
+                Some(Content::Insert(anchor, typed)) => {
+                    text.insert(bytes(&edit.id), *anchor, typed)
+                }
+                Some(Content::Delete(character)) => text.delete(bytes(&edit.id), *character),
+                Some(Content::Document) | None => {}
+            }
+        }
+        let uncounted: HashSet<_> = outcome.excluded.iter().map(|id| bytes(id)).collect();
+        Ok(State {
+            text: text.render(|id| !uncounted.contains(id)),
+            roster: Roster { members: outcome.members, removed: outcome.removed },
+            excluded: outcome.excluded.iter().map(|id| short(id).to_owned()).collect(),
+        })
+    }
+}

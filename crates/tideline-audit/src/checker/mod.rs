@@ -1,0 +1,143 @@
+//! Holds a [record](crate::record) against each promise.
+
+mod authentic;
+mod authority;
+mod content;
+mod convergence;
+mod evidence;
+mod saved;
+mod secrecy;
+mod state;
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use evidence::Evidence;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::record::{Entry, Event};
+
+/// What is checked. `docs/PROMISES.md` gives the words of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// A peer starts again after any fault, and ends only when told to.
+    Survives,
+    /// What a peer has acknowledged or shown stays with it, unless its own disk is harmed.
+    Saved,
+    /// Equal operations show equal bytes, and a digest stands for one state.
+    Agreement,
+    /// Every state shown is the one that the naive model gives for that peer's log.
+    Rule,
+    /// A counted edit has a grant in its past, and no revocation of its author beside it.
+    Authority,
+    /// Nothing is applied before its ancestors.
+    Held,
+    /// Nothing is applied in an honest person's name that they did not ask for.
+    Authentic,
+    /// Strangers get nothing, and the removed get nothing newer than their removal.
+    Secrecy,
+    /// The removed find out.
+    Told,
+    /// Within ten seconds of healing, all members show one state, with all their counted work.
+    Convergence,
+}
+
+/// How one promise fared.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Verdict {
+    /// How many times it was put to the test. A promise that never was has not been kept.
+    pub checks: u64,
+    /// How many of those failed.
+    pub breaches: u64,
+    /// The first few failures.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub examples: Vec<String>,
+}
+
+impl Verdict {
+    fn require(&mut self, holds: bool, complaint: impl FnOnce() -> String) {
+        self.checks += 1;
+        self.breaches += u64::from(!holds);
+        if !holds && self.examples.len() < 3 {
+            self.examples.push(complaint());
+        }
+    }
+}
+
+/// All that the checker found.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The verdicts.
+    pub promises: BTreeMap<Promise, Verdict>,
+    /// From healing until the last member was first seen in the final state.
+    pub converged_ms: Option<u64>,
+    /// What the record holds, by kind, to tell a hard run from an idle one.
+    pub events: BTreeMap<String, u64>,
+}
+
+impl Report {
+    /// The promises that were not kept.
+    pub fn broken(&self) -> Vec<Promise> {
+        let broken = self.promises.iter().filter(|(_, verdict)| verdict.breaches > 0);
+        broken.map(|(&promise, _)| promise).collect()
+    }
+}
+
+/// Checks a whole record, in order of ending. It fails if the record makes no sense at all.
+pub fn check(entries: &[Entry]) -> Result<Report> {
+    let evidence = Evidence::gather(entries)?;
+    let whole = evidence.history(evidence.listed.iter().map(|operation| &operation.id));
+    let graph = tideline_model::graph::Graph::new(&whole)?;
+    let (convergence, converged_ms) = convergence::check(&evidence);
+    let promises = BTreeMap::from([
+        (Promise::Survives, survives(&evidence)),
+        (Promise::Saved, saved::check(&evidence)),
+        (Promise::Agreement, state::agreement(&evidence)),
+        (Promise::Rule, state::rule(&evidence)),
+        (Promise::Authority, authority::check(&evidence, &graph)),
+        (Promise::Held, state::held(&evidence)),
+        (Promise::Authentic, authentic::check(&evidence)),
+        (Promise::Secrecy, secrecy::check(&evidence, &graph)),
+        (Promise::Told, convergence::told(&evidence)),
+        (Promise::Convergence, convergence),
+    ]);
+    Ok(Report { promises, converged_ms, events: census(entries)? })
+}
+
+fn survives(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    for entry in evidence.entries {
+        match &entry.event {
+            Event::Started => verdict.require(true, String::new),
+            Event::Died(words) => {
+                verdict.require(false, || format!("{} died: {words}", evidence.who(entry)));
+            }
+            _ => {}
+        }
+    }
+    verdict
+}
+
+fn census(entries: &[Entry]) -> Result<BTreeMap<String, u64>> {
+    let tag = |value: Value| match value {
+        Value::Object(fields) => fields.keys().cloned().collect(),
+        other => other.as_str().unwrap_or_default().to_owned(),
+    };
+    let mut counts = BTreeMap::new();
+    for entry in entries {
+        let kind = match &entry.event {
+            Event::Signed(request, _) => tag(serde_json::to_value(request)?),
+            Event::Fault(fault) => tag(serde_json::to_value(fault)?),
+            Event::Attacked { kind, sent_bytes: 1.., .. } => format!("attack {kind}"),
+            Event::Read(reading) if reading.is_still() => "still reading".to_owned(),
+            Event::Read(_) => "moving reading".to_owned(),
+            Event::Partition(_) => "partition".to_owned(),
+            Event::Failed(..) => "refused or unanswered".to_owned(),
+            _ => continue,
+        };
+        *counts.entry(kind).or_default() += 1;
+    }
+    Ok(counts)
+}

@@ -1,0 +1,51 @@
+//! Whatever a peer has acknowledged or listed, it owes: every later log of its must have it. Only
+//! harm to its own disk lets it off, and then only for what the harm could have taken.
+//!
+//! So an operation survives while any copy does. That it also spreads is convergence.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Verdict, evidence::Evidence};
+use crate::record::{Entry, Event, Fault, short};
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    for peer in &evidence.honest {
+        let entries: Vec<_> = evidence.entries.iter().filter(|it| it.peer == *peer).collect();
+        let harms: Vec<_> = entries.iter().copied().filter(|entry| is_harm(entry)).collect();
+        // For each operation, the first answer that still binds the peer to it.
+        let mut owed: HashMap<&str, &Entry> = HashMap::new();
+        for &entry in &entries {
+            let ids: HashSet<&str> = match &entry.event {
+                Event::Signed(_, id) => HashSet::from([short(id)]),
+                Event::Read(reading) => reading.log.iter().map(String::as_str).collect(),
+                Event::NoCopy => HashSet::new(),
+                _ => continue,
+            };
+            let so_far = &harms[..harms.partition_point(|harm| harm.to <= entry.to)];
+            if !matches!(entry.event, Event::Signed(..)) {
+                owed.retain(|_, answer| !so_far.iter().any(|harm| could_undo(harm, answer)));
+                let lost = owed.extract_if(|id, it| it.to < entry.from && !ids.contains(id));
+                let lost: Vec<_> = lost.map(|(id, answer)| (id, answer.to)).collect();
+                verdict.require(lost.is_empty(), || {
+                    let (count, first) = (lost.len(), lost[0]);
+                    format!("{} has lost {count}, such as {first:?}", evidence.who(entry))
+                });
+            }
+            for id in ids {
+                owed.entry(id).or_insert(entry);
+            }
+        }
+    }
+    verdict
+}
+
+fn is_harm(entry: &Entry) -> bool {
+    matches!(entry.event, Event::Fault(Fault::FlippedBytes | Fault::EmptyDisk | Fault::OldDisk))
+}
+
+/// What was answered before a backup was made is in the backup.
+fn could_undo(harm: &Entry, answer: &Entry) -> bool {
+    let is_backed_up = matches!(harm.event, Event::Fault(Fault::OldDisk)) && answer.to < harm.from;
+    answer.from <= harm.to && !is_backed_up
+}

@@ -1,0 +1,111 @@
+//! The promises about what one reading shows.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    thread,
+};
+
+use super::{
+    Verdict,
+    evidence::{Evidence, State},
+};
+use crate::record::{Event, Reading, short};
+
+fn set(ids: &[String]) -> BTreeSet<&String> {
+    ids.iter().collect()
+}
+
+/// Compares peers with each other, and needs no model.
+pub fn agreement(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    let (mut by_operations, mut by_digest) = (HashMap::new(), HashMap::new());
+    for &(entry, reading) in evidence.readings.iter().filter(|(_, reading)| reading.is_still()) {
+        let bytes = (&reading.text, &reading.roster);
+        let shown = (bytes, &reading.status.digest, set(&reading.excluded));
+        let differs = |other, what| {
+            format!("{} and {} have equal {what}", evidence.who(entry), evidence.who(other))
+        };
+        if let Some((other, theirs)) =
+            by_operations.insert(set(&reading.log), (entry, shown.clone()))
+        {
+            verdict.require(shown == theirs, || differs(other, "operations, but differ"));
+        }
+        if let Some((other, theirs)) = by_digest.insert(&reading.status.digest, (entry, bytes)) {
+            verdict.require(bytes == theirs, || differs(other, "digests, but differ"));
+        }
+    }
+    for entry in evidence.entries {
+        if let Event::Listed(operation) = &entry.event {
+            verdict.require(evidence.operations[short(&operation.id)] == operation, || {
+                format!("{} describes {} differently", evidence.who(entry), operation.id)
+            });
+        }
+    }
+    verdict
+}
+
+pub fn held(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    for &(entry, reading) in &evidence.readings {
+        let mut earlier = HashSet::new();
+        let misplaced = evidence.log(reading).find(|operation| {
+            operation.links().any(|link| !earlier.contains(link)) || !earlier.insert(&operation.id)
+        });
+        verdict.require(misplaced.is_none(), || {
+            format!("{} lists, twice or too soon, {misplaced:?}", evidence.who(entry))
+        });
+    }
+    verdict
+}
+
+/// Compares every reading with the model.
+pub fn rule(evidence: &Evidence) -> Verdict {
+    let mut by_log: HashMap<_, Vec<_>> = HashMap::new();
+    for &(entry, reading) in evidence.readings.iter().filter(|(_, it)| !it.log.is_empty()) {
+        by_log.entry(&reading.log).or_default().push((entry, reading));
+    }
+    let groups: Vec<_> = by_log.into_iter().collect();
+    let cores = thread::available_parallelism().map_or(1, usize::from).min(4);
+    let model = |log| evidence.model(&evidence.history(log));
+    let states: Vec<_> = thread::scope(|scope| {
+        let shares = groups.chunks(groups.len().div_ceil(cores).max(1));
+        let threads = shares.map(|share| {
+            scope.spawn(move || share.iter().map(|&(log, _)| model(log)).collect::<Vec<_>>())
+        });
+        let threads: Vec<_> = threads.collect();
+        threads.into_iter().flat_map(|it| it.join().expect("the model panicked")).collect()
+    });
+    let mut verdict = Verdict::default();
+    for ((_, readings), state) in groups.iter().zip(states) {
+        for (entry, reading) in readings {
+            let fault = match &state {
+                Ok(state) => difference(reading, state),
+                Err(malformed) => Some(malformed.to_string()),
+            };
+            verdict.require(fault.is_none(), || {
+                format!("{}: {}", evidence.who(entry), fault.unwrap_or_default())
+            });
+        }
+    }
+    verdict
+}
+
+/// The log is one answer, so its verdicts can be checked even if the peer moved on meanwhile.
+fn difference(reading: &Reading, state: &State) -> Option<String> {
+    let (shown, expected) = (set(&reading.excluded), state.excluded.iter().collect());
+    let status = &reading.status;
+    if let Some(id) = shown.symmetric_difference(&expected).next() {
+        Some(format!("the verdict on {id} is wrong"))
+    } else if !reading.is_still() {
+        None
+    } else if (status.operations, status.excluded) != (reading.log.len(), expected.len()) {
+        Some(format!("{status:?}, for {} with {} excluded", reading.log.len(), expected.len()))
+    } else if reading.roster != state.roster {
+        Some(format!("with {} held, {:?} is not {:?}", status.held, reading.roster, state.roster))
+    } else if reading.text != state.text {
+        let same = reading.text.chars().zip(state.text.chars()).take_while(|(a, b)| a == b);
+        Some(format!("the text is wrong from position {}", same.count()))
+    } else {
+        None
+    }
+}

@@ -1,0 +1,188 @@
+//! What was asked of each peer, what it answered and what was done to it, as JSON lines.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tideline_model::scenario::{Operation, Removal, Role};
+
+/// The name of the document in which everyone types.
+pub const DOCUMENT: &str = "story";
+
+/// Unix time in microseconds, by the recorder's clock. The peers' own clocks are false.
+pub type Micros = u64;
+
+/// A person's key, in hex.
+pub type Key = String;
+
+/// The start of an id or a key. Whole ids would make a record five times the size.
+pub fn short(id: &str) -> &str {
+    id.get(..12).unwrap_or(id)
+}
+
+/// One line of a record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// When it began.
+    pub from: Micros,
+    /// When it had ended.
+    pub to: Micros,
+    /// Whom it happened to.
+    pub peer: Key,
+    /// What happened.
+    pub event: Event,
+}
+
+/// What can happen.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// An honest peer started.
+    Started,
+    /// A peer would not start, or ended unasked, with these last words.
+    Died(String),
+    /// A request is about to be sent. It may take effect even if no answer follows.
+    Asked(Request),
+    /// A request was acknowledged, with the id of the operation.
+    Signed(Request, String),
+    /// A request to this path was refused or not answered, for this reason.
+    Failed(String, String),
+    /// A line of the log that no peer had shown before.
+    Listed(Operation),
+    /// What `why` gives as an edit's text. The checker believes it only if the edit's id agrees.
+    Quoted(String, Option<String>),
+    /// All that a peer showed.
+    Read(Reading),
+    /// A peer answered that it has no such dossier.
+    NoCopy,
+    /// A fault began.
+    Fault(Fault),
+    /// The network was split, with these people on one side.
+    Partition(Vec<Key>),
+    /// An attack by this key ended.
+    Attacked {
+        /// Which.
+        kind: String,
+        /// How much it sent.
+        sent_bytes: u64,
+        /// How many operations it was sent.
+        received_operations: u64,
+    },
+    /// Every fault is over, and nobody signs any more.
+    Healed,
+}
+
+/// What a user asks to have signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Types, at a position, a character that nobody else ever types.
+    Insert(usize, char),
+    /// Deletes the character at a position.
+    Delete(usize),
+    /// Gives someone a role.
+    Grant(Key, Role),
+    /// Removes someone.
+    Revoke(Key),
+    /// Confirms someone's removal.
+    Confirm(Key),
+    /// Contests one's own removal.
+    Contest,
+}
+
+/// What is done to a laptop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// `kill -9`.
+    Kill,
+    /// Frozen, as when its lid is closed.
+    Pause,
+    /// Cut off from everyone.
+    Unplug,
+    /// Killed, and all that was not synced to its disk is lost.
+    PowerCut,
+    /// Its disk takes no more.
+    FullDisk,
+    /// Killed, and some bytes of its home are changed.
+    FlippedBytes,
+    /// Killed, and its home is replaced by a backup, made when the entry begins.
+    OldDisk,
+    /// Killed, and left with nothing but its key.
+    EmptyDisk,
+}
+
+/// The answers to `status`, `cat`, `members` and `log`, asked in that order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// The counts and the digest.
+    pub status: Status,
+    /// The document.
+    pub text: String,
+    /// Who is in, and who is out.
+    pub roster: Roster,
+    /// The [`short`] id of every operation, in the order listed.
+    pub log: Vec<String>,
+    /// Those that were marked as excluded.
+    pub excluded: Vec<String>,
+}
+
+impl Reading {
+    /// Whether nothing arrived between the first answer and the last, so that all four describe
+    /// one state.
+    pub fn is_still(&self) -> bool {
+        self.status.operations >= self.log.len()
+    }
+}
+
+/// The part of `status` that the audit looks at.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Of the documents and the permissions.
+    pub digest: String,
+    /// How many are saved.
+    pub operations: usize,
+    /// How many of those are excluded.
+    pub excluded: usize,
+    /// How many more wait for an ancestor.
+    pub held: usize,
+    /// Whether the first copy is complete.
+    pub complete: bool,
+    /// What the user is warned of.
+    pub alerts: Vec<Alert>,
+}
+
+/// A warning.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Alert {
+    /// Its kind.
+    pub concern: String,
+}
+
+/// The answer to `members`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The holders of open seats.
+    pub members: BTreeMap<Key, Role>,
+    /// Everyone else who has had one.
+    pub removed: BTreeMap<Key, Removal>,
+}
+
+/// Reads the records of one run, which may come from several machines, in order of ending.
+pub fn load(paths: &[impl AsRef<Path>]) -> Result<Vec<Entry>> {
+    let mut entries: Vec<Entry> = Vec::new();
+    for path in paths.iter().map(AsRef::as_ref) {
+        let name = path.display();
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
+        for line in text.lines() {
+            match serde_json::from_str(line) {
+                Ok(entry) => entries.push(entry),
+                // A recorder that loses power with its peer may leave half a line.
+                Err(error) if error.is_eof() => {}
+                Err(error) => return Err(error).with_context(|| format!("{name} is no record")),
+            }
+        }
+    }
+    entries.sort_by_key(|entry| entry.to);
+    Ok(entries)
+}

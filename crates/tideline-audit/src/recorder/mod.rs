@@ -1,0 +1,30 @@
+//! Runs real peers and their users, and writes the [record](crate::record).
+//!
+//! [`storm`] does everything on one machine. For several machines, [`Cast::prepare`] makes the
+//! homes, each machine runs [`alone`], and the faults come from outside.
+
+pub mod alone;
+mod api;
+mod attacks;
+mod cast;
+mod journal;
+mod laptop;
+mod misfortune;
+mod reader;
+pub mod storm;
+mod typist;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+pub use cast::Cast;
+
+/// How long peers are watched after healing: half as long again as they are allowed.
+const WATCH: Duration = Duration::from_secs(15);
+
+/// A program that is built into the same directory as this one, or the one above it for a test.
+fn program(name: &str) -> Result<PathBuf> {
+    let audit = std::env::current_exe()?;
+    let mut places = audit.ancestors().skip(1).take(2).map(|directory| directory.join(name));
+    places.find(|place| place.is_file()).with_context(|| format!("`{name}` has not been built"))
+}

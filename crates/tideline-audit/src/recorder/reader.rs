@@ -1,0 +1,115 @@
+//! The user who reads. They never ask for a sync, except to fetch a copy when they have none, or
+//! to pry when they have no right to one: partners and reconnection are the peer's business.
+
+use std::{thread::sleep, time::Duration};
+
+use anyhow::Result;
+use rand::{Rng, seq::IndexedRandom};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tideline_model::scenario::{Act, Operation};
+
+use super::{
+    api::{Answer, Api, parse},
+    cast::Part,
+    journal::now,
+    laptop::Laptop,
+};
+use crate::record::{DOCUMENT, Event, Reading, short};
+
+const SYNC_PATIENCE: Duration = Duration::from_millis(1500);
+
+#[derive(Deserialize)]
+struct LogLine {
+    #[serde(flatten)]
+    operation: Operation,
+    excluded: bool,
+}
+
+#[derive(Deserialize)]
+struct Explanation {
+    text: Option<String>,
+}
+
+impl Laptop<'_> {
+    pub fn read_while(&self, goes_on: impl Fn() -> bool, mut dice: impl Rng) -> Result<()> {
+        while goes_on() {
+            if !self.read()? || self.person().part != Part::Colleague {
+                self.fetch(&mut dice)?;
+            }
+            sleep(Duration::from_millis(dice.random_range(200..800)));
+        }
+        Ok(())
+    }
+
+    /// Records what the peer shows. False if it says that it has no complete copy.
+    pub fn read(&self) -> Result<bool> {
+        let from = now();
+        let Some(api) = self.api() else { return Ok(true) };
+        let (reading, operations) = match ask(&api) {
+            Ok(answers) => answers,
+            Err(failure) if failure.is_not_found() => {
+                return self.span(from, Event::NoCopy).map(|()| false);
+            }
+            Err(failure) => return self.failed(from, failure).map(|()| true),
+        };
+        let is_complete = reading.status.complete;
+        if self.list(&api, operations)? {
+            self.span(from, Event::Read(reading))?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Asks someone for the dossier.
+    pub fn fetch(&self, dice: &mut impl Rng) -> Result<()> {
+        let people = self.cast.people.iter();
+        let others = people.filter(|it| it.part == Part::Colleague && it.key != self.person().key);
+        let others: Vec<_> = others.collect();
+        let (Some(api), Some(other)) = (self.api(), others.choose(dice)) else { return Ok(()) };
+        let (from, with) = (now(), json!({"with": format!("{}@{}", other.key, other.address)}));
+        match api.post_within::<Value>(SYNC_PATIENCE, "sync", &with) {
+            Ok(_) => Ok(()),
+            Err(failure) => self.failed(from, failure),
+        }
+    }
+
+    /// Puts on record the lines that are new. False if the peer went away meanwhile.
+    fn list(&self, api: &Api, operations: Vec<Operation>) -> Result<bool> {
+        for operation in operations {
+            let line = serde_json::to_vec(&operation)?;
+            if self.journal.listed.lock().contains(&line) {
+                continue;
+            }
+            if operation.act == Act::Edit {
+                let from = now();
+                match api.get::<Explanation>(&format!("operations/{}", operation.id)) {
+                    Ok(why) => self.span(from, Event::Quoted(operation.id.clone(), why.text))?,
+                    Err(failure) => return self.failed(from, failure).map(|()| false),
+                }
+            }
+            self.note(Event::Listed(operation))?;
+            self.journal.listed.lock().insert(line);
+        }
+        Ok(true)
+    }
+}
+
+fn ask(api: &Api) -> Answer<(Reading, Vec<Operation>)> {
+    let status = api.get("status")?;
+    let text = match api.bytes(&format!("documents/{DOCUMENT}")) {
+        Err(failure) if failure.is_not_found() => Vec::new(),
+        answer => answer?,
+    };
+    let text = String::from_utf8_lossy(&text).into_owned();
+    let roster = api.get("members")?;
+    let mut reading = Reading { status, text, roster, log: Vec::new(), excluded: Vec::new() };
+    let mut operations = Vec::new();
+    for line in api.bytes("log")?.split_inclusive(|&byte| byte == b'\n') {
+        let LogLine { operation, excluded } = parse("log", line)?;
+        let id = short(&operation.id).to_owned();
+        reading.excluded.extend(excluded.then(|| id.clone()));
+        reading.log.push(id);
+        operations.push(operation);
+    }
+    Ok((reading, operations))
+}

@@ -1,0 +1,130 @@
+//! The user who signs: they type and delete, and now and then quarrel over who belongs.
+
+use std::{thread::sleep, time::Duration};
+
+use anyhow::{Context, Result};
+use rand::{Rng, seq::IndexedRandom};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tideline_model::scenario::{Removal, Role};
+
+use super::{Cast, api::Api, cast::Part, journal::now, laptop::Laptop};
+use crate::record::{DOCUMENT, Event, Micros, Request, Roster};
+
+/// Each person has a stretch of code points of their own, so a character tells who typed it and
+/// when. A token of one character cannot be split by a deletion whose position has gone stale.
+const FIRST_TOKEN: u32 = 0x1_0000;
+const TOKENS_EACH: u32 = 0x2000;
+
+/// How often an admin looks at the list of members.
+const POLITICS_PER_SECOND: f64 = 1.0;
+
+#[derive(Deserialize)]
+struct Document {
+    name: String,
+    length: usize,
+}
+
+#[derive(Deserialize)]
+struct Signed {
+    op: String,
+}
+
+/// How one person works.
+pub struct Habits {
+    pub edits_per_second: f64,
+    /// How many tokens they have used in earlier lives.
+    pub typed: u32,
+    /// From then on, the first founder wants the outcast gone.
+    pub purge_at: Micros,
+    pub stop_at: Micros,
+}
+
+impl Laptop<'_> {
+    pub fn work(&self, mut habits: Habits, mut dice: impl Rng) -> Result<()> {
+        let politics = (POLITICS_PER_SECOND / habits.edits_per_second).min(0.5);
+        while now() < habits.stop_at {
+            sleep(Duration::from_secs_f64(dice.random_range(0.0..2.0) / habits.edits_per_second));
+            let Some(api) = self.api() else { continue };
+            let request = if dice.random_bool(politics) {
+                api.get("members").ok().and_then(|roster| self.scheme(&roster, &habits, &mut dice))
+            } else {
+                self.compose(&api, &mut habits, &mut dice)?
+            };
+            if let Some(request) = request {
+                self.sign(&api, request)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a request, and says whether it was acknowledged.
+    pub fn sign(&self, api: &Api, request: Request) -> Result<bool> {
+        let (path, body) = spell(&request);
+        self.note(Event::Asked(request.clone()))?;
+        let from = now();
+        match api.post::<Signed>(path, &body) {
+            Ok(signed) => self.span(from, Event::Signed(request, signed.op)).map(|()| true),
+            Err(failure) => self.failed(from, failure).map(|()| false),
+        }
+    }
+
+    fn compose(
+        &self,
+        api: &Api,
+        habits: &mut Habits,
+        dice: &mut impl Rng,
+    ) -> Result<Option<Request>> {
+        let documents: Vec<Document> = api.get("documents").unwrap_or_default();
+        let Some(&Document { length, .. }) = documents.iter().find(|it| it.name == DOCUMENT) else {
+            return Ok(None);
+        };
+        if length > 0 && dice.random_bool(0.2) {
+            return Ok(Some(Request::Delete(dice.random_range(0..length))));
+        }
+        let token = char::from_u32(FIRST_TOKEN + self.index as u32 * TOKENS_EACH + habits.typed);
+        let token = token.filter(|_| habits.typed < TOKENS_EACH).context("out of tokens")?;
+        habits.typed += 1;
+        // Everyone crowds the two ends, where concurrent insertions must be put in order.
+        let at = [0, length, dice.random_range(0..=length)][dice.random_range(0..3)];
+        Ok(Some(Request::Insert(at, token)))
+    }
+
+    fn scheme(&self, roster: &Roster, habits: &Habits, dice: &mut impl Rng) -> Option<Request> {
+        let (me, people) = (&self.person().key, &self.cast.people);
+        if roster.removed.get(me) == Some(&Removal::Contestable) {
+            return dice.random_bool(0.4).then_some(Request::Contest);
+        }
+        if roster.members.get(me) != Some(&Role::Admin) {
+            return None;
+        }
+        let outcast = people.iter().find(|person| person.part == Part::Outcast)?;
+        if self.index == 0 && now() > habits.purge_at && roster.members.contains_key(&outcast.key) {
+            return Some(Request::Revoke(outcast.key.clone()));
+        }
+        let others = (0..people.len()).filter(|&index| index != self.index);
+        let colleagues = others.filter(|&index| people[index].part == Part::Colleague);
+        let (within, without): (Vec<_>, Vec<_>) =
+            colleagues.partition(|&index| roster.members.contains_key(&people[index].key));
+        let key = |index: usize| people[index].key.clone();
+        match without.choose(dice) {
+            Some(&index) if dice.random_bool(0.3) => Some(Request::Confirm(key(index))),
+            Some(&index) => Some(Request::Grant(key(index), Cast::role(index))),
+            None if dice.random_bool(0.25) => Some(Request::Revoke(key(*within.choose(dice)?))),
+            None => None,
+        }
+    }
+}
+
+fn spell(request: &Request) -> (&'static str, Value) {
+    match request {
+        Request::Insert(at, token) => {
+            ("edit", json!({"document": DOCUMENT, "at": at, "insert": token}))
+        }
+        Request::Delete(at) => ("edit", json!({"document": DOCUMENT, "at": at, "delete": 1})),
+        Request::Grant(who, role) => ("grant", json!({"who": who, "role": role})),
+        Request::Revoke(who) => ("revoke", json!({"who": who})),
+        Request::Confirm(who) => ("confirm", json!({"who": who})),
+        Request::Contest => ("contest", json!({})),
+    }
+}
