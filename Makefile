@@ -80,3 +80,9 @@ bench-editor: build
 pictures: editor
 	cargo build --workspace --locked
 	npm --prefix web run pictures
+
+# Real peers under faults and attacks, recorded and held against each promise: docs/PROMISES.md.
+AUDIT_SEEDS ?= $(shell seq 1 12)
+.PHONY: audit
+audit: build
+	target/release/tideline-audit run $(AUDIT_SEEDS)

@@ -150,6 +150,9 @@ pub struct Status {
     pub complete: bool,
     /// What the user is warned of.
     pub alerts: Vec<Alert>,
+    /// How each partner is getting on. Nothing is checked by it, but it explains failures.
+    #[serde(default)]
+    pub peers: serde_json::Value,
 }
 
 /// A warning.

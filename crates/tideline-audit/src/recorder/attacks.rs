@@ -15,7 +15,7 @@ use tideline_emulator::{Host, Link, Network};
 use tideline_model::scenario::Role;
 
 use super::{
-    cast::tideline,
+    cast::{Part, tideline},
     journal::now,
     laptop::{Laptop, Running},
     misfortune::wait,
@@ -104,7 +104,9 @@ impl<'a> Hostile<'a> {
         command.args(["attack", kind, "--dossier", &cast.dossier, "--home"]).arg(&self.home);
         command.args([format!("--count={count}"), format!("--seed={seed}")]);
         command.arg(format!("--advertise={}", self.host.public_address()));
-        command.args(cast.people.iter().map(|it| format!("--target={}@{}", it.key, it.address)));
+        // The mole has a copy, and would hand it to the stranger: no system could prevent that.
+        let targets = cast.people.iter().filter(|person| person.part != Part::Stranger);
+        command.args(targets.map(|it| format!("--target={}@{}", it.key, it.address)));
         let bundle = self.home.with_extension("bundle");
         if bundle.exists() {
             command.arg("--bundle").arg(bundle);

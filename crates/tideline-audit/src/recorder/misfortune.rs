@@ -1,9 +1,9 @@
 //! The faults of one laptop, on an emulated network and a disk that can lose power.
 
-use std::{path::PathBuf, thread::sleep, time::Duration};
+use std::{fs, path::PathBuf, thread::sleep, time::Duration};
 
 use anyhow::Result;
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 use tideline_emulator::{Host, Network};
 use tideline_faults::{Disk, copy_home, flip_bytes};
 
@@ -34,7 +34,7 @@ impl<'a> Victim<'a> {
         let blank = victim.beside("blank");
         copy_home(&victim.laptop.home, &blank)?;
         if blank.join("dossiers").exists() {
-            std::fs::remove_dir_all(blank.join("dossiers"))?;
+            fs::remove_dir_all(blank.join("dossiers"))?;
         }
         Ok(victim)
     }
@@ -108,7 +108,14 @@ impl<'a> Victim<'a> {
             Fault::OldDisk => self.disk.restore(&self.beside("backup"))?,
             Fault::EmptyDisk => self.disk.restore(&self.beside("blank"))?,
             Fault::FlippedBytes => {
+                // One copy of the key is always harmed and the other never: with both gone, the
+                // person is gone, and nothing is promised.
+                let mut keys = ["key", "key.copy"].map(|name| self.laptop.home.join(name));
+                keys.shuffle(dice);
+                let spared = fs::read(&keys[0])?;
                 flip_bytes(&self.laptop.home, FLIPPED_BYTES, dice)?;
+                flip_bytes(&keys[1], 1, dice)?;
+                fs::write(&keys[0], spared)?;
                 self.disk.settle()?;
             }
             Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}

@@ -1,0 +1,255 @@
+//! Each test tells one lie in the real record, and the promise that it breaks must notice.
+
+use std::sync::LazyLock;
+
+use tideline_audit::{
+    checker::{self, Promise, Report},
+    record::{Entry, Event, Fault, Reading, Request, short},
+};
+use tideline_model::scenario::{Act, Operation, Removal};
+
+use crate::RECORD;
+
+const SECOND: u64 = 1_000_000;
+
+/// The real record, with only a few of its readings so that it is quick to check: the first of
+/// each peer that has a copy, and the last seconds.
+static BRIEF: LazyLock<Vec<Entry>> = LazyLock::new(|| {
+    let (healed, mut seen) = (healed(&RECORD), std::collections::HashSet::new());
+    let is_wanted = |entry: &&Entry| match &entry.event {
+        Event::Read(it) => entry.to > healed || (it.status.complete && seen.insert(&entry.peer)),
+        _ => true,
+    };
+    RECORD.iter().filter(is_wanted).cloned().collect()
+});
+static TRUTH: LazyLock<Report> = LazyLock::new(|| checker::check(&BRIEF).unwrap());
+
+fn healed(record: &[Entry]) -> u64 {
+    record.iter().rfind(|entry| matches!(entry.event, Event::Healed)).unwrap().to
+}
+
+/// How many more breaches of a promise the lie leads to.
+fn breaches(promise: Promise, lie: impl FnOnce(&mut Stage)) -> u64 {
+    let mut stage = Stage(BRIEF.clone());
+    lie(&mut stage);
+    stage.0.sort_by_key(|entry| entry.to);
+    let found = checker::check(&stage.0).unwrap().promises[&promise].breaches;
+    found.saturating_sub(TRUTH.promises[&promise].breaches)
+}
+
+struct Stage(Vec<Entry>);
+
+impl Stage {
+    fn readings(&mut self) -> impl DoubleEndedIterator<Item = (&str, &mut Reading)> {
+        self.0.iter_mut().filter_map(|entry| match &mut entry.event {
+            Event::Read(reading) => Some((entry.peer.as_str(), reading)),
+            _ => None,
+        })
+    }
+
+    /// The last reading of someone who is a member, and who that is.
+    fn last(&mut self) -> (String, &mut Reading) {
+        let mut readings = self.readings().rev();
+        let member = readings.find(|(peer, it)| {
+            it.roster.members.contains_key(*peer)
+                && it.status.alerts.iter().all(|it| it.concern != "removed")
+        });
+        member.map(|(peer, reading)| (peer.to_owned(), reading)).unwrap()
+    }
+
+    fn add(&mut self, peer: &str, event: Event) {
+        let at = self.0.last().unwrap().to + 1;
+        self.0.push(Entry { from: at, to: at, peer: peer.to_owned(), event });
+    }
+
+    /// Adds a later reading by the same member, changed.
+    fn reread(&mut self, change: impl FnOnce(&mut Reading)) {
+        let (peer, reading) = self.last();
+        let mut reading = reading.clone();
+        change(&mut reading);
+        self.add(&peer, Event::Read(reading));
+    }
+
+    fn create(&self) -> Operation {
+        let mut listed = self.0.iter().filter_map(|entry| match &entry.event {
+            Event::Listed(operation) => Some(operation.clone()),
+            _ => None,
+        });
+        listed.next().unwrap()
+    }
+
+    /// Invents an operation, whose id is one digit repeated.
+    fn invent(&mut self, digit: &str, by: &str, after: &str, act: Act) -> String {
+        let (id, after) = (digit.repeat(64), vec![after.to_owned()]);
+        self.add(
+            by,
+            Event::Listed(Operation { id: id.clone(), by: by.into(), prev: None, after, act }),
+        );
+        id
+    }
+
+    /// Has a peer show the `create` and these operations, with none excluded.
+    fn show(&mut self, peer: &str, ids: &[&String]) {
+        let create = self.create().id;
+        let log = [&create].iter().chain(ids).map(|id| short(id).to_owned()).collect();
+        let reading = Reading { log, excluded: Vec::new(), ..self.last().1.clone() };
+        self.add(peer, Event::Started);
+        self.add(peer, Event::Read(reading));
+    }
+
+    /// Invents an editor whom the founder then removes. Returns the grant and the revocation.
+    fn hire_and_fire(&mut self, who: &str) -> (String, String) {
+        let (create, role) = (self.create(), tideline_model::scenario::Role::Editor);
+        let grant = self.invent("a", &create.by, &create.id, Act::Grant { who: who.into(), role });
+        let revoke = Act::Revoke { who: who.into(), keep: Vec::new() };
+        (grant.clone(), self.invent("b", &create.by, &grant, revoke))
+    }
+}
+
+#[test]
+fn a_peer_that_died_is_caught() {
+    assert!(breaches(Promise::Survives, |it| it.add("ann", Event::Died("panicked".into()))) > 0);
+}
+
+/// An edit is acknowledged, the fault strikes, and the next log lacks the edit.
+fn lose_an_edit(stage: &mut Stage, fault: Fault, is_backed_up: bool) {
+    let peer = stage.last().0;
+    stage.add(&peer, Event::Signed(Request::Delete(0), "f".repeat(64)));
+    stage.add(&peer, Event::Fault(fault));
+    stage.0.last_mut().unwrap().from -= if is_backed_up { 0 } else { SECOND };
+    stage.reread(|_| ());
+}
+
+#[test]
+fn an_acknowledged_edit_that_is_lost_is_caught() {
+    for fault in [Fault::Kill, Fault::PowerCut, Fault::FullDisk, Fault::OldDisk] {
+        assert!(breaches(Promise::Saved, |it| lose_an_edit(it, fault, true)) > 0, "{fault:?}");
+    }
+}
+
+#[test]
+fn an_edit_that_was_destroyed_with_its_disk_is_excused() {
+    for fault in [Fault::EmptyDisk, Fault::OldDisk] {
+        assert_eq!(breaches(Promise::Saved, |it| lose_an_edit(it, fault, false)), 0, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_forgotten_operation_or_dossier_is_caught() {
+    assert!(breaches(Promise::Saved, |it| it.reread(|reading| drop(reading.log.pop()))) > 0);
+    let forget = |stage: &mut Stage| {
+        let peer = stage.last().0;
+        stage.add(&peer, Event::NoCopy);
+    };
+    assert!(breaches(Promise::Saved, forget) > 0);
+}
+
+#[test]
+fn equal_operations_with_different_bytes_are_caught() {
+    assert!(breaches(Promise::Agreement, |it| it.reread(|reading| reading.text.push('!'))) > 0);
+    assert!(breaches(Promise::Agreement, |it| it.reread(|it| it.status.digest.clear())) > 0);
+}
+
+#[test]
+fn a_wrong_state_is_caught_even_if_every_peer_shows_it() {
+    let lies: [fn(&mut Reading); 4] = [
+        |reading| reading.text = reading.text.chars().rev().collect(),
+        |reading| reading.excluded.push(reading.log[0].clone()),
+        |reading| reading.roster.removed.extend([("ann".into(), Removal::Final)]),
+        |reading| reading.status.excluded += 1,
+    ];
+    for lie in lies {
+        assert!(breaches(Promise::Rule, |it| it.readings().for_each(|(_, it)| lie(it))) > 0);
+    }
+}
+
+#[test]
+fn a_counted_edit_beside_a_revocation_or_without_a_grant_is_caught() {
+    let edit_after = |is_granted: bool| {
+        move |stage: &mut Stage| {
+            let (grant, revocation) = stage.hire_and_fire("ann");
+            let base = if is_granted { grant.clone() } else { stage.create().id };
+            let edit = stage.invent("c", "ann", &base, Act::Edit);
+            let log = [&grant, &edit, &revocation];
+            stage.show("bob", &log[..if is_granted { 3 } else { 2 }]);
+        }
+    };
+    assert!(breaches(Promise::Authority, edit_after(true)) > 0);
+    assert!(breaches(Promise::Authority, edit_after(false)) > 0);
+}
+
+#[test]
+fn an_operation_applied_without_its_ancestor_is_caught() {
+    assert!(breaches(Promise::Held, |it| it.reread(|reading| drop(reading.log.remove(1)))) > 0);
+}
+
+#[test]
+fn an_edit_that_its_author_never_asked_for_is_caught() {
+    let unask =
+        |it: &mut Stage| it.0.retain(|it| !matches!(it.event, Event::Asked(Request::Insert(..))));
+    assert!(breaches(Promise::Authentic, unask) > 0);
+}
+
+#[test]
+fn a_false_account_of_what_an_edit_says_is_caught() {
+    let misquote = |stage: &mut Stage| {
+        for entry in &mut stage.0 {
+            if let Event::Quoted(_, Some(text)) = &mut entry.event {
+                text.push('!');
+            }
+        }
+    };
+    assert!(breaches(Promise::Authentic, misquote) > 0);
+}
+
+#[test]
+fn a_stranger_who_was_served_is_caught() {
+    assert!(breaches(Promise::Secrecy, |stage| stage.show("eve", &[])) > 0);
+    let served = Event::Attacked { kind: "demand".into(), sent_bytes: 1, received_operations: 1 };
+    assert!(breaches(Promise::Secrecy, |stage| stage.add("eve", served)) > 0);
+}
+
+#[test]
+fn newer_text_on_a_removed_peer_is_caught() {
+    let leak = |stage: &mut Stage| {
+        // The real run's duels might make the founder's removals lapse, and so excuse the leak.
+        let (create, reading) = (stage.create(), stage.last().1.clone());
+        stage.0.retain(|entry| matches!(&entry.event, Event::Listed(it) if *it == create));
+        let roster = reading.roster.members.keys().next().unwrap().clone();
+        let status = tideline_audit::record::Status { alerts: Vec::new(), ..reading.status };
+        stage.add(&roster, Event::Read(Reading { status, log: Vec::new(), ..reading }));
+        let (grant, revocation) = stage.hire_and_fire("ann");
+        let edit = stage.invent("c", &create.by, &revocation, Act::Edit);
+        stage.show("ann", &[&grant, &revocation, &edit]);
+        stage.0.remove(1);
+    };
+    assert!(breaches(Promise::Secrecy, leak) > 0);
+}
+
+#[test]
+fn a_removed_peer_that_was_never_told_is_caught() {
+    let hush = |stage: &mut Stage| {
+        let (grant, revocation) = stage.hire_and_fire("ann");
+        stage.show("ann", &[&grant]);
+        stage.show("bob", &[&grant, &revocation]);
+        // With the real peers gone, so are the duels that could make this removal lapse.
+        stage.0.retain(|it| !matches!(it.event, Event::Read(_)) || it.peer.len() < 64);
+    };
+    assert!(breaches(Promise::Told, hush) > 0);
+}
+
+#[test]
+fn a_member_that_ends_up_different_is_caught() {
+    assert!(breaches(Promise::Convergence, |it| it.reread(|it| it.text.push('!'))) > 0);
+}
+
+#[test]
+fn a_member_that_takes_eleven_seconds_is_caught() {
+    let delay = |stage: &mut Stage| {
+        let (peer, deadline) = (stage.last().0, healed(&stage.0) + 11 * SECOND);
+        stage.0.retain(|it| {
+            it.peer != peer || !matches!(it.event, Event::Read(_)) || it.to > deadline
+        });
+    };
+    assert!(breaches(Promise::Convergence, delay) > 0);
+}

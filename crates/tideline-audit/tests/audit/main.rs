@@ -1,0 +1,32 @@
+//! One short storm of real peers must keep every promise, and the same record, once doctored, must not.
+#![cfg(target_os = "linux")]
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
+
+mod doctored;
+
+use std::sync::LazyLock;
+
+use tideline_audit::{
+    checker,
+    record::{self, Entry},
+    recorder::storm::{self, Settings},
+};
+
+static RECORD: LazyLock<Vec<Entry>> = LazyLock::new(|| {
+    let settings = Settings { peers: 7, seconds: 20, per_minute: 2000, lying_disks: false };
+    let directory = tempfile::tempdir().unwrap();
+    // It stays until the next run, so that a failure can be looked into.
+    let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("audit.jsonl");
+    std::fs::write(&path, []).unwrap();
+    storm::run(settings, 1, directory.path(), &path).unwrap();
+    record::load(&[path]).unwrap()
+});
+
+#[test]
+fn every_promise_is_kept_through_faults_and_attacks() {
+    let report = checker::check(&RECORD).unwrap();
+    assert_eq!(report.broken(), [], "{report:#?}");
+    for kind in ["insert", "delete", "revoke", "power_cut", "partition", "still reading"] {
+        assert!(report.events.contains_key(kind), "the run had no {kind}: {report:#?}");
+    }
+}
