@@ -17,7 +17,9 @@ const SECOND: u64 = 1_000_000;
 static BRIEF: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     let (healed, mut seen) = (healed(&RECORD), std::collections::HashSet::new());
     let is_wanted = |entry: &&Entry| match &entry.event {
-        Event::Read(it) => entry.to > healed || (it.status.complete && seen.insert(&entry.peer)),
+        Event::Read(it) => {
+            entry.to > healed || (it.status.complete && seen.insert(entry.peer.clone()))
+        }
         _ => true,
     };
     RECORD.iter().filter(is_wanted).cloned().collect()
