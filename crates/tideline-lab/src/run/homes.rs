@@ -9,11 +9,12 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    process::Command,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tideline_core::{
     Block, OpId,
     graph::{Cut, Name},
@@ -21,6 +22,7 @@ use tideline_core::{
 use tideline_store::{Home, Seed};
 
 use super::stage::Case;
+use crate::process;
 
 /// Fewer operations than this are quicker to append than to share.
 const WORTH_A_BASE_OPS: usize = 100_000;
@@ -30,7 +32,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 #[derive(Clone)]
 pub struct Recipe {
     dossier: OpId,
-    base: Option<PathBuf>,
+    /// The files to copy first: where each is, and where in a home it goes.
+    base: Vec<(PathBuf, PathBuf)>,
     rest: Arc<Vec<Block>>,
 }
 
@@ -69,7 +72,34 @@ impl Bases {
         let is_based = view.covers(base) && base.branches().next().is_some();
         let start = if is_based { base } else { &Cut::default() };
         let rest = Arc::new(case.world.blocks(start, view)?);
-        Ok(Recipe { dossier, base: is_based.then(|| self.home.log_path(&dossier.0)), rest })
+        Ok(Recipe {
+            dossier,
+            base: if is_based { self.files_of(dossier)? } else { Vec::new() },
+            rest,
+        })
+    }
+
+    /// A dossier's log and records, each with its path within the home.
+    fn files_of(&self, dossier: OpId) -> Result<Vec<(PathBuf, PathBuf)>> {
+        let (mut files, id) = (files_under(self.home.path())?, dossier.to_string());
+        files.retain(|file| {
+            file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&id))
+        });
+        let place = |file: PathBuf| Ok((file.clone(), file.strip_prefix(self.home.path())?.into()));
+        files.into_iter().map(place).collect()
+    }
+
+    /// Has the real program open a base once. It leaves the snapshot that a real home would have, and
+    /// that every peer would otherwise write while it is being timed and weighed.
+    fn season(&self, dossier: OpId) -> Result<()> {
+        let mut status = Command::new(process::program()?);
+        let output = status
+            .arg("--home")
+            .arg(self.home.path())
+            .args(["status", &dossier.to_string()])
+            .output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
     }
 
     /// Returns what the base log holds, after replacing it if a much better one can be had.
@@ -88,10 +118,10 @@ impl Bases {
         if let Some(lasting) = lasting.filter(|lasting| is_nearly_all(lasting)) {
             common.intersect(lasting);
         }
-        if self.tips.remove(&case.id()).is_some() {
-            fs::remove_file(self.home.log_path(&case.id().0)).ok();
-        }
+        self.tips.remove(&case.id());
+        self.files_of(case.id())?.iter().try_for_each(|(file, _)| fs::remove_file(file))?;
         append(&self.home, case.id(), &case.world.blocks(&Cut::default(), &common)?)?;
+        self.season(case.id())?;
         self.tips.insert(case.id(), case.names(&common));
         Ok(common)
     }
@@ -100,12 +130,12 @@ impl Bases {
 /// Makes `path` a home with this key and these logs, and nothing else.
 pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
     let home = Home::open(path)?;
-    let log_of = |recipe: &Recipe| home.log_path(&recipe.dossier.0);
-    let based =
-        Vec::from_iter(recipes.iter().filter_map(|it| Some((it.base.as_ref()?, log_of(it)))));
-    remove_files(home.path(), &|file| based.iter().all(|(_, log)| log != file))?;
+    let copies = recipes.iter().flat_map(|recipe| &recipe.base);
+    let copies = BTreeMap::from_iter(copies.map(|(file, place)| (home.path().join(place), file)));
+    let mut unwanted = files_under(home.path())?.into_iter().filter(|it| !copies.contains_key(it));
+    unwanted.try_for_each(fs::remove_file)?;
     home.seed_or(secret)?;
-    based.iter().try_for_each(|(base, log)| mirror(base, log))?;
+    copies.iter().try_for_each(|(copy, original)| mirror(original, copy))?;
     recipes.iter().try_for_each(|recipe| append(&home, recipe.dossier, &recipe.rest))
 }
 
@@ -119,16 +149,13 @@ pub fn append(home: &Home, dossier: OpId, blocks: &[Block]) -> Result<()> {
     Ok(())
 }
 
-fn remove_files(directory: &Path, is_unwanted: &dyn Fn(&Path) -> bool) -> Result<()> {
+fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
-        if path.is_dir() {
-            remove_files(&path, is_unwanted)?;
-        } else if is_unwanted(&path) {
-            fs::remove_file(path)?;
-        }
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Makes `copy` equal to `original`, writing only where they differ. It is synced, or the peer's
