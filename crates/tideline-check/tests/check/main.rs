@@ -4,6 +4,7 @@ mod bytes;
 mod content;
 mod lapsed;
 mod limits;
+mod names;
 mod office;
 mod rule;
 mod signatures;

@@ -60,6 +60,7 @@ impl Graph {
                 self.logs.remove(&log);
             }
         }
+        self.long_forks.split_off(&BranchId(mark.branches as u32));
         for id in self.ids.drain(mark.end.0 as usize..) {
             self.fork_starts.remove(&shorten(id));
         }
@@ -236,7 +237,10 @@ impl Graph {
         let branch = &mut self.branches[branch_id.index()];
         let unindexed = INDEXED_FORK_OPS.saturating_sub(branch.seqs.len() as u32).min(count);
         branch.seqs.end += count;
-        if unindexed > 0 && self.logs[&(branch.author, branch.log)][0] != branch_id {
+        let length = branch.seqs.len() as u32;
+        let is_young = length - count <= INDEXED_FORK_OPS;
+        if is_young && self.logs[&(branch.author, branch.log)][0] != branch_id {
+            self.long_forks.extend((length > INDEXED_FORK_OPS).then_some(branch_id));
             for op in (first.0..first.0 + unindexed).map(Op) {
                 self.fork_starts.insert(shorten(self.id(op)), op);
             }

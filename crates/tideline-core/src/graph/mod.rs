@@ -16,7 +16,10 @@ mod piece;
 mod snapshot;
 mod well_formed;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 pub(crate) use append::{Mark, Place};
 pub use branch::{Branch, BranchId};
@@ -100,6 +103,8 @@ pub struct Graph {
     logs: BTreeMap<(Key, Log), Vec<BranchId>>,
     /// The first few operations of every branch but a log's first. See [`Graph::locate`].
     fork_starts: BTreeMap<name::ShortId, Op>,
+    /// The forks that have ever had more operations than those.
+    long_forks: BTreeSet<BranchId>,
 
     ledger: Ledger,
     op_of_entry: Vec<Op>,
@@ -124,6 +129,7 @@ impl Graph {
             branches: Vec::new(),
             logs: BTreeMap::new(),
             fork_starts: BTreeMap::new(),
+            long_forks: BTreeSet::new(),
             ledger: Ledger::new(dossier),
             op_of_entry: Vec::new(),
             proofs: BTreeMap::new(),

@@ -90,13 +90,11 @@ impl Graph {
         if let Some(&op) = self.fork_starts.get(&name.id) {
             return (self.name(op) == *name).then_some(op);
         }
-        self.logs_like(name)
-            .flat_map(|branches| branches.iter().enumerate())
-            .map(|(nth, &id)| (if nth == 0 { 0 } else { INDEXED_FORK_OPS }, self.branch(id)))
-            .filter(|(indexed, branch)| {
-                (branch.seqs.start + indexed..branch.seqs.end).contains(&name.seq)
-            })
-            .map(|(_, branch)| branch.op_at(name.seq))
+        let first_branches = self.logs_like(name).filter_map(|branches| branches.first());
+        (first_branches.chain(&self.long_forks).map(|&id| self.branch(id)))
+            .filter(|branch| (Name::hint(branch.author), branch.log) == (name.author, name.log))
+            .filter(|branch| branch.seqs.contains(&name.seq))
+            .map(|branch| branch.op_at(name.seq))
             .find(|&op| self.id(op).0.starts_with(&name.id))
     }
 
