@@ -1,0 +1,98 @@
+//! A real replica on a real log, with the time spent in the log kept apart.
+
+use std::{
+    ops::{Range, RangeInclusive},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use tideline_core::{Block, Dossier, Key, OpId};
+use tideline_lab::{bench::timed, world::DOCUMENT};
+use tideline_store::{Durability, Error, Home, Log};
+use tideline_sync::{Disk, Loader, Position, Replica};
+
+use crate::worked;
+
+const SNAPSHOT: &str = "snapshot";
+
+/// One side of a catch-up.
+pub type Laptop = Replica<Shelf>;
+
+/// The store's log, with a stopwatch.
+pub struct Shelf {
+    log: Log,
+    /// The time spent writing, SQLite's fsync included.
+    pub writing: Duration,
+    /// The processor's part in that.
+    pub work: Duration,
+}
+
+impl Shelf {
+    fn write<T>(&mut self, write: impl FnOnce(&mut Log) -> T) -> T {
+        timed(&mut self.writing, || worked(&mut self.work, || write(&mut self.log)))
+    }
+}
+
+impl Disk for Shelf {
+    type Error = Error;
+
+    fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
+        self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(lend))))
+    }
+
+    fn replace(&mut self, blocks: RangeInclusive<Position>, by: &Block) -> Result<Position, Error> {
+        self.write(|log| log.replace(blocks, lend(by)))
+    }
+
+    fn remove(&mut self, block: Position) -> Result<(), Error> {
+        self.write(|log| log.remove(block..=block))
+    }
+}
+
+fn lend(block: &Block) -> tideline_store::Block<'_> {
+    tideline_store::Block { pack: &block.pack, ids: &block.ids }
+}
+
+/// Makes a home that holds these blocks, and returns the size of its log.
+pub fn write_log(home: &Path, dossier: OpId, blocks: &[Block]) -> Result<u64> {
+    let home = Home::open(home)?.lock(Duration::ZERO)?;
+    home.log(&dossier.0)?.append(&Vec::from_iter(blocks.iter().map(lend)))?;
+    Ok(std::fs::metadata(home.log_path(&dossier.0))?.len())
+}
+
+/// Leaves the snapshot that a peer does when it closes a dossier, and returns its size.
+pub fn write_snapshot(home: &Path) -> Result<u64> {
+    let laptop = load(home, Key([0; 32]))?;
+    let (id, snapshot) = (laptop.dossier().id(), laptop.dossier().snapshot());
+    Home::open(home)?.dossier_records(&id.0).put(SNAPSHOT, &snapshot, Durability::Cache)?;
+    Ok(snapshot.len() as u64)
+}
+
+/// That snapshot, or nothing if there is none.
+pub fn read_snapshot(home: &Home, dossier: OpId) -> Result<Vec<u8>> {
+    Ok(home.dossier_records(&dossier.0).get(SNAPSHOT)?.unwrap_or_default())
+}
+
+/// Opens the one dossier in a home, as a peer does.
+pub fn load(home: &Path, me: Key) -> Result<Laptop> {
+    let home = Home::open(home)?.lock(Duration::ZERO)?;
+    let id = *home.dossiers()?.first().context("the home has no dossier")?;
+    let mut loader = Loader::from_snapshot(OpId(id), read_snapshot(&home, OpId(id))?);
+    let mut log = home.log(&id)?;
+    let damage = log.load(|position, block| loader.block(position, block.pack, block.ids))?;
+    ensure!(damage.is_none() && !loader.is_misled(), "what was just written is damaged");
+    Ok(Replica::new(
+        me,
+        loader,
+        Shelf { log, writing: Duration::ZERO, work: Duration::ZERO },
+        true,
+        0,
+    ))
+}
+
+/// The text of a world's one document.
+pub fn text_of(dossier: &Dossier) -> Result<String> {
+    let shown = dossier.now();
+    Ok(shown.text(shown.document(DOCUMENT).context("the document is missing")?.root))
+}
