@@ -86,3 +86,21 @@ AUDIT_SEEDS ?= $(shell seq 1 12)
 .PHONY: audit
 audit: build
 	target/release/tideline-audit run $(AUDIT_SEEDS)
+
+# Measures Tideline against its rivals and against the designs that lost, on three fresh histories each.
+# It takes about half an hour. SIZE="--history 200000" takes a few minutes.
+RUNS ?= 1 2 3
+RIVALS = --release --manifest-path alternatives/rivals/Cargo.toml --target-dir target/rivals
+.PHONY: compare compare-rivals compare-reconciliation compare-signatures compare-hashes
+compare: compare-rivals compare-reconciliation compare-signatures compare-hashes
+
+compare-rivals:
+	cargo test $(RIVALS)
+	for run in $(RUNS); do cargo run $(RIVALS) -- compare $(SIZE) || exit 1; done
+
+compare-reconciliation compare-signatures: compare-%:
+	for run in $(RUNS); do cargo run --release --locked -p $* -- $(SIZE) || exit 1; done
+
+compare-hashes:
+	alternatives/hashes/build-engine.sh
+	for run in $(RUNS); do cargo run --release --locked -p hashes -- compare $(SIZE) || exit 1; done
