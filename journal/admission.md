@@ -59,6 +59,17 @@ The catch-up took one round trip every time. But a member's accepted forks count
 that took up to 439 ms more. Our first test timed the two together and got 268 ms, over twice the 120 of that day: a peer that meets an
 attacked one for the first time does wait for the flood, once, and at most for one flood of each peer that was attacked.
 
+**With real processes**, on 2 million operations and a machine at twice its cores in load, the heaviest attack that we know is
+forks of twenty 1,000-character pastes (`scripts/full/siege.jsonl`). These are all the runs that we made with this allowance.
+
+| Attacker | Memory | Disk | A 1% catch-up beside it, against 0.23 s in peace |
+|---|---|---|---|
+| removed | 44 MB, 51 MB | 9.2 MB | 0.30 s (1.3 times), **0.53 s (2.3 times)** |
+| member | 28 MB | 5.5 MB | 0.40 s (1.8 times) |
+
+So memory is about three times the weight kept, and the aim of at most twice as long was missed once in three. That attacker also
+claims to hold nothing in each new epoch, and was sent its 2.5 copies of the past meanwhile.
+
 ## What attacking it found
 
 The scheme held. What failed was nearly always something that no budget covered.
