@@ -12,6 +12,10 @@ the lab runs on real sockets, by the same attackers. Then the faults stop, and t
     tideline-lab sim --seeds 0..100000     # make sim
     tideline-lab sim --seeds 12833         # tells that story
 
+**100,000 seeds broke no promise**, in 287 s on 16 threads of a busy machine: 4.6 million steps and 5.1 million operations, of
+which 1.4 million were excluded. 99,570 stories ended with two or more honest members to compare. The slowest, seed 35,126, was
+still gaining in its last half second, with a withholder still releasing an operation every 4.5 s.
+
 **What it leaves out.** The processor takes no time. Histories are some fifty operations, so no budget of weight is reached:
 those have [tests of their own](admission.md). The node is not in it: its choice of partners, address book and closed
 dossiers are tested with real processes. A simulated disk loses whole blocks, which is what the store makes of any damage.
