@@ -1,0 +1,73 @@
+# Running scripts on three hundred real peers
+
+A script may put 300 processes on a dossier of two million operations, rewind, and do it again. It must also be able to fail: a
+lab that passes everything proves nothing. All times here come from one 32-core machine that was doing much else (load 50 to 170),
+so trust the ratios and the byte counts more than the seconds.
+
+## Making homes
+
+A home is 82 MB, most of it ids, which do not compress. Building the history takes 2 to 3 s (6.8 s at worst), so the cost is all in
+writing homes. What every peer shares is encoded once and copied, and each home gets its own difference appended.
+
+A rewind leaves the homes in place, and the next copy compares them with the base and rewrites only the chunks that differ. I
+considered removing the appended blocks instead, and did not build it: SQLite would keep the freed pages, an attack would fill those
+first, and `weigh` would report too little growth.
+
+| Until 300 peers are up and dialling | First run | Second run |
+|---|---|---|
+| Copying | 70 s | 37 s |
+| After a rewind, comparing | 27 s, 18 s | 17 s, 11 s |
+| The rewind itself: killing one by one, then all at once | 3.6 to 7.6 s | 1.5 s |
+
+The 25 GB remain, wherever the file system cannot share blocks between copies.
+
+**A written home must be as a real one would be, caches included.** Twice it was not. Without summaries, a peer with 22 dossiers would
+load them all on the clock, so such a peer is now started once beforehand. Without a snapshot, each peer wrote one two seconds after
+starting, and `weigh` blamed a stranger's orphans for 9.1 MB of disk and 22 MB of memory. With the real program opening the base once,
+the same case weighs 0.4 and 4.1.
+
+## When the clock starts and stops
+
+A check's clock starts at a `sync` or `online`, and a `wait` or `crash` may come between. Polling from the check would time the script
+and not the peers, so the lab reads ahead and starts a long poll on every listed peer at once. Its own work was on the clock at first
+(6 ms for two small peers that lacked nothing, 8 ms for two large ones; now 1.5 ms). It stays on the clock when peers are
+already connected, because they do not wait.
+
+That clock says nothing of work done after it starts. With a partition healed late, `seconds` was 0.008 while the peers took 1.2 s to
+agree. Hence `settle_seconds`.
+
+## Can it fail?
+
+Peers that agree may agree on a loss. So the lab's own replica never forgets what a peer once reported or acknowledged, unless the
+script takes the disk away, and the peers' digest must equal its own. A test runs one story three times: a power cut on a good disk
+passes, a kill on a disk that ignores syncs passes, and a power cut on that disk fails. Another gives a false value for each field of
+a check and requires the right complaint. `agree` cannot be false among peers with one digest, so it is tested on peers that differ.
+
+My first fault script typed between `online` and `crash`. At full size that step took 1.6 s, so the "crash in mid-sync" came after the
+sync. It now types first.
+
+## What the full-size scripts showed
+
+The two runs are of different builds, twenty minutes apart. In the first, the siege and the faults shared the disk with the copying of
+300 homes.
+
+| Script | Asked for | First run | Second run |
+|---|---|---|---|
+| The return | 10 s | 0.38, 0.48 s | 0.36, 0.35 s |
+| its slowest live edit | 2 s | 0.30 s | 0.32 s |
+| Duel, ring, revenge, on 300 peers | 10 s | 4.0, 2.7, 4.4 s | 9.0, 5.9, 9.1 s |
+| their bytes | | 97, 91, 232 MB | 222, 200, 366 MB |
+| A catch-up under siege, against one in peace | 2× | 0.8 to 1.4×, but 13× and 16× in two cases | 0.6 to 0.9× |
+| Largest growth of memory | 67.1 MB | **68.6 MB** | 49.6 MB |
+| Largest growth of disk | 67.1 MB | 13.6 MB | 9.2 MB |
+| Six kinds of crash under 8,000 edits a minute | 10 s | 1.7 to 6.7 s, and **12.3 s** | 0.3 to 1.4 s |
+| Flipped bytes; an empty disk | | 10.0; 4.9 s | 7.5; 5.7 s |
+
+- The second catch-up in peace (0.31 s) was slower than any under siege, so those ratios are noise: the siege cost nothing measurable.
+- The 68.6 MB was real: long pastes on a removed member's forks. Admission was tightened between the runs.
+- The 12.3 s was a shutdown whose restart took 12.0 s. I believe that it and the two slow catch-ups waited for the disk, but have not
+  shown it.
+- The duel got slower while the load fell, and its bytes doubled, which load does not explain. The cause is not known.
+- No attack got its million items sent: the most was 72,000 in about 13 s. Growth under a member's forks is flat from 20 s to 60 s
+  (11.3, 11.5, 11.5 MB). Under a removed member's pastes the disk is flat, but memory still creeps (35.0, 37.0, 38.2 MB).
+- Grinding 1,000 variants of each of two revocations took 89 s, because each walked the history. It now takes 1 s.
