@@ -47,7 +47,7 @@ fuzz:
 # Real peers play a removal in mid-edit, a backdating attempt and a duel, and check every claim.
 .PHONY: demo
 demo: build
-	target/release/tideline-lab demo
+	target/release/tideline-lab demo --offer-editors
 
 # Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
 # room under TMPDIR and 50 GB of memory. SCRIPTS picks some.

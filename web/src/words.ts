@@ -20,9 +20,13 @@ export function nameOf(person: Person): string {
   return person.name ?? shortKey(person.key);
 }
 
-/** The class that gives a person their colour. */
+const TINTS = 8;
+const tinted = new Map<string, number>();
+
+/** The class that gives a person their colour. They are dealt in turn, so that few share one. */
 export function tint(key: string): string {
-  return `tint-${parseInt(key[0], 16) % 8}`;
+  if (!tinted.has(key)) tinted.set(key, tinted.size % TINTS);
+  return `tint-${tinted.get(key)}`;
 }
 
 export const STANDINGS: Record<Standing, string> = {

@@ -181,12 +181,8 @@ function Changes({ dossier, document, from, to }: Of & { from: number; to: numbe
       </section>
       <footer class="truth">
         <p>
-          {value && (
-            <>
-              <ins>{count(value.added, "character")} added</ins> ·{" "}
-              <del>{count(value.removed, "character")} removed</del>
-            </>
-          )}
+          {value &&
+            `${count(value.added, "character")} added, ${value.removed.toLocaleString("en")} removed`}
         </p>
       </footer>
     </>

@@ -21,7 +21,7 @@ import type { Within } from "./Shell";
 
 const ADVICE: Partial<Record<Alert["concern"], [advice: string, action?: string]>> = {
   contestable: [
-    "Until the trustees confirm it (or, for anyone but a trustee, a more senior admin), they can overturn it.",
+    "It is final once the trustees confirm it. For anyone but a trustee, a senior admin will do.",
     "Confirm…",
   ],
   lapsed: ["If they should still be out, adopt the removal as your own.", "Adopt…"],

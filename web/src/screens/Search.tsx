@@ -61,9 +61,9 @@ export function Search({ dossier }: Within) {
             <a href={dossier.link("write", { document, at, length: [...text].length })}>
               <small>{nameOf(document)}</small>
               <span dir="auto">
-                …{before}
+                {before.split("\n").at(-1)}
                 <mark>{text}</mark>
-                {after}…
+                {after.split("\n")[0]}
               </span>
             </a>
           </li>

@@ -23,6 +23,8 @@ use crate::service::Desk;
 /// What colleagues hold of this person's own edits, so that it is still known when they are away.
 const RECORD: &str = "receipts";
 const SAVE_PAUSE: Duration = Duration::from_secs(1);
+/// A first walk can be of the whole history, and saves wait behind it. The rest can come later.
+const WALK_TIME: Duration = Duration::from_millis(5);
 
 /// How far an edit has spread.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
@@ -58,14 +60,13 @@ impl Receipts {
         for (key, held) in desk.open.holdings() {
             self.said.entry(key).or_default().merge(held);
         }
+        let started = Instant::now();
         let (graph, members) = (desk.dossier().graph(), desk.dossier().roster().members());
         for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != desk.me()) {
-            let is_new = !self.built_on.contains_key(&admin);
             let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(admin, log));
             let tips = logs.into_iter().flatten().map(|&branch| graph.branch(branch).tip());
             graph.add_history(self.built_on.entry(admin).or_default(), tips);
-            // A first walk can be of the whole history, and keystrokes wait behind it.
-            if is_new {
+            if started.elapsed() > WALK_TIME {
                 break;
             }
         }

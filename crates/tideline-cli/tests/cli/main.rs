@@ -44,5 +44,5 @@ fn refusal(laptop: &Laptop, line: &str) -> Result<String> {
 
 #[test]
 fn every_claim_of_the_demonstration_holds() -> Result<()> {
-    demo::run(&demo::Arguments {})
+    demo::run(&demo::Arguments::default())
 }

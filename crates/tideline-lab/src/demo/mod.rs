@@ -1,6 +1,8 @@
 //! `tideline-lab demo`: the story of one dossier, played by real peers through the command line.
 //! Every claim that it prints is checked first.
 
+mod editors;
+
 use std::{
     thread,
     time::{Duration, Instant},
@@ -14,12 +16,16 @@ use crate::{laptop::Laptop, process::Sandbox};
 const CONVERGENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
-/// The demonstration takes no options.
-#[derive(Debug, clap::Args)]
-pub struct Arguments {}
+/// What to do after the story.
+#[derive(Debug, Default, clap::Args)]
+pub struct Arguments {
+    /// At a terminal, offers to leave the peers running with their editors open
+    #[arg(long)]
+    offer_editors: bool,
+}
 
 /// Plays the story, and fails if anything in it is untrue.
-pub fn run(_: &Arguments) -> Result<()> {
+pub fn run(arguments: &Arguments) -> Result<()> {
     let (sandbox, started) = (Sandbox::new()?, Instant::now());
     let laptop = |name| Laptop::new(&sandbox, name);
     let mut cast = Cast {
@@ -43,6 +49,9 @@ pub fn run(_: &Arguments) -> Result<()> {
     cast.reconnect()?;
     cast.restore()?;
     println!("\nEvery claim held, in {:.1} s.", started.elapsed().as_secs_f64());
+    if arguments.offer_editors {
+        editors::offer(&sandbox, &[&cast.ann, &cast.cat])?;
+    }
     Ok(())
 }
 

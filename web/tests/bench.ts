@@ -1,0 +1,177 @@
+// The editor on a dossier of two million operations by 300 authors, which bench.jsonl makes.
+// It prints figures, and fails only if the text is wrong.
+
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { expect, type Page } from "@playwright/test";
+import { type Laptop, TIDELINE } from "./support/laptop";
+import { downloaded, type Office, press, test, truth, visit } from "./support/office";
+
+const SENTENCE = "The tide went out at six, and the pier was still for sale. ";
+const KEY_PAUSE_MS = 47;
+const LOADS = 5;
+
+/** Times in milliseconds, noted by the page itself. */
+interface Stopwatch {
+  firstText?: number;
+  /** From each key going down to the end of the frame that shows it. */
+  paints: number[];
+  /** From each edit being sent to its being confirmed as durable. */
+  saves: number[];
+}
+declare const stopwatch: Stopwatch;
+
+function installStopwatch() {
+  const stopwatch: Stopwatch = { paints: [], saves: [] };
+  Object.assign(window, { stopwatch });
+  const afterPaint = (note: (now: number) => void) =>
+    requestAnimationFrame(() => {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = () => note(performance.now());
+      port2.postMessage(null);
+    });
+  let keyDown = 0;
+  addEventListener("keydown", ({ timeStamp }) => (keyDown = timeStamp), true);
+  addEventListener(
+    "input",
+    () => {
+      const start = keyDown;
+      afterPaint((now) => stopwatch.paints.push(now - start));
+    },
+    true,
+  );
+  const watcher = new MutationObserver(() => {
+    if (!document.querySelector(".cm-line")) return;
+    watcher.disconnect();
+    afterPaint((now) => (stopwatch.firstText = now));
+  });
+  watcher.observe(document, { childList: true, subtree: true });
+
+  const send = WebSocket.prototype.send;
+  let sent: number | undefined;
+  const hear = ({ data }: MessageEvent) => {
+    if (!data.startsWith('{"type":"saved"')) return;
+    stopwatch.saves.push(performance.now() - sent!);
+    sent = undefined;
+  };
+  WebSocket.prototype.send = function (message) {
+    if (String(message).startsWith('{"type":"edit"')) sent ??= performance.now();
+    this.addEventListener("message", hear);
+    send.call(this, message);
+  };
+}
+
+function report(what: string, times: number[]) {
+  const sorted = times.toSorted((one, other) => one - other);
+  const [p50, p95, max] = [0.5, 0.95, 1].map((rank) =>
+    Number(sorted[Math.ceil(rank * sorted.length) - 1].toFixed(1)),
+  );
+  console.log(
+    JSON.stringify({ bench: "editor", what, count: times.length, ms: { p50, p95, max } }),
+  );
+}
+
+async function reload(page: Page): Promise<number> {
+  await page.reload();
+  const time = await page.waitForFunction(() => stopwatch.firstText);
+  return (await time.jsonValue())!;
+}
+
+async function measureLoads(page: Page, laptop: Laptop) {
+  const [cold, warm, address] = [[] as number[], [] as number[], page.url()];
+  for (let load = 0; load < LOADS; load++) {
+    await page.goto("about:blank");
+    await laptop.kill("SIGTERM");
+    const start = Date.now();
+    await laptop.up();
+    await page.goto(address);
+    const time = await page.waitForFunction(
+      () => stopwatch.firstText && performance.timeOrigin + stopwatch.firstText,
+    );
+    cold.push(Number(await time.jsonValue()) - start);
+    await page.waitForTimeout(1000);
+    warm.push(await reload(page));
+  }
+  report("first text, from starting the peer", cold);
+  report("first text, with the peer running", warm);
+}
+
+/** Keys go down on a schedule, as a person's do, whether or not the page has kept up. */
+async function measureTyping(page: Page, what: string, text: string) {
+  await page.evaluate(() => Object.assign(stopwatch, { paints: [], saves: [] }));
+  const [keyboard, presses] = [await page.context().newCDPSession(page), [] as Promise<unknown>[]];
+  for (const key of text) {
+    presses.push(
+      keyboard.send("Input.dispatchKeyEvent", {
+        type: "keyDown",
+        key,
+        text: key,
+        timestamp: Date.now() / 1000,
+      }),
+    );
+    await new Promise((wake) => setTimeout(wake, KEY_PAUSE_MS));
+  }
+  await Promise.all(presses);
+  await expect(truth(page)).toHaveText(/^Saved/);
+  const { paints, saves } = await page.evaluate(() => stopwatch);
+  report(`keystroke to durable, ${what}`, saves);
+  report(`keystroke to paint, ${what}`, paints);
+}
+
+async function measureSlider(page: Page, what: string, slider: string) {
+  const times = [];
+  for (let version = 100_000; version <= 2_000_000; version += 100_000) {
+    const start = Date.now();
+    await Promise.all([
+      page.waitForResponse(/history/),
+      page.getByRole("slider", { name: slider }).fill(String(version)),
+    ]);
+    await page.waitForFunction(() => !document.querySelector('[aria-busy="true"]'));
+    times.push(Date.now() - start);
+  }
+  report(what, times);
+}
+
+async function makeHomes(office: Office): Promise<Laptop[]> {
+  execFileSync(`${TIDELINE}-lab`, ["run", "tests/bench.jsonl", "--keep", office.folder], {
+    stdio: "ignore",
+  });
+  const laptops = await Promise.all(
+    ["p6", "p0"].map((name) => office.laptop(name, join(office.folder, name))),
+  );
+  office.dossier = (await laptops[0].ask("dossiers"))[0].id;
+  await laptops[0].ask("identity", { name: "Writer" });
+  return laptops;
+}
+
+test("two million operations", async ({ office }) => {
+  const [writer, admin] = await makeHomes(office);
+  await office.ask(admin, "status");
+  const page = await office.open(writer);
+  await page.addInitScript(installStopwatch);
+  await measureLoads(page, writer);
+
+  const [{ id, length }] = await office.ask(writer, "documents");
+  console.log(JSON.stringify({ bench: "editor", characters: length }));
+  await page.evaluate(
+    (hash) => (location.hash = hash),
+    `#/${office.dossier}/write/${id}/${length >> 1}`,
+  );
+  await page.waitForTimeout(1000);
+  await page.keyboard.insertText("🌊");
+  await measureTyping(page, "at rest", SENTENCE.repeat(5));
+
+  const removal = page.waitForTimeout(300).then(() => office.sync(writer, admin));
+  await measureTyping(page, "while 50,000 operations are excluded", SENTENCE);
+  await removal;
+  await expect(page.locator(".notice")).toContainText("50,000 edits");
+  const text = await office.text(writer, "notes");
+  expect(text.includes(`🌊${SENTENCE.repeat(6)}`)).toBe(true);
+  await press(page, "File");
+  expect(String(await downloaded(page, "Export as Markdown")) === text).toBe(true);
+
+  await visit(page, "History");
+  await measureSlider(page, "slider moved to version shown", "Version");
+  await press(page, "Compare");
+  await measureSlider(page, "slider moved to comparison shown", "From");
+});
