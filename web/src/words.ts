@@ -2,8 +2,10 @@
 
 import type { Person, Standing } from "./peer/types";
 
+const NUMBERS = new Intl.NumberFormat("en");
+
 export function count(number: number, noun: string): string {
-  return `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+  return `${NUMBERS.format(number)} ${noun}${number === 1 ? "" : "s"}`;
 }
 
 /** Times are only ever claimed, and decide nothing. */

@@ -47,17 +47,18 @@ function installStopwatch() {
   });
   watcher.observe(document, { childList: true, subtree: true });
 
-  const send = WebSocket.prototype.send;
+  const [{ parse }, { send }] = [JSON, WebSocket.prototype];
   let sent: number | undefined;
-  const hear = ({ data }: MessageEvent) => {
-    if (!data.startsWith('{"type":"saved"')) return;
-    stopwatch.saves.push(performance.now() - sent!);
-    sent = undefined;
-  };
   WebSocket.prototype.send = function (message) {
     if (String(message).startsWith('{"type":"edit"')) sent ??= performance.now();
-    this.addEventListener("message", hear);
     send.call(this, message);
+  };
+  JSON.parse = (text) => {
+    if (text.startsWith('{"type":"saved"')) {
+      stopwatch.saves.push(performance.now() - sent!);
+      sent = undefined;
+    }
+    return parse(text);
   };
 }
 
@@ -97,7 +98,7 @@ async function measureLoads(page: Page, laptop: Laptop) {
 }
 
 /** Keys go down on a schedule, as a person's do, whether or not the page has kept up. */
-async function measureTyping(page: Page, what: string, text: string) {
+async function type(page: Page, text: string) {
   await page.evaluate(() => Object.assign(stopwatch, { paints: [], saves: [] }));
   const [keyboard, presses] = [await page.context().newCDPSession(page), [] as Promise<unknown>[]];
   for (const key of text) {
@@ -112,10 +113,33 @@ async function measureTyping(page: Page, what: string, text: string) {
     await new Promise((wake) => setTimeout(wake, KEY_PAUSE_MS));
   }
   await Promise.all(presses);
+}
+
+/** What the browser and the machine allow, with no editor at all. */
+async function measureFloor(page: Page) {
+  await page.goto("data:text/html,<textarea autofocus></textarea>");
+  await type(page, SENTENCE.repeat(5));
+  report("keystroke to paint, in an empty text box", await page.evaluate(() => stopwatch.paints));
+}
+
+async function measureTyping(page: Page, what: string, text: string) {
+  await type(page, text);
   await expect(truth(page)).toHaveText(/^Saved/);
   const { paints, saves } = await page.evaluate(() => stopwatch);
   report(`keystroke to durable, ${what}`, saves);
   report(`keystroke to paint, ${what}`, paints);
+}
+
+/** The whole cooperative's peak of edits, all in this one document. */
+async function measureInCompany(office: Office, page: Page, colleague: Laptop) {
+  const edits: Promise<unknown>[] = [];
+  const edit = () =>
+    edits.push(office.ask(colleague, "edit", { document: "notes", at: 0, insert: "x" }));
+  const timer = setInterval(edit, 60_000 / 8000);
+  await measureTyping(page, "among 8,000 edits a minute", SENTENCE.repeat(3));
+  clearInterval(timer);
+  await Promise.all(edits);
+  await page.waitForTimeout(1000);
 }
 
 async function measureSlider(page: Page, what: string, slider: string) {
@@ -165,8 +189,9 @@ test("two million operations", async ({ office }) => {
   await measureTyping(page, "while 50,000 operations are excluded", SENTENCE);
   await removal;
   await expect(page.locator(".notice")).toContainText("50,000 edits");
+  await measureInCompany(office, page, admin);
   const text = await office.text(writer, "notes");
-  expect(text.includes(`🌊${SENTENCE.repeat(6)}`)).toBe(true);
+  expect(text.includes(`🌊${SENTENCE.repeat(9)}`)).toBe(true);
   await press(page, "File");
   expect(String(await downloaded(page, "Export as Markdown")) === text).toBe(true);
 
@@ -174,4 +199,5 @@ test("two million operations", async ({ office }) => {
   await measureSlider(page, "slider moved to version shown", "Version");
   await press(page, "Compare");
   await measureSlider(page, "slider moved to comparison shown", "From");
+  await measureFloor(page);
 });

@@ -144,3 +144,21 @@ test("history shows and compares versions, and its evidence verifies on a strang
   await page.getByRole("slider", { name: "Version" }).fill(String(first));
   await expect(sheet(page)).toHaveText("The pier was sold.");
 });
+
+test("a document is renamed and deleted under a colleague, who brings it back", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Kept.", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  await press(anns, "File");
+  await press(anns, "Rename…");
+  await anns.getByLabel("Name of the document").fill("Pier");
+  await agree(anns, "Rename");
+  await expect(bens.getByRole("heading", { name: "Pier" })).toBeVisible();
+  await press(anns, "File");
+  await press(anns, "Delete…");
+  await agree(anns, "Delete");
+  await press(bens, "Undelete");
+  await expect(anns.getByRole("link", { name: "Pier" })).toBeVisible();
+  expect(await office.text(ann, "Pier")).toBe("Kept.");
+});

@@ -154,3 +154,16 @@ test("an admin demotes, removes as of a moment, and removes everywhere, each aft
   for (const id of [dossier, office.dossier])
     expect((await ann.ask(`dossiers/${id}/members`)).removed[ben.key]).toBe("final");
 });
+
+test("an admin is told of a removal that lapsed, and adopts it", async ({ office }) => {
+  const [ann, ben, dee] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
+  await ann.disconnect();
+  await office.ask(ben, "revoke", { who: "Dee" });
+  await office.ask(ann, "revoke", { who: "Ben" });
+  await office.sync(ben, ann);
+  const page = await office.open(ann);
+  await visit(page, "1 to review");
+  await press(page, "Adopt…");
+  await agree(page, "Confirm the removal");
+  expect((await office.ask(ann, "members")).removed[dee.key]).toBe("final");
+});

@@ -5,12 +5,9 @@ import { expect, test } from "@playwright/test";
 import type { Step } from "../src/peer/types";
 import { Queue } from "../src/text/queue";
 import { compose, textOf, toPoints, toUnits, wholePoints } from "../src/text/units";
+import { dice } from "./support/dice";
 
 const PIECES = ["a", "🌊", "\n", "e\u0301", "\r", "𝒳𝒳", "word ", ""];
-
-function dice(seed: number) {
-  return (sides: number) => (seed = (seed * 48271) % 0x7fffffff) % sides;
-}
 
 test("positions convert both ways, in a text deep enough to be a tree", () => {
   const roll = dice(1);

@@ -1,4 +1,5 @@
 import { expect } from "@playwright/test";
+import { dice } from "./support/dice";
 import { press, sheet, shown, test, truth } from "./support/office";
 
 test("two people type at once in any script, and every keystroke is one operation", async ({
@@ -79,4 +80,33 @@ test("work done offline is provisional, and merges on return", async ({ office }
   await ben.disconnect();
   await page.reload();
   await expect(truth(page)).toHaveText("Saved · held by 1 colleague");
+});
+
+test("two windows on one peer, and a colleague, edit the same few words at random and agree", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("🌊 one 𝒳 two\nthree", { Ben: "editor" });
+  const pages = [await office.open(ann), await office.open(ann), await office.open(ben)];
+  const keys = [
+    "ArrowLeft",
+    "Backspace",
+    "Home",
+    "Enter",
+    "Delete",
+    "Control+z",
+    "Shift+ArrowRight",
+    "End",
+  ];
+  await Promise.all(
+    pages.map(async ({ keyboard }, seed) => {
+      const roll = dice(seed + 1);
+      for (let stroke = 0; stroke < 60; stroke++) {
+        await (roll(2)
+          ? keyboard.type(["a", "🦀", "é"][roll(3)])
+          : keyboard.press(keys[roll(keys.length)]));
+      }
+    }),
+  );
+  const texts = () => Promise.all([...pages.map(shown), office.text(ann), office.text(ben)]);
+  await expect.poll(async () => new Set(await texts()).size).toBe(1);
 });

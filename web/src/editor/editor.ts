@@ -19,7 +19,7 @@ import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
 import { toggleMark } from "./formatting";
-import { cursors, drawMarks, markUnsaved, spans, threads, unsaved } from "./marks";
+import { authorship, drawMarks, layers, markUnsaved, threads, unsaved } from "./marks";
 import { reading } from "./reader";
 
 const fromPeer = Annotation.define<true>();
@@ -28,6 +28,7 @@ const notTyped = [fromPeer.of(true), Transaction.addToHistory.of(false)];
 
 export class Editor implements Screen {
   readonly isOpen = signal(false);
+  readonly showsAuthors = signal(false);
   /** How far this person's latest edit has got. */
   readonly latest = signal<Reach | null>(null);
   /** The keys of the colleagues whose cursors are in the document. */
@@ -42,7 +43,7 @@ export class Editor implements Screen {
   readonly writer: Writer;
 
   private view?: EditorView;
-  private stopFollowingRole?: () => void;
+  private stopFollowingMode?: () => void;
   private subjectRange = { from: 0, to: 0 };
 
   constructor(
@@ -55,7 +56,7 @@ export class Editor implements Screen {
   }
 
   close() {
-    this.stopFollowingRole?.();
+    this.stopFollowingMode?.();
     this.writer.leave();
     this.view?.destroy();
   }
@@ -115,17 +116,16 @@ export class Editor implements Screen {
   }
 
   open(text: Text, leftUnsaved: ChangeSet) {
-    const access = new Compartment();
-    const state = EditorState.create({ doc: text, extensions: [this.extensions(), access.of([])] });
+    const mode = new Compartment();
+    const state = EditorState.create({ doc: text, extensions: [this.extensions(), mode.of([])] });
     const view = (this.view = new EditorView({ state, parent: this.parent }));
     view.dispatch({ changes: leftUnsaved, annotations: notTyped, filter: false });
     this.stalled(leftUnsaved);
-    this.stopFollowingRole = effect(() => {
-      const invitation = placeholder("Start writing. # makes a heading, and **stars** make bold.");
+    const invitation = placeholder("Start writing. # makes a heading, and **stars** make bold.");
+    this.stopFollowingMode = effect(() => {
+      const access = this.dossier.canEdit.value ? invitation : EditorState.readOnly.of(true);
       view.dispatch({
-        effects: access.reconfigure(
-          this.dossier.canEdit.value ? invitation : EditorState.readOnly.of(true),
-        ),
+        effects: mode.reconfigure([access, this.showsAuthors.value ? authorship.drawn : []]),
       });
     });
     if (!document.activeElement?.closest("input, textarea, dialog")) view.focus();
@@ -137,7 +137,7 @@ export class Editor implements Screen {
   }
 
   mark(marks: Marks, locate: (points: number) => number) {
-    const effects = drawMarks(marks, locate, (key) => this.dossier.person(key));
+    const effects = drawMarks(marks, locate, this.dossier);
     // Redrawing the word that an input method is working on could end its composition.
     if (!this.view?.composing) this.view?.dispatch({ effects });
     this.latest.value = marks.latest;
@@ -183,7 +183,7 @@ export class Editor implements Screen {
           ? { effects: markUnsaved(typed.startState.field(unsaved.field), typed.changes) }
           : null,
       ),
-      [spans, unsaved, threads, cursors].map((layer) => layer.field),
+      layers,
       EditorView.updateListener.of((update) => this.follow(update)),
     ];
   }
@@ -200,7 +200,7 @@ export class Editor implements Screen {
     const { from, to } = this.subjectRange;
     this.subjectRange = { from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) };
     const { head } = state.selection.main;
-    this.provenance.value = spans.at(state, head)?.spec.attributes.title ?? "";
+    this.provenance.value = authorship.at(state, head)?.spec.attributes.title ?? "";
     this.thread.value = threads.at(state, head)?.spec.id;
     if ((selectionSet || viewportChanged) && !docChanged && !this.writer.unsaved.peek())
       this.settled();

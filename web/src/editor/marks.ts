@@ -8,7 +8,8 @@ import {
   StateField,
 } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, WidgetType } from "@codemirror/view";
-import type { Marks, Person, Reach } from "../peer/types";
+import type { Dossier } from "../peer/dossier";
+import type { Marks, Reach } from "../peer/types";
 import { count, nameOf, shorten, tint } from "../words";
 
 /** Decorations that move with the text until they are replaced. */
@@ -18,8 +19,8 @@ class Layer {
     create: () => Decoration.none,
     update: (decorations, { changes, effects }) =>
       effects.findLast((effect) => effect.is(this.set))?.value ?? decorations.map(changes),
-    provide: (field) => EditorView.decorations.from(field),
   });
+  readonly drawn = EditorView.decorations.from(this.field);
 
   of(ranges: Range<Decoration>[]) {
     return this.set.of(Decoration.set(ranges, true));
@@ -35,11 +36,15 @@ class Layer {
   }
 }
 
-export const [spans, unsaved, threads, cursors] = [
-  new Layer(),
-  new Layer(),
-  new Layer(),
-  new Layer(),
+/** Who wrote each stretch on screen. There can be hundreds, so it is drawn only when asked for. */
+export const authorship = new Layer();
+/** The user's own text that some admin has yet to see. */
+export const provisional = new Layer();
+export const [unsaved, threads, cursors] = [new Layer(), new Layer(), new Layer()];
+
+export const layers = [
+  authorship.field,
+  [provisional, unsaved, threads, cursors].map(({ field, drawn }) => [field, drawn]),
 ];
 
 export function describeReach({ holders, awaited }: Reach): string {
@@ -48,35 +53,32 @@ export function describeReach({ holders, awaited }: Reach): string {
   return awaited ? `${held} · provisional until ${admins} seen it` : held;
 }
 
-export function drawMarks(
-  marks: Marks,
-  locate: (points: number) => number,
-  person: (key: string) => Person,
-) {
+export function drawMarks(marks: Marks, locate: (points: number) => number, dossier: Dossier) {
   const stretch = (from: number, to: number, spec: Parameters<typeof Decoration.mark>[0]) => {
     const [start, end] = [locate(from), locate(to)];
     return start < end ? [Decoration.mark(spec).range(start, end)] : [];
   };
-  let position = marks.from;
-  const written = marks.spans.flatMap(({ length, author, reach }) => {
-    const key = marks.authors[author];
-    const title = `${nameOf(person(key))} wrote this · ${describeReach(reach)}`;
+  const names = marks.authors.map((key) => nameOf(dossier.person(key)));
+  const [written, own]: Range<Decoration>[][] = [[], []];
+  let from = marks.from;
+  for (const { length, author, reach } of marks.spans) {
+    const [key, to] = [marks.authors[author], from + length];
+    const attributes = { title: `${names[author]} wrote this · ${describeReach(reach)}` };
     const state = !reach.awaited ? "" : reach.holders ? "provisional" : "provisional only-here";
-    return stretch(position, (position += length), {
-      class: `written ${tint(key)} ${state}`,
-      attributes: { title },
-    });
-  });
+    if (key === dossier.me && state) own.push(...stretch(from, to, { class: state, attributes }));
+    written.push(...stretch(from, to, { class: `written ${tint(key)} ${state}`, attributes }));
+    from = to;
+  }
   const commented = marks.threads.flatMap(({ id, from, to }) =>
     stretch(from, to, { class: "commented", id }),
   );
   const present = marks.cursors.flatMap(({ key, anchor, head }) => [
     ...stretch(Math.min(anchor, head), Math.max(anchor, head), { class: `selected ${tint(key)}` }),
-    Decoration.widget({ widget: new Caret(key, nameOf(person(key))), side: -1 }).range(
+    Decoration.widget({ widget: new Caret(key, nameOf(dossier.person(key))), side: -1 }).range(
       locate(head),
     ),
   ]);
-  return [spans.of(written), threads.of(commented), cursors.of(present)];
+  return [authorship.of(written), provisional.of(own), threads.of(commented), cursors.of(present)];
 }
 
 const unsavedMark = Decoration.mark({ class: "unsaved" });

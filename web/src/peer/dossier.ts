@@ -93,6 +93,6 @@ export class Dossier {
     await this.readStatus();
     const [before, now] = [this.deeds.value, await this.ask<Deed[]>("permissions")];
     this.deeds.value = now;
-    await this.notices.announce(before, now, (who) => this.ask(`excluded?by=${who}`));
+    await this.notices.announce(before, now, (who) => this.ask(`stints/${who}/last-excluded`));
   });
 }

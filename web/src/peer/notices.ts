@@ -1,7 +1,7 @@
 // Telling the user why the text has just changed under them.
 
 import { signal } from "@preact/signals";
-import type { Deed, Excluded, Person, Role, Update } from "./types";
+import type { Deed, Person, Role, Update } from "./types";
 
 const SHOWN = 3;
 
@@ -27,7 +27,7 @@ export class Notices {
     add(this.restored, update.restored);
   }
 
-  async announce(before: Deed[], now: Deed[], excludedOf: (who: string) => Promise<Excluded>) {
+  async announce(before: Deed[], now: Deed[], sampleOf: (who: string) => Promise<string>) {
     const { excluded, restored } = this;
     [this.excluded, this.restored] = [new Map(), new Map()];
     const stood = new Set(before.filter((deed) => deed.stands).map((deed) => deed.id));
@@ -39,8 +39,7 @@ export class Notices {
     const removals = flipped.filter((deed) => deed.stands).map((deed) => removal(deed, now));
     const overturned = flipped.filter((deed) => !deed.stands);
     const [author] = excluded.keys();
-    const passages = author ? (await excludedOf(author)).passages : [];
-    const sample = passages.findLast((passage) => !passage.is_deletion)?.text;
+    const sample = author && (await sampleOf(author));
     const notice = { removals, overturned, excluded, restored, sample };
     this.shown.value = [...this.shown.value, notice].slice(-SHOWN);
   }

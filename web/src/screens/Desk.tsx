@@ -24,7 +24,7 @@ export interface AtDesk extends Within {
 export function Desk({ dossier, document: id }: Within & { document: string }) {
   const sheet = useRef<HTMLDivElement>(null);
   const [editor, setEditor] = useState<Editor | null>(null);
-  const [showsAuthors, setShowsAuthors] = useState(false);
+  const showsAuthors = !!editor?.showsAuthors.value;
   const [showsComments, setShowsComments] = useState(false);
   const documents = dossier.documents.value;
   const document = documents?.find((document) => document.id === id);
@@ -55,7 +55,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           <button
             class="quiet"
             aria-pressed={showsAuthors}
-            onClick={() => setShowsAuthors(!showsAuthors)}
+            onClick={() => editor && (editor.showsAuthors.value = !showsAuthors)}
           >
             Authors
           </button>
@@ -75,10 +75,10 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       {documents && !document && <Gone dossier={dossier} document={id} />}
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       <div class="desk-body">
-        <div ref={sheet} class={`sheet ${showsAuthors ? "shows-authors" : ""}`} />
+        <div ref={sheet} class="sheet" />
         {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
       </div>
-      {editor && <Truth dossier={dossier} editor={editor} />}
+      {editor && (document || !documents) && <Truth dossier={dossier} editor={editor} />}
     </div>
   );
 }

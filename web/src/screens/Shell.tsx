@@ -4,6 +4,7 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { Dossier } from "../peer/dossier";
 import { go, type Page, route } from "../route";
+import { Outbox } from "../text/outbox";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { importDocuments, newDocument } from "./Filing";
@@ -73,6 +74,11 @@ function Documents({ dossier }: Within) {
               aria-current={id === current && (page === "write" || page === "history") && "page"}
             >
               <bdi>{name}</bdi>
+              {id !== current && Outbox.isLeftIn(id) && (
+                <small class="badge warning" title="Open it to save what was typed">
+                  unsaved
+                </small>
+              )}
             </a>
           </li>
         ))}

@@ -26,6 +26,10 @@ export class Outbox {
     return new Outbox(name, (await lock(name))!);
   }
 
+  static isLeftIn(document: string): boolean {
+    return namesFor(document).length > 0;
+  }
+
   /** What has been typed into a document in any window, and is still not saved. */
   static unsavedIn(document: string): string[] {
     return namesFor(document).flatMap((name) => passagesOf(read(name)?.edits ?? []));

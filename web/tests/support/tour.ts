@@ -70,7 +70,7 @@ export async function tour(
   });
   await office.open(cat);
   await press(page, /^Comments/);
-  await expect(page.locator(".caret")).toHaveCount(1);
+  await expect(page.locator(".cm-line:last-child .caret")).toHaveCount(1);
   await expect(page.locator(".remark")).toHaveCount(2);
   await stop("writing", page);
   await press(page, /^Comments/);

@@ -41,6 +41,7 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(permissions::permissions))
         .routes(routes!(own_work::own_work))
         .routes(routes!(stints::stints))
+        .routes(routes!(stints::last_excluded))
 }
 
 /// Finds a document by its id, which survives a renaming as its name does not.

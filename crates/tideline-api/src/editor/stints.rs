@@ -46,6 +46,25 @@ pub(super) async fn stints(
     service.with(&dossier, list).await
 }
 
+/// The end of what someone's excluded edits insert. Unlike the list of excluded work it reads no
+/// document, and so does not hold up the revocation that is being passed on at that very moment.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/stints/{who}/last-excluded",
+    responses((status = OK, body = String, content_type = "application/json")))]
+pub(super) async fn last_excluded(
+    State(service): State<Service>,
+    Path((dossier, who)): Path<(String, String)>,
+) -> Answer<String> {
+    let read = move |desk: &mut Desk| {
+        let (view, mut text) = (desk.dossier().now(), String::new());
+        let mut pieces = view.excluded_edits(lookup::key(&who)?);
+        while let Some(piece) = pieces.pop().filter(|_| text.len() < STINT_CHARS / 2) {
+            text.insert_str(0, &work(&view, &piece).0);
+        }
+        Ok(Json(text))
+    };
+    service.with(&dossier, read).await
+}
+
 fn latest(view: &View, who: Key) -> Vec<Stint> {
     let (graph, mut stints) = (view.graph(), Vec::<(Op, String, usize)>::new());
     for &branch in graph.branches_of(who, Log::Edits) {
