@@ -31,11 +31,13 @@ enum Command {
     },
     /// Checks the records of one run
     Check {
+        /// One for each machine
         #[arg(required = true)]
         records: Vec<PathBuf>,
     },
     /// Makes the homes for a run on several machines
     Prepare {
+        /// Where to put them
         directory: PathBuf,
         /// Where each peer will listen
         addresses: Vec<SocketAddr>,

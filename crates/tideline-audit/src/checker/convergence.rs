@@ -19,10 +19,16 @@ pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
     let members = roster.members.keys().filter(|key| evidence.honest.contains(key.as_str()));
     let members: Vec<_> = members.collect();
     let finals = members.iter().filter_map(|member| last_words.get(member.as_str())?.1);
-    let Ok(goal) = evidence.model(&evidence.union(finals)) else { return (verdict, None) };
+    let digest = finals.clone().next().map(|reading| &reading.status.digest);
+    let goal = evidence.model(&evidence.union(finals)).ok();
+    let is_there = |reading: &Reading| {
+        Some(&reading.status.digest) == digest
+            && goal
+                .as_ref()
+                .is_some_and(|it| it.text == reading.text && it.roster == reading.roster)
+    };
     let mut slowest = None;
     for member in members {
-        let is_there = |it: &Reading| it.text == goal.text && it.roster == goal.roster;
         let took = arrival(evidence, member, healed, is_there).map(|at| at - healed);
         verdict.require(took.is_some_and(|took| took <= ALLOWED), || match took {
             Some(took) => format!("{} took {} ms", short(member), took / 1000),

@@ -1,21 +1,21 @@
 //! Each test tells one lie in the real record, and the promise that it breaks must notice.
 
-use std::sync::LazyLock;
+use std::{collections::HashSet, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
     record::{Entry, Event, Fault, Reading, Request, short},
 };
-use tideline_model::scenario::{Act, Operation, Removal};
+use tideline_model::scenario::{Act, Operation, Removal, Role};
 
 use crate::RECORD;
 
 const SECOND: u64 = 1_000_000;
 
 /// The real record, with only a few of its readings so that it is quick to check: the first of
-/// each peer that has a copy, and the last seconds.
+/// each peer that has a copy, and those after healing.
 static BRIEF: LazyLock<Vec<Entry>> = LazyLock::new(|| {
-    let (healed, mut seen) = (healed(&RECORD), std::collections::HashSet::new());
+    let (healed, mut seen) = (healed(&RECORD), HashSet::new());
     let is_wanted = |entry: &&Entry| match &entry.event {
         Event::Read(it) => {
             entry.to > healed || (it.status.complete && seen.insert(entry.peer.clone()))
@@ -99,9 +99,15 @@ impl Stage {
         self.add(peer, Event::Read(reading));
     }
 
+    /// The real duels could make an invented removal lapse, and so excuse the lie.
+    fn leave_only_inventions(&mut self) {
+        let (create, end) = (self.create(), BRIEF.last().unwrap().to);
+        self.0.retain(|it| it.to > end || matches!(&it.event, Event::Listed(it) if *it == create));
+    }
+
     /// Invents an editor whom the founder then removes. Returns the grant and the revocation.
     fn hire_and_fire(&mut self, who: &str) -> (String, String) {
-        let (create, role) = (self.create(), tideline_model::scenario::Role::Editor);
+        let (create, role) = (self.create(), Role::Editor);
         let grant = self.invent("a", &create.by, &create.id, Act::Grant { who: who.into(), role });
         let revoke = Act::Revoke { who: who.into(), keep: Vec::new() };
         (grant.clone(), self.invent("b", &create.by, &grant, revoke))
@@ -214,16 +220,10 @@ fn a_stranger_who_was_served_is_caught() {
 #[test]
 fn newer_text_on_a_removed_peer_is_caught() {
     let leak = |stage: &mut Stage| {
-        // The real run's duels might make the founder's removals lapse, and so excuse the leak.
-        let (create, reading) = (stage.create(), stage.last().1.clone());
-        stage.0.retain(|entry| matches!(&entry.event, Event::Listed(it) if *it == create));
-        let roster = reading.roster.members.keys().next().unwrap().clone();
-        let status = tideline_audit::record::Status { alerts: Vec::new(), ..reading.status };
-        stage.add(&roster, Event::Read(Reading { status, log: Vec::new(), ..reading }));
-        let (grant, revocation) = stage.hire_and_fire("ann");
-        let edit = stage.invent("c", &create.by, &revocation, Act::Edit);
+        let ((grant, revocation), founder) = (stage.hire_and_fire("ann"), stage.create().by);
+        let edit = stage.invent("c", &founder, &revocation, Act::Edit);
         stage.show("ann", &[&grant, &revocation, &edit]);
-        stage.0.remove(1);
+        stage.leave_only_inventions();
     };
     assert!(breaches(Promise::Secrecy, leak) > 0);
 }
@@ -234,8 +234,7 @@ fn a_removed_peer_that_was_never_told_is_caught() {
         let (grant, revocation) = stage.hire_and_fire("ann");
         stage.show("ann", &[&grant]);
         stage.show("bob", &[&grant, &revocation]);
-        // With the real peers gone, so are the duels that could make this removal lapse.
-        stage.0.retain(|it| !matches!(it.event, Event::Read(_)) || it.peer.len() < 64);
+        stage.leave_only_inventions();
     };
     assert!(breaches(Promise::Told, hush) > 0);
 }
@@ -243,6 +242,7 @@ fn a_removed_peer_that_was_never_told_is_caught() {
 #[test]
 fn a_member_that_ends_up_different_is_caught() {
     assert!(breaches(Promise::Convergence, |it| it.reread(|it| it.text.push('!'))) > 0);
+    assert!(breaches(Promise::Convergence, |it| it.reread(|it| it.roster.members.clear())) > 0);
 }
 
 #[test]
