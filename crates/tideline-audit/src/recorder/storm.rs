@@ -3,6 +3,7 @@
 
 use std::{
     path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread::{self, ScopedJoinHandle},
     time::{Duration, Instant},
 };
@@ -63,8 +64,7 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     }
     let mut storm = Storm { settings, network: &network, victims: &victims, dice };
     storm.gather()?;
-    storm.rage(directory)?;
-    storm.watch()?;
+    storm.watch(directory)?;
     victims.iter().try_for_each(|victim| victim.laptop.kill())
 }
 
@@ -93,6 +93,23 @@ impl Storm<'_> {
         Ok(())
     }
 
+    /// Reads from before the faults until well after them. Healing must not wait for a reader, or
+    /// the peers would have a head start on the clock.
+    fn watch(&mut self, directory: &Path) -> Result<()> {
+        let (victims, is_over) = (self.victims, &AtomicBool::new(false));
+        thread::scope(|scope| {
+            let readers = victims.iter().map(|victim| {
+                let dice = self.new_dice();
+                scope.spawn(move || victim.laptop.read_while(|| !is_over.load(Relaxed), dice))
+            });
+            let readers = readers.collect();
+            let outcome = self.rage(directory).and_then(|()| victims[0].laptop.note(Event::Healed));
+            thread::sleep(WATCH);
+            is_over.store(true, Relaxed);
+            outcome.and(join(readers))
+        })
+    }
+
     fn rage(&mut self, directory: &Path) -> Result<()> {
         let (victims, network, founder) = (self.victims, self.network, &self.victims[0].laptop);
         let mole = &Hostile::new(&directory.join("mole"), network, founder)?;
@@ -105,13 +122,12 @@ impl Storm<'_> {
         thread::scope(|scope| {
             let mut threads = Vec::new();
             for (index, victim) in victims.iter().enumerate() {
-                let [first, second, third] = [(); 3].map(|()| self.new_dice());
+                let [first, second] = [(); 2].map(|()| self.new_dice());
                 let hand = deck.into_iter().cycle().skip(index).step_by(victims.len());
                 let habits = Habits { edits_per_second, typed: 0, purge_at, stop_at };
                 threads.extend([
                     scope.spawn(move || victim.suffer(hand, stop_at, first)),
                     scope.spawn(move || victim.laptop.work(habits, second)),
-                    scope.spawn(move || victim.laptop.read_while(|| now() < stop_at, third)),
                 ]);
             }
             let [first, second, third] = [(); 3].map(|()| self.new_dice());
@@ -140,18 +156,6 @@ impl Storm<'_> {
         ]);
         deck.shuffle(&mut self.dice);
         deck
-    }
-
-    fn watch(&mut self) -> Result<()> {
-        let (victims, began) = (self.victims, Instant::now());
-        victims.iter().try_for_each(|victim| victim.laptop.note(Event::Healed))?;
-        thread::scope(|scope| {
-            let readers = victims.iter().map(|victim| {
-                let dice = self.new_dice();
-                scope.spawn(move || victim.laptop.read_while(|| began.elapsed() < WATCH, dice))
-            });
-            join(readers.collect())
-        })
     }
 }
 

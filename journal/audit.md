@@ -1,0 +1,49 @@
+# Checking the promises from outside
+
+**The problem.** The engine's tests and the simulator were written by people who knew the engine. The audit was to use
+only the documents and the public interfaces, on real processes. [The results](../docs/PROMISES.md) are elsewhere.
+
+## Knowing what the text should be
+
+`log` gives an edit's links but not what it does, and a position sent to `edit` may be stale when it lands, so the client
+does not know either. Three ways were considered, and only the last was built.
+
+| Option | Sees | Misses |
+|---|---|---|
+| Check which tokens appear | Lost and excluded text | Wrong order, and which token a deletion hit |
+| Believe `why` | Both | A peer that is wrong in both places |
+| Guess the content, and hash it as `FORMAT.md` says until the id agrees | Every byte | Nothing in the one document |
+
+Tokens are single code points, so an edit has a few hundred readings at most. It worked on the first run, which also
+shows that the format document is enough to compute ids from.
+
+## Reading a moving peer
+
+Status, text, members and log are four requests. Logs only grow, so if the log is no longer than the first answer said,
+all four describe one state. Over nine readings in ten do. The others still have their log's verdicts checked.
+
+## Hiding a lost edit
+
+A peer that loses an edit in a power cut gets it back from a colleague in a round trip. So each peer is read once after a
+restart before it can reach anyone. With syncs ignored, the audit then finds hundreds of lost operations.
+
+## What it found
+
+Five of the first six runs left a member stranded, with nobody asking for a sync. The first guess, a long back-off, was not
+what the evidence pointed to: the stranded peers' address records were a third the size of the others', and each had had a
+power cut or an old disk.
+
+## Where the audit was wrong
+
+These changes followed a failure. No limit, time or seed was changed.
+
+| It reported | The cause | The change |
+|---|---|---|
+| A stranger was served | The hostile admin, who has a copy, attacked the stranger too and so gave it one | Attackers leave the stranger out. It must still get nothing. |
+| Peers describe a revocation differently | `keep` is a set, listed in any order | It is sorted before it is compared |
+| A peer would not start | Twelve flips in a tiny home hit both copies of the key | One copy is always hit, and the other never |
+
+## Can the equipment fail?
+
+With the power cut, the full disk and the byte flipper each made to do nothing, 8 of the 11 tests of `tideline-faults` and 9
+of the 32 of the store failed, among them the store's control, which requires a loss when syncs are ignored.
