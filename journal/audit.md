@@ -20,7 +20,7 @@ shows that the format document is enough to compute ids from.
 ## Reading a moving peer
 
 Status, text, members and log are four requests. Logs only grow, so if the log is no longer than the first answer said,
-all four describe one state. Over nine readings in ten do. The others still have their log's verdicts checked.
+all four describe one state. About nine readings in ten do. The others still have their log's verdicts checked.
 
 ## Hiding a lost edit
 
@@ -30,8 +30,8 @@ restart before it can reach anyone. With syncs ignored, the audit then finds hun
 ## What it found
 
 Five of the first six runs left a member stranded, with nobody asking for a sync. The first guess, a long back-off, was not
-what the evidence pointed to: the stranded peers' address records were a third the size of the others', and each had had a
-power cut or an old disk.
+what the evidence pointed to: the three stranded peers that were examined had address records a third the size of the others',
+and each had had a power cut or an old disk.
 
 ## Where the audit was wrong
 
@@ -42,6 +42,10 @@ These changes followed a failure. No limit, time or seed was changed.
 | A stranger was served | The hostile admin, who has a copy, attacked the stranger too and so gave it one | Attackers leave the stranger out. It must still get nothing. |
 | Peers describe a revocation differently | `keep` is a set, listed in any order | It is sorted before it is compared |
 | A peer would not start | Twelve flips in a tiny home hit both copies of the key | One copy is always hit, and the other never |
+
+It was also too kind in two ways, neither found by a failure. Members were said to converge in 20 ms, less than a round trip:
+the clock had started only when the last reader came back from a request, up to 1.5 s after the last fault. And convergence
+compared text and members, but not digests. Both were tightened, and the seeds run again.
 
 ## Can the equipment fail?
 
