@@ -20,7 +20,7 @@ shows that the format document is enough to compute ids from.
 ## Reading a moving peer
 
 Status, text, members and log are four requests. Logs only grow, so if the log is no longer than the first answer said,
-all four describe one state. About nine readings in ten do. The others still have their log's verdicts checked.
+all four describe one state. Eight or nine readings in ten do, by the load. The others still have their log's verdicts checked.
 
 ## Hiding a lost edit
 
