@@ -276,7 +276,10 @@ impl<'a> Draft<'a> {
         }
         for op in graph.proofs_needed(&Vec::from_iter(graph.pieces(ops.clone()))) {
             if self.graph().proof(op).is_none() {
-                let proof = prove(self.graph(), op).ok_or(Refusal::Unproven)?;
+                // A sender leaves out old signatures that we had, and we may have let one go since.
+                let is_old = op < self.start.end;
+                let refusal = if is_old { Refusal::MissingAncestor } else { Refusal::Unproven };
+                let proof = prove(self.graph(), op).ok_or(refusal)?;
                 self.keep_proof(op, proof);
             }
         }

@@ -19,6 +19,12 @@ impl Graph {
     /// There is none once `have` covers `want`, or if the rest cannot be proven; which it always can
     /// if `want` is [everything](Graph::whole) or a [provable history](Graph::add_provable_history).
     pub fn next_pack(&self, have: &mut Cut, want: &Cut) -> Option<Vec<u8>> {
+        self.next_lean_pack(have, want, &Cut::default())
+    }
+
+    /// As [`Graph::next_pack`], but without the signatures of the operations at which `signed` ends,
+    /// which the peer has. That is most of those that travel with a revocation.
+    pub fn next_lean_pack(&self, have: &mut Cut, want: &Cut, signed: &Cut) -> Option<Vec<u8>> {
         let up_to = |seam: Op| {
             let mut part = self.before(seam);
             part.intersect(want);
@@ -37,7 +43,7 @@ impl Graph {
             part = up_to(seam);
             pieces = self.pieces_between(have, &part);
         }
-        let pack = self.encode_pack(have, &pieces)?;
+        let pack = self.encode_pack(have, signed, &pieces)?;
         have.merge(&part);
         Some(pack)
     }
@@ -58,13 +64,16 @@ impl Graph {
 
     /// The block of the operations between two seams, unless `ops` does not end at one.
     pub fn block(&self, ops: Range<Op>) -> Option<Block> {
-        let pack =
-            self.encode_pack(&self.before(ops.start), &Vec::from_iter(self.pieces(ops.clone())))?;
+        let pack = self.encode_pack(
+            &self.before(ops.start),
+            &Cut::default(),
+            &Vec::from_iter(self.pieces(ops.clone())),
+        )?;
         let ids = self.ids()[ops.start.0 as usize..ops.end.0 as usize].iter();
         Some(Block { pack, ids: ids.map(|id| id.0).collect::<Vec<_>>().into_flattened() })
     }
 
-    fn encode_pack(&self, have: &Cut, pieces: &[Piece]) -> Option<Vec<u8>> {
+    fn encode_pack(&self, have: &Cut, signed: &Cut, pieces: &[Piece]) -> Option<Vec<u8>> {
         let witness = |op: Op| {
             let (branch, seq) = self.position(op);
             let branch = self.branch(branch);
@@ -76,8 +85,9 @@ impl Graph {
                 proof: *self.proof(op)?,
             })
         };
-        let witnesses =
-            self.proofs_needed(pieces).into_iter().map(witness).collect::<Option<Vec<_>>>()?;
+        let is_wanted = |&op: &Op| signed.last(self, self.position(op).0) != Some(op);
+        let needed = self.proofs_needed(pieces).into_iter().filter(is_wanted);
+        let witnesses = needed.map(witness).collect::<Option<Vec<_>>>()?;
         let mut writer = Writer::new(self, have);
         let mut records = Vec::new();
         pieces.iter().for_each(|piece| writer.piece(piece, &mut records));

@@ -37,10 +37,7 @@ impl Session {
     }
 
     pub fn on_probe(&mut self, graph: &Graph, Query { number, names }: Query) {
-        // Only their tips and news are worth pulling, and unknown probes would pass for forks.
-        let unknown = std::mem::take(&mut self.epoch.knowledge.unknown);
-        let bits = self.epoch.knowledge.learn(graph, &names, true);
-        self.epoch.knowledge.unknown = unknown;
+        let bits = self.epoch.knowledge.learn_of_probes(graph, &names);
         self.say(Message::Holds(number, bits));
     }
 

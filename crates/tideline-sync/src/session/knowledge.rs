@@ -20,6 +20,8 @@ use crate::{Query, limits};
 pub(super) struct Knowledge {
     /// What they have said or shown that they hold.
     pub confirmed: Cut,
+    /// It ends at the tips that they last told of, whose signatures they must have had.
+    pub signed: Cut,
     /// What they have been sent besides.
     sent: Cut,
     /// What they hold and we do not, and whether it has been asked for.
@@ -44,13 +46,22 @@ pub(super) enum Clarity {
 }
 
 impl Knowledge {
-    /// Notes that they hold these, and says which we do.
+    /// Notes that they hold these, which need not be tips, and says which we do.
+    pub fn learn_of_probes(&mut self, graph: &Graph, names: &[Name]) -> Vec<u8> {
+        let mut apart = Self::default();
+        let bits = apart.learn(graph, names, true);
+        self.confirmed.merge(&apart.confirmed);
+        bits
+    }
+
+    /// Notes that these are tips of theirs, and says which we hold.
     pub fn learn(&mut self, graph: &Graph, names: &[Name], are_asked_for: bool) -> Vec<u8> {
         let mut bits = vec![0; names.len().div_ceil(8)];
         for (index, name) in names.iter().enumerate() {
             match graph.locate(name) {
                 Some(op) => {
                     self.confirmed.insert(graph, op);
+                    self.signed.insert(graph, op);
                     bits[index / 8] |= 1 << (index % 8);
                 }
                 None if self.unknown.len() < limits::NAMES => {
@@ -70,6 +81,7 @@ impl Knowledge {
             Vec::from_iter(candidates.filter_map(|(name, _)| Some((*name, graph.locate(name)?))))
         {
             self.unknown.remove(&name);
+            self.signed.insert(graph, op);
             self.confirmed.insert(graph, op);
         }
     }
@@ -93,7 +105,7 @@ impl Knowledge {
 
     /// Their digest is ours, so they hold exactly `whole`.
     pub fn agree(whole: Cut) -> Self {
-        Self { confirmed: whole, is_complete: true, ..Self::default() }
+        Self { signed: whole.clone(), confirmed: whole, is_complete: true, ..Self::default() }
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -127,7 +127,7 @@ impl Session {
         } else {
             graph.add_provable_history(&mut want, tips);
         }
-        Some((graph.next_pack(held, &want)?, spare))
+        Some((graph.next_lean_pack(held, &want, &self.epoch.knowledge.signed)?, spare))
     }
 
     /// Tells a member what we have gained. For its sender that is the receipt, and for the others an

@@ -127,6 +127,24 @@ fn ring() -> Result<Office> {
 }
 
 #[test]
+fn a_revocation_travels_without_the_signatures_that_its_receiver_has() -> Result<()> {
+    let mut office = ring()?;
+    for name in SIX {
+        office.write(name, "x")?;
+        office.fleet.run(3000)?;
+    }
+    let record = office.record();
+    office.act("ann", |view, ann| view.plan_removal(ann, key("fay"), None))?;
+    office.converge(&SIX[..5], 2000)?.context("the revocation did not spread")?;
+    let packs = record.take().into_iter().filter_map(|(to, message)| match message {
+        Message::Pack { bytes, .. } if to != key("fay") => Pack::decode(&bytes).ok(),
+        _ => None,
+    });
+    assert_eq!(packs.map(|pack| pack.signatures()).max(), Some(1));
+    Ok(())
+}
+
+#[test]
 fn live_edits_reach_everyone_exactly_once() -> Result<()> {
     let mut office = ring()?;
     for name in SIX.repeat(5) {
