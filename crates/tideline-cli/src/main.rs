@@ -4,6 +4,7 @@
 //! peer if there is one, and otherwise to a peer that it opens in this process, so no command is
 //! written twice.
 
+mod allocator;
 mod arguments;
 mod client;
 mod commands;
@@ -22,6 +23,7 @@ const WORKER_THREADS: usize = 2;
 const BAD_USAGE: u8 = 2;
 
 fn main() -> ExitCode {
+    allocator::tune();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {

@@ -38,6 +38,7 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     let peer = open_peer(home).await?;
     peer.set_roaming(!up.manual);
     peer.resume();
+    tokio::spawn(crate::allocator::release_after_closings(peer.clone()));
     let service = Service::new(peer.clone());
 
     let server = bind(up.api, USUAL_API, async |address| Server::bind(home, address).await).await?;
