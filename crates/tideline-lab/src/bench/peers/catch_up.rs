@@ -7,7 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::graph::{Cut, Graph, Name};
+use tideline_core::{
+    Role,
+    graph::{Cut, Graph, Name},
+};
+use tideline_store::Seed;
 
 use super::{
     difference::{Difference, Divergence},
@@ -16,12 +20,13 @@ use super::{
     race::Race,
 };
 use crate::{
+    attack::Siege,
     bench::{
         measure::{Spread, milliseconds},
         newsroom::{History, Newsroom},
         report::report,
     },
-    world::World,
+    world::{self, World},
 };
 
 /// Each trial adds to the history, so after this many the laptops start again from the first.
@@ -46,6 +51,9 @@ pub struct Arguments {
     /// Keystrokes a second that each laptop's user types during the catch-up
     #[arg(long, default_value_t = 0)]
     typing: u32,
+    /// Have a member flood both laptops with orphans throughout. With --cold, it needs a --link.
+    #[arg(long)]
+    flood: bool,
     /// When to give up on a trial. It then counts as having taken this long.
     #[arg(long, default_value_t = 30)]
     timeout_s: u64,
@@ -69,7 +77,8 @@ struct Trial {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let original = arguments.history.newsroom()?;
+    let mut original = arguments.history.newsroom()?;
+    let flooder = arguments.flood.then(|| enlist_flooder(&mut original)).transpose()?;
     let mut random = ChaCha8Rng::seed_from_u64(arguments.history.seed);
     let mut trials = Vec::new();
     while trials.len() < arguments.trials {
@@ -79,6 +88,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             newsroom.world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
         }
         pair.start_both()?;
+        let siege = flooder.map(|secret| pair.flood(&newsroom.world, secret)).transpose()?;
         for _ in 0..TRIALS_PER_PAIR.min(arguments.trials - trials.len()) {
             let difference = arguments.divergence.write(&mut newsroom, &mut random)?;
             let trial = arguments.trial(&mut pair, &mut newsroom, &difference)?;
@@ -89,8 +99,23 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 break;
             }
         }
+        if let Some(tally) = siege.map(Siege::stop).transpose()? {
+            eprintln!("the flood: {tally:?}");
+        }
     }
     arguments.report(&trials)
+}
+
+/// Makes one more editor, known to everyone, and returns their secret.
+fn enlist_flooder(newsroom: &mut Newsroom) -> Result<Seed> {
+    let secret = world::secret(0, "flooder");
+    let (founder, flooder) = (newsroom.founder(), newsroom.world.enrol(secret));
+    newsroom.world.grant(founder, flooder, Role::Editor)?;
+    newsroom.share();
+    let view = newsroom.world.view(founder).clone();
+    newsroom.world.prove(&view)?;
+    newsroom.world.set_view(flooder, view);
+    Ok(secret)
 }
 
 impl Arguments {
@@ -151,6 +176,7 @@ impl Arguments {
             "split": self.divergence.split,
             "link": self.link,
             "cold": self.cold,
+            "flood": self.flood,
             "trials": trials.len(),
             "timeouts": timeouts,
             "keystrokes": keystrokes().count(),

@@ -1,7 +1,7 @@
 //! Two laptops and the link between them.
 
 use std::{
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     thread,
 };
@@ -9,13 +9,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tideline_api::Contacts;
-use tideline_core::{Digest, Key, OpId};
+use tideline_core::{Digest, Key, OpId, Signer};
 use tideline_emulator::{Host, Link, Network};
 
+use tideline_net::Config;
+use tideline_store::Seed;
+
 use crate::{
+    attack::{Attack, Attacker, Plan, Siege, Target},
     bench::measure::{joined, on_cores},
     process::{self, Api, Process, Sandbox},
     run::remote::Remote,
+    world::{self, World},
 };
 
 const CORES_EACH: usize = 2;
@@ -124,11 +129,32 @@ impl Pair {
         Ok(())
     }
 
-    /// What both have sent since they started: UDP payload, with the handshakes, the
+    /// What both have sent each other since they started: UDP payload, with the handshakes, the
     /// acknowledgements and whatever was sent twice.
     pub fn sent_bytes(&self) -> Result<u64> {
         let contacts = on_both(|side| self.api(side)?.get::<Contacts>("/network"))?;
-        Ok(contacts.iter().flat_map(|it| it.peers.values()).map(|peer| peer.sent_bytes).sum())
+        let to_other = |side: usize| contacts[side].peers.get(&self.keys[1 - side].to_string());
+        Ok([HERE, THERE].into_iter().filter_map(to_other).map(|peer| peer.sent_bytes).sum())
+    }
+
+    /// Has a member flood both laptops with orphans, over the office link if there is an emulator.
+    pub fn flood(&self, world: &World, secret: Seed) -> Result<Siege> {
+        let plan =
+            Plan { attack: Attack::Orphans { chain: 1, parents: 1 }, count: u64::MAX, seed: 0 };
+        let holds = world.view(world::key(secret)).clone();
+        let attacker =
+            Attacker::new(Signer::from_seed(secret), world.dossier().clone(), holds, plan)?;
+        let target =
+            |side: usize| Ok(Target { key: self.keys[side], addresses: vec![self.address(side)?] });
+        let targets = [HERE, THERE].into_iter().map(target).collect::<Result<_>>()?;
+        let mut config = Config::new(secret, (Ipv4Addr::LOCALHOST, 0).into());
+        let Some((network, _)) = &self.emulated else {
+            return Siege::start(attacker, config, targets);
+        };
+        let host = network.add_host(Link::OFFICE)?;
+        config.advertise = Some(host.public_address());
+        Siege::start(attacker, config, targets)
+            .inspect(|siege| network.attach(host, siege.listen_address()))
     }
 
     /// The end of what a laptop wrote to standard error.
