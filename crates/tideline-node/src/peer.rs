@@ -67,6 +67,10 @@ impl Slot {
         self.worker.as_ref().filter(|worker| !worker.is_stopping())
     }
 
+    pub fn closing_worker(&self) -> Option<Worker> {
+        self.worker.clone().filter(Worker::is_stopping)
+    }
+
     /// Its summary, if it is closed and so nothing can be changing that.
     pub fn dormant(&self) -> Option<Arc<Summary>> {
         self.summary.clone().filter(|summary| self.worker.is_none() && summary.complete)

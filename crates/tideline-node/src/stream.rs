@@ -179,6 +179,11 @@ impl Task {
     }
 
     async fn converse(&mut self, opening: Opening, hello: Option<Vec<u8>>) -> Option<()> {
+        // A dossier that closes ends its streams, and their replacements must not open it again.
+        let closing = self.peer.state().dossiers.get(&self.dossier).and_then(Slot::closing_worker);
+        if let Some(worker) = closing {
+            worker.stopped().await;
+        }
         let (opening, unhandled) =
             match self.dormant_hello(hello.as_deref()).filter(|_| opening != Opening::Requested) {
                 Some(ours) => (Opening::Woken, self.park(ours, hello).await?),
