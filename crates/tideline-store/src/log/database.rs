@@ -33,10 +33,10 @@ impl Database {
     pub fn create(path: &Path, dossier: DossierId) -> Result<Self, Error> {
         let database = Self::connect(path, dossier)?;
         // Auto-vacuum leaves no list of free pages, in which one flipped byte would make SQLite
-        // write over a live page.
+        // write over a live page. Setting it is a write, so the journal must be off by then.
         database.execute(&format!(
-            "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = FULL;
-             PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
+            "PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
+             PRAGMA auto_vacuum = FULL;
              PRAGMA user_version = {FORMAT_VERSION}; PRAGMA application_id = {};
              {SCHEMA}; INSERT INTO tail VALUES (0)",
             APPLICATION_ID_BASE + FORMAT_VERSION

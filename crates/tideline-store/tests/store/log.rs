@@ -20,6 +20,17 @@ fn blocks_of_every_size_come_back_from_a_copy_of_the_file() {
 }
 
 #[test]
+fn a_new_log_leaves_no_file_but_its_own() {
+    let root = tempdir().unwrap();
+    append(&mut open_log(root.path()), &[Sample::new(0, 1, 32)]);
+    let path = log_path(root.path());
+    let entries = fs::read_dir(path.parent().unwrap()).unwrap();
+    let mut files = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    files.retain(|file| *file != path.with_extension("db-wal"));
+    assert_eq!(files, [path]);
+}
+
+#[test]
 fn random_appends_replacements_and_removals_match_a_plain_list() {
     let root = tempdir().unwrap();
     let mut random = ChaCha8Rng::seed_from_u64(0);
