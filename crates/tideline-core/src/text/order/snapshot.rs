@@ -47,8 +47,8 @@ impl Order {
     fn read_leaf(&mut self, count: usize, from: &mut Reader) -> Result<Child, Malformed> {
         let (leaf, mut spans) = (self.leaves.len() as u32, ArrayVec::new());
         for _ in 0..count {
-            let (start, depth) =
-                (u32::from_le_bytes(from.array()?), [from.number()?, from.number()?]);
+            let start = u32::from_le_bytes(from.array()?);
+            let depth = [from.number()?, from.number()?];
             spans.push(Span { start, depth, length: from.byte()?, shown: 0 });
         }
         for span in &mut spans {

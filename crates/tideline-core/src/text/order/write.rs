@@ -1,0 +1,169 @@
+//! Changing the order: placing characters, showing and hiding them, and splitting full nodes.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use super::{Child, Depth, FANOUT, Gap, Inner, Leaf, Order, SPAN_CHARS, Span, least};
+use crate::Char;
+
+impl Order {
+    /// Puts the next characters in a gap, hidden. The first has `depth`; the rest chain to its right.
+    pub fn insert(&mut self, mut gap: Gap, chars: Range<Char>, depth: Depth) {
+        for start in chars.clone().step_by(SPAN_CHARS as usize) {
+            let length = SPAN_CHARS.min(chars.end - start) as u8;
+            let span = Span {
+                start,
+                depth: [depth[0], depth[1] + (start - chars.start)],
+                length,
+                shown: 0,
+            };
+            self.insert_span(gap, span);
+            gap = Gap::After(span.chars().end - 1);
+        }
+    }
+
+    /// Shows hidden characters or hides shown ones, from the start of `chars` for as long as they
+    /// are adjacent in reading order. Returns those that it changed.
+    pub fn toggle(&mut self, chars: Range<Char>, show: bool) -> Range<Char> {
+        let (leaf, slot) = self.locate(chars.start);
+        let span = &mut self.leaves[leaf as usize].spans[slot];
+        let changed = chars.start..chars.end.min(span.chars().end);
+        let change = if show { changed.len() as i8 } else { -(changed.len() as i8) };
+        span.shown = span.shown.wrapping_add_signed(change);
+        self.shown.fill(changed.clone(), show);
+        self.update_above(leaf, |child| {
+            child.shown = child.shown.wrapping_add_signed(change.into());
+            true
+        });
+        changed
+    }
+
+    fn insert_span(&mut self, gap: Gap, span: Span) {
+        let (leaf, slot) = self.open(gap);
+        self.leaf_of.resize(span.chars().end as usize, leaf);
+        let spans = &mut self.leaves[leaf as usize].spans;
+        if let Some(previous) = spans[..slot].last_mut()
+            && previous.chars().end == span.start
+            && previous.depth_of(span.start) == span.depth
+            && u32::from(previous.length + span.length) <= SPAN_CHARS
+        {
+            previous.length += span.length;
+            return;
+        }
+        spans.insert(slot, span);
+        self.update_above(leaf, |child| {
+            let lower = least(child.least, span.depth);
+            std::mem::replace(&mut child.least, lower) != lower
+        });
+    }
+
+    /// Makes `gap` fall between two spans of a leaf with room for another.
+    fn open(&mut self, gap: Gap) -> (u32, usize) {
+        let leaf = match gap {
+            Gap::Before(char) | Gap::After(char) => self.leaf_of[char as usize],
+            Gap::End => self.last_leaf,
+        };
+        if self.spans(leaf).len() + 2 > FANOUT {
+            self.split_leaf(leaf);
+            return self.open(gap);
+        }
+        let (slot, cut) = match gap {
+            Gap::Before(char) => (self.locate(char).1, char),
+            Gap::After(char) => (self.locate(char).1, char + 1),
+            Gap::End => return (leaf, self.spans(leaf).len()),
+        };
+        let whole = self.spans(leaf)[slot];
+        if cut > whole.start && cut < whole.chars().end {
+            let (length, shown) =
+                ((cut - whole.start) as u8, self.count_shown(whole.start..cut) as u8);
+            let spans = &mut self.leaves[leaf as usize].spans;
+            spans[slot] = Span { length, shown, ..whole };
+            let (length, shown) = (whole.length - length, whole.shown - shown);
+            spans.insert(slot + 1, Span { start: cut, depth: whole.depth_of(cut), length, shown });
+        }
+        (leaf, slot + usize::from(cut > whole.start))
+    }
+
+    fn split_leaf(&mut self, leaf: u32) {
+        self.make_room(self.leaves[leaf as usize].parent);
+        let new = self.leaves.len() as u32;
+        let old = &mut self.leaves[leaf as usize];
+        let spans: ArrayVec<Span, FANOUT> = old.spans.drain(FANOUT / 2..).collect();
+        let (parent, next) = (old.parent, old.next.replace(new));
+        for chars in spans.iter().map(Span::chars) {
+            self.leaf_of[chars.start as usize..chars.end as usize].fill(new);
+        }
+        self.leaves.push(Leaf { parent, next, spans });
+        if next.is_none() {
+            self.last_leaf = new;
+        }
+        self.replace_child(parent, [self.sum_leaf(leaf), self.sum_leaf(new)]);
+    }
+
+    /// Splits an inner node if it is full. This recurses no deeper than the tree.
+    fn make_room(&mut self, node: u32) {
+        if !self.inners[node as usize].children.is_full() {
+            return;
+        }
+        if let Some(parent) = self.inners[node as usize].parent {
+            self.make_room(parent);
+        }
+        let parent = self.inners[node as usize].parent.unwrap_or_else(|| self.raise_root());
+        let old = &mut self.inners[node as usize];
+        let (over_leaves, children) = (old.over_leaves, old.children.drain(FANOUT / 2..).collect());
+        let new = self.push_inner(Inner { parent: Some(parent), over_leaves, children });
+        self.replace_child(parent, [self.sum_inner(node), self.sum_inner(new)]);
+    }
+
+    fn raise_root(&mut self) -> u32 {
+        let children = ArrayVec::from_iter([self.sum_inner(self.root)]);
+        self.root = self.push_inner(Inner { parent: None, over_leaves: false, children });
+        self.root
+    }
+
+    /// Adds an inner node, and makes it the parent of its children.
+    pub(super) fn push_inner(&mut self, inner: Inner) -> u32 {
+        let node = self.inners.len() as u32;
+        for child in &inner.children {
+            if inner.over_leaves {
+                self.leaves[child.node as usize].parent = node;
+            } else {
+                self.inners[child.node as usize].parent = Some(node);
+            }
+        }
+        self.inners.push(inner);
+        node
+    }
+
+    pub(super) fn sum_leaf(&self, leaf: u32) -> Child {
+        Child::summing(leaf, self.spans(leaf).iter().map(|span| (span.shown.into(), span.depth)))
+    }
+
+    pub(super) fn sum_inner(&self, node: u32) -> Child {
+        Child::summing(
+            node,
+            self.inners[node as usize].children.iter().map(|child| (child.shown, child.least)),
+        )
+    }
+
+    fn replace_child(&mut self, parent: u32, [old, new]: [Child; 2]) {
+        let parent = &mut self.inners[parent as usize];
+        let slot = parent.slot_of(old.node);
+        parent.children[slot] = old;
+        parent.children.insert(slot + 1, new);
+    }
+
+    /// Updates what each ancestor knows of the way to a leaf, for as long as `update` says to.
+    fn update_above(&mut self, leaf: u32, mut update: impl FnMut(&mut Child) -> bool) {
+        let (mut node, mut parent) = (leaf, Some(self.leaves[leaf as usize].parent));
+        while let Some(index) = parent {
+            let inner = &mut self.inners[index as usize];
+            let slot = inner.slot_of(node);
+            (node, parent) = (index, inner.parent);
+            if !update(&mut inner.children[slot]) {
+                return;
+            }
+        }
+    }
+}
