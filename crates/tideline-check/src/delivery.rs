@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tideline_core::graph::{Cut, Graph};
-use tideline_core::{Dossier, Op, Pack, Pen, Refusal, Update, VerifiedPack};
+use tideline_core::{Batch, Dossier, Fate, Op, Pack, Pen, Refusal, Update, VerifiedPack};
 
 /// A pen tries all that it holds whenever anything arrives, so long histories get fewer packs.
 const MOST_PACKS: usize = 256;
@@ -88,20 +88,23 @@ pub fn deliver(
 ) -> Result<()> {
     let mut pen = Pen::new(packs.len(), usize::MAX);
     let mut refused = None;
-    let mut accept = |pack: &VerifiedPack| {
-        let staged = replica.stage(pack).map(|batch| batch.commit_with_changes());
-        match &staged {
-            Ok(update) => watch(replica, update),
-            Err(Refusal::MissingAncestor) => {}
-            Err(refusal) => refused = Some(*refusal),
+    let mut accept = |pack: &VerifiedPack| match replica.stage(pack).map(Batch::commit_with_changes)
+    {
+        Ok(update) => {
+            watch(replica, &update);
+            Fate::Applied
         }
-        staged.map(drop)
+        Err(Refusal::MissingAncestor) => Fate::Held,
+        Err(refusal) => {
+            refused = Some(refusal);
+            Fate::Dropped
+        }
     };
     for pack in packs {
         let pack = Pack::decode(pack)?.verify()?;
         match accept(&pack) {
-            Err(Refusal::MissingAncestor) => ensure!(pen.hold(pack), "the pen is full"),
-            _ => pen.release(&mut accept),
+            Fate::Held => ensure!(pen.hold(pack), "the pen is full"),
+            Fate::Applied | Fate::Dropped => pen.release(&mut accept),
         }
     }
     if let Some(refusal) = refused {

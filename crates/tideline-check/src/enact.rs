@@ -130,9 +130,11 @@ impl Enactment {
         draft.seal(|graph, op| Some(people[&graph.author(op)].1.prove(graph.id(op), 0)))?.commit();
 
         if deed.is_some() {
-            (logs.permission, basis) = (Some(op), vec![op]);
+            logs.permission = Some(op);
+            basis = vec![op];
         } else {
-            (logs.edit, logs.basis_of_edit) = (Some(op), basis.clone());
+            logs.edit = Some(op);
+            logs.basis_of_edit = basis.clone();
         }
         self.labels.push((operation.id.clone(), op));
         self.signed.insert(operation.id.clone(), Signed { op, logs, basis });

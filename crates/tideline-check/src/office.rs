@@ -170,8 +170,8 @@ impl Laptop {
                 (0..strokes.min(length - at)).try_for_each(|_| self.splice(root, at, 1, "", now_s))
             }
             _ => {
-                let (delete, insert) =
-                    (dice.random_range(0..=length - at), dice.random_range(0..400));
+                let delete = dice.random_range(0..=length - at);
+                let insert = dice.random_range(0..400);
                 self.splice(root, at, delete, &prose(dice, insert), now_s)
             }
         }

@@ -88,5 +88,5 @@ pub use operation::{
     Action, Anchor, Char, Charter, Digest, Edit, Key, Log, NotHex, Op, OpId, Permission, Proof,
     Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
-pub use pack::{Block, Pack, Pen, VerifiedPack};
+pub use pack::{Block, Fate, Pack, Pen, VerifiedPack};
 pub use text::TextChange;

@@ -1,6 +1,6 @@
 //! A replica's side of its streams. Inputs are `handle_*`, outputs are `poll_*`, time is an argument.
 
-use tideline_core::{Key, Op, Pen, Refusal, VerifiedPack};
+use tideline_core::{Key, Op, Refusal, VerifiedPack};
 
 use crate::{
     Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
@@ -299,7 +299,7 @@ impl<D: Disk> Replica<D> {
                 let duplicates = pack.operations() as u64 - u64::from(new);
                 session.on_taken(graph, &pack, new.into(), duplicates, now);
                 if new > 0 {
-                    let mut pen = std::mem::replace(&mut session.pen, Pen::new(0, 0));
+                    let mut pen = session.pen.take();
                     self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
                     self.sessions.entry(peer).and_modify(|session| session.pen = pen);
                     self.release_held(now);

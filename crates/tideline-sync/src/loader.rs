@@ -50,7 +50,8 @@ impl Loader {
         } else if count < wanted {
             self.restoring = Some((restore, end));
         } else if let Ok(dossier) = restore.finish() {
-            (self.restored, self.dossier) = (Some(dossier.graph().end()), dossier);
+            self.restored = Some(dossier.graph().end());
+            self.dossier = dossier;
         } else {
             self.is_misled = true;
         }

@@ -207,7 +207,8 @@ impl Message {
             }
             _ => return Err(Malformed::Unknown("kind of message")),
         };
-        reader.finish().map(|()| message)
+        reader.finish()?;
+        Ok(message)
     }
 }
 
@@ -226,7 +227,8 @@ impl Hello {
             dormant: from.flag()?,
             credentials: from.list(limits::CREDENTIALS, "a chain of grants", Notice::decode)?,
         };
-        from.finish().map(|()| hello)
+        from.finish()?;
+        Ok(hello)
     }
 }
 

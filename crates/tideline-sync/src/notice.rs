@@ -104,7 +104,8 @@ impl Outlook {
 
     /// Forgets the notices that have been applied or never can be, and decides the rest.
     pub fn review(&mut self, applied: &Ledger, roster: &Roster) {
-        (self.expected, self.vouched) = (None, None);
+        self.expected = None;
+        self.vouched = None;
         if self.held.is_empty() {
             return;
         }
@@ -137,7 +138,10 @@ impl Outlook {
 /// How many of `notices`, from the first, fit the limit on one sender's.
 pub(crate) fn fitting(notices: &[Notice]) -> usize {
     let (most, mut room) = limits::NOTICES;
-    let fits =
-        |notice: &&Notice| room.checked_sub(notice.size_bytes()).map(|left| room = left).is_some();
+    let fits = |notice: &&Notice| {
+        let fits = notice.size_bytes() <= room;
+        room = room.saturating_sub(notice.size_bytes());
+        fits
+    };
     notices.iter().take(most).take_while(fits).count()
 }

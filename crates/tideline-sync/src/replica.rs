@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tideline_core::{
-    Act, Author, Batch, Digest, Dossier, Key, Log, Op, Pack, Pen, Preview, Refusal, Signer, Update,
-    VerifiedPack, graph::Cut, rule::Roster,
+    Act, Author, Batch, Digest, Dossier, Fate, Key, Log, Op, Pack, Pen, Preview, Refusal, Signer,
+    Update, VerifiedPack, graph::Cut, rule::Roster,
 };
 
 use crate::{
@@ -286,7 +286,7 @@ impl<D: Disk> Replica<D> {
             Origin::Peer { sender, .. } => {
                 (*self.account(sender), self.access(sender) == Access::Member)
             }
-            Origin::Trusted => Default::default(),
+            Origin::Trusted => (Account::default(), false),
         };
         let batch = self.dossier.stage(pack).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
@@ -322,17 +322,16 @@ impl<D: Disk> Replica<D> {
                 self.index.stranded.push((position, pack));
             }
         }
-        let mut imported = std::mem::replace(&mut self.imported, Pen::new(0, 0));
+        let mut imported = self.imported.take();
         self.release(&mut imported, Origin::Trusted, now);
         self.imported = imported;
     }
 
     pub(crate) fn release(&mut self, pen: &mut Pen, origin: Origin, now: Millis) {
         pen.release(|pack| match self.take(pack, origin, now) {
-            Ok(_) => Ok(()),
-            Err(NotTaken::Refused(refusal)) => Err(refusal),
-            Err(NotTaken::Disk(_)) => Err(Refusal::MissingAncestor),
-            Err(NotTaken::Declined(_)) => Err(Refusal::Unproven),
+            Ok(_) => Fate::Applied,
+            Err(NotTaken::Refused(Refusal::MissingAncestor) | NotTaken::Disk(_)) => Fate::Held,
+            Err(NotTaken::Refused(_) | NotTaken::Declined(_)) => Fate::Dropped,
         });
     }
 

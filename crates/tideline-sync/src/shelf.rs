@@ -63,9 +63,11 @@ impl Index {
         dossier: &Dossier,
     ) -> Result<(), D::Error> {
         self.tail.clear();
-        let (graph, mut start) = (dossier.graph(), Op(0));
+        let graph = dossier.graph();
+        let mut start = Op(0);
         for &end in graph.seams() {
-            disk.append(graph.block(std::mem::replace(&mut start, end)..end).as_slice())?;
+            disk.append(graph.block(start..end).as_slice())?;
+            start = end;
         }
         Ok(())
     }

@@ -132,12 +132,9 @@ impl View<'_> {
             None => {
                 let mut deeds = vec![self.revocation(who, &self.standing_work_of(who))];
                 let was_demoted = doubtful.iter().all(|&motion| self.roster().stands(motion));
-                deeds.extend(
-                    self.roster()
-                        .role(who)
-                        .filter(|_| was_demoted)
-                        .map(|role| Deed::Grant(who, role)),
-                );
+                if was_demoted && let Some(role) = self.roster().role(who) {
+                    deeds.push(Deed::Grant(who, role));
+                }
                 Ok(Act { deeds, endorse_revocations: is_trustee })
             }
         }
@@ -215,15 +212,12 @@ impl View<'_> {
                 seats.filter(|seat| seat.role == Role::Admin && ledger.in_past(seat.grant, motion));
             held.filter(|seat| roster.passed(seat.grant)).map(|seat| seat.rank).min()
         };
-        let mut doubtful =
-            Vec::from_iter(ledger.revocations_of(who).iter().copied().filter(|&motion| {
-                self.holds(self.graph().op_of(motion))
-                    && signer_rank(motion).is_some()
-                    && self
-                        .passed_seats(who)
-                        .filter(is_live)
-                        .any(|seat| ledger.closes(motion, seat))
-            }));
+        let mut doubtful = ledger.revocations_of(who).to_vec();
+        doubtful.retain(|&motion| {
+            self.holds(self.graph().op_of(motion))
+                && signer_rank(motion).is_some()
+                && self.passed_seats(who).filter(is_live).any(|seat| ledger.closes(motion, seat))
+        });
         doubtful.sort_by_cached_key(|&motion| {
             let votes =
                 self.endorsers(motion).filter(|(endorser, _)| ledger.trustees().contains(endorser));

@@ -118,7 +118,8 @@ impl<'a> Author<'a> {
             .draft
             .edit(Links { author: self.signer.key(), prev: *prev, after, claims }, edit)?;
         self.footing.claims.clear();
-        (self.footing.last_edit, self.footing.heads) = (Some(op), vec![op]);
+        self.footing.last_edit = Some(op);
+        self.footing.heads = vec![op];
         Ok(op)
     }
 
@@ -130,7 +131,8 @@ impl<'a> Author<'a> {
             if rest.is_empty() {
                 return Ok(op);
             }
-            (anchor, text) = (Anchor::after(self.graph().chars_of(op).end - 1), rest);
+            anchor = Anchor::after(self.graph().chars_of(op).end - 1);
+            text = rest;
         }
     }
 
@@ -144,8 +146,9 @@ impl<'a> Author<'a> {
         let Footing { last_permission: prev, basis, .. } = &self.footing;
         let basis = self.graph().complete_basis(basis, &after);
         let op = self.draft.deed(self.signer.key(), *prev, &basis, &after, deed)?;
-        (self.footing.last_permission, self.footing.basis, self.footing.heads) =
-            (Some(op), vec![op], vec![op]);
+        self.footing.last_permission = Some(op);
+        self.footing.basis = vec![op];
+        self.footing.heads = vec![op];
         Ok(op)
     }
 

@@ -1,6 +1,10 @@
 //! Operations that are proven but not yet decided.
 
-use std::{borrow::Cow, collections::BTreeMap, ops::Range};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     Draft, Load,
@@ -95,14 +99,13 @@ impl<'a> Batch<'a> {
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
         let mut pasts = BTreeMap::new();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);
-        let affected = std::collections::BTreeSet::from_iter(
-            roster.differences(graph.ledger(), &dossier.roster),
-        );
+        let affected = BTreeSet::from_iter(roster.differences(graph.ledger(), &dossier.roster));
         for &branch in affected.into_iter().flat_map(|who| graph.branches_of(who, Log::Edits)) {
             let old = dossier.verdicts.windows.get(branch.index()).cloned().unwrap_or_default();
             let end = graph.branch(branch).end_before(self.added().start);
             for (seqs, counts) in Windows::changes(&old, &coverage.windows(branch), end) {
-                if counts { &mut restored } else { &mut excluded }.push((branch, seqs));
+                let changed = if counts { &mut restored } else { &mut excluded };
+                changed.push((branch, seqs));
             }
         }
         Preview { roster, excluded, restored }

@@ -77,8 +77,10 @@ impl<'a> Coverage<'a> {
     /// standing revocation that closes it."
     fn covered(&mut self, seat: &Seat, branch: BranchId) -> Option<Range<u32>> {
         let (graph, roster) = (self.graph, self.roster);
-        let mut seqs =
-            self.held_from(seat, branch).filter(|_| roster.stands(seat.grant))?..u32::MAX;
+        if !roster.stands(seat.grant) {
+            return None;
+        }
+        let mut seqs = self.held_from(seat, branch)?..u32::MAX;
         for revocation in roster.closers(graph.ledger(), seat) {
             seqs.end = seqs.end.min(self.kept_end(revocation, branch));
             if seqs.is_empty() {
@@ -107,9 +109,11 @@ impl<'a> Coverage<'a> {
         let end = keep.seqs(graph, id).end;
         // What arrived after a grant cannot be in its past, so an ordinary removal needs no walk.
         match self.roster.appointment(revocation) {
-            Some(grant) if end < graph.branch(id).end_before(graph.op_of(grant)) => end.max(
-                self.pasts.entry(grant).or_insert_with(|| graph.past(graph.op_of(grant))).end(id),
-            ),
+            Some(grant) if end < graph.branch(id).end_before(graph.op_of(grant)) => {
+                let past =
+                    self.pasts.entry(grant).or_insert_with(|| graph.past(graph.op_of(grant)));
+                end.max(past.end(id))
+            }
             _ => end,
         }
     }

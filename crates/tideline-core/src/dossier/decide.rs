@@ -53,8 +53,14 @@ impl Dossier {
     pub(super) fn judge(&mut self, since: Mark) -> Update {
         let added = since.end..self.graph.end();
         let permissions = self.graph.ledger().len() > since.entries;
-        let (text, excluded, restored) = Default::default();
-        let mut update = Update { added, text, permissions, catalogue: false, excluded, restored };
+        let mut update = Update {
+            added,
+            text: Vec::new(),
+            permissions,
+            catalogue: false,
+            excluded: BTreeMap::new(),
+            restored: BTreeMap::new(),
+        };
 
         let mut affected = self.take_in(since, &mut update);
         if permissions {
@@ -81,7 +87,9 @@ impl Dossier {
             update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
             if let Effect::Permission { entry, .. } = effect {
                 let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
-                past.iter().chain([&piece.first()]).for_each(|op| _ = pinned.insert(op.0));
+                for op in past.iter().chain([&piece.first()]) {
+                    pinned.insert(op.0);
+                }
             } else if !piece.claims().is_empty() {
                 affected.insert(graph.branch(piece.branch()).author);
             }
@@ -116,10 +124,12 @@ impl Dossier {
     fn count_new(&mut self, update: &Update) {
         let Self { graph, verdicts, text, .. } = self;
         let mut linked_sets = Bits::default();
-        let first_set = std::cell::OnceCell::new();
+        let mut first_set = None;
         for piece in graph.pieces(update.added.clone()) {
-            let set =
-                piece.after_set().map(|set| set.number() - first_set.get_or_init(|| set.number()));
+            let set = piece.after_set().map(|set| set.number());
+            // Sets are numbered from the batch's first, so that `linked_sets` stays small.
+            first_set = first_set.or(set);
+            let set = set.zip(first_set).map(|(set, first)| set - first);
             for seqs in verdicts.windows[piece.branch().index()].within(piece.seqs()) {
                 let Some(counted) = piece.within(&seqs) else { continue };
                 flip(&counted, true, &mut verdicts.loads, &mut text.visibility);

@@ -1,6 +1,6 @@
 //! Operations that are well formed but not yet proven.
 
-use std::ops::Range;
+use std::{collections::btree_map, ops::Range};
 
 use super::{Batch, Dossier};
 use crate::{
@@ -76,8 +76,15 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub(super) fn new(dossier: &'a mut Dossier) -> Self {
         let start = dossier.graph.mark();
-        let (newly_proven, sets, scratch) = Default::default();
-        Self { dossier, start, newly_proven, sets, weight: 0, weighed: start.end, scratch }
+        Self {
+            dossier,
+            start,
+            newly_proven: Vec::new(),
+            sets: Vec::new(),
+            weight: 0,
+            weighed: start.end,
+            scratch: Vec::new(),
+        }
     }
 
     /// The graph, with the draft's operations at its end.
@@ -254,11 +261,11 @@ impl<'a> Draft<'a> {
 
     /// Keeps a signature that no pack requires yet. The caller answers for its being good.
     pub fn keep_proof(&mut self, op: Op, proof: Proof) {
-        if let std::collections::btree_map::Entry::Vacant(slot) =
-            self.dossier.graph.proofs.entry(op)
-        {
+        if let btree_map::Entry::Vacant(slot) = self.dossier.graph.proofs.entry(op) {
             slot.insert(proof);
-            self.newly_proven.extend((op < self.start.end).then_some(op));
+            if op < self.start.end {
+                self.newly_proven.push(op);
+            }
         }
     }
 

@@ -62,8 +62,15 @@ pub struct Dossier {
 impl Dossier {
     /// A replica that holds nothing yet, not even the create.
     pub fn new(id: OpId) -> Self {
-        let (roster, verdicts, text, catalogue, pinned, signed_past) = Default::default();
-        Self { graph: Graph::new(id), roster, verdicts, text, catalogue, pinned, signed_past }
+        Self {
+            graph: Graph::new(id),
+            roster: Roster::default(),
+            verdicts: decide::Verdicts::default(),
+            text: Text::default(),
+            catalogue: catalogue::Catalogue::default(),
+            pinned: Bits::default(),
+            signed_past: Cut::default(),
+        }
     }
 
     /// Makes a dossier. Its one operation is the block from `Op(0)` to `Op(1)`.

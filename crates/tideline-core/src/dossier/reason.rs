@@ -93,8 +93,9 @@ impl View<'_> {
     }
 
     fn permission_reason(&self, entry: Entry, seat: &Seat) -> Reason {
-        let (ledger, roster, grant) =
-            (self.ledger(), self.roster(), self.graph().op_of(seat.grant));
+        let ledger = self.ledger();
+        let roster = self.roster();
+        let grant = self.graph().op_of(seat.grant);
         // A grant must survive the second sweep; anything else, only the first.
         let is_grant = ledger.get(entry).who().is_some() && !ledger.is_revocation(entry);
         if !ledger.in_past(seat.grant, entry) {

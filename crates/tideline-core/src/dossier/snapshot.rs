@@ -54,8 +54,8 @@ impl Restore {
             from.byte()? == VERSION && OpId::decode(from)? == dossier,
             "this is some other snapshot",
         )?;
-        let (ids_wanted, expected_check) =
-            (from.number()? as usize, u64::from_le_bytes(from.array()?));
+        let ids_wanted = from.number()? as usize;
+        let expected_check = u64::from_le_bytes(from.array()?);
         let graph = Regrowth::begin(dossier, ids_wanted, from)?;
         Ok(Self {
             unread_bytes: from.rest().len(),
@@ -96,6 +96,7 @@ impl Restore {
         let start = std::mem::replace(&mut dossier.graph, graph).mark();
         dossier.judge(start);
         dossier.text.read_snapshot(&dossier.graph, &mut from)?;
-        from.finish().map(|()| dossier)
+        from.finish()?;
+        Ok(dossier)
     }
 }

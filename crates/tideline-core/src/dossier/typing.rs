@@ -63,7 +63,8 @@ impl Dossier {
             let origin = self.graph.origin(chars.start).1;
             let part =
                 chars.start..chars.end.min(origin.end).min(chars.start.saturating_add(wanted));
-            (chars.start, wanted) = (part.end, wanted - part.len() as u32);
+            chars.start = part.end;
+            wanted -= part.len() as u32;
             match deleted.last_mut() {
                 Some(last) if last.end == part.start && last.start >= origin.start => {
                     last.end = part.end

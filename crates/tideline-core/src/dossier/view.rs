@@ -26,8 +26,8 @@ pub struct View<'a> {
 
 impl<'a> View<'a> {
     pub(super) fn present(dossier: &'a Dossier) -> Self {
-        let (roster, windows) =
-            (Cow::Borrowed(&dossier.roster), Cow::from(&dossier.verdicts.windows));
+        let roster = Cow::Borrowed(&dossier.roster);
+        let windows = Cow::from(&dossier.verdicts.windows);
         Self { dossier, version: None, roster, windows, shown_in_past: OnceCell::new() }
     }
 

@@ -84,7 +84,7 @@ impl Graph {
     }
 
     /// The operation at `seq` on the way to the tip of `branch`.
-    pub fn op_on_path(&self, branch: BranchId, seq: u32) -> Op {
+    pub(crate) fn op_on_path(&self, branch: BranchId, seq: u32) -> Op {
         let mut at = self.branch(branch);
         while let Some(parent) = at.parent.filter(|_| seq < at.seqs.start) {
             let far = self.branch(at.jump);
@@ -102,15 +102,14 @@ impl Graph {
     /// Starts a branch after `prev`. The caller puts an operation on it at once.
     pub(super) fn start_branch(&mut self, author: Key, log: Log, prev: Option<Op>) -> BranchId {
         let id = BranchId(self.branches.len() as u32);
-        let (claims, runs, run_of_seq) = Default::default();
         let mut branch = Branch {
             author,
             log,
             parent: None,
             seqs: 0..0,
-            claims,
-            runs,
-            run_of_seq,
+            claims: Vec::new(),
+            runs: Vec::new(),
+            run_of_seq: Groups::default(),
             jump: id,
             depth: 0,
         };

@@ -1,6 +1,6 @@
 //! The graph's part of a snapshot: its runs in local handles, without the ids, which blocks hold.
 
-use super::{Body, BranchId, Graph, SetId, Single};
+use super::{Body, BranchId, Graph, Run, SetId, Single};
 use crate::{
     Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal,
     codec::{Put, Reader},
@@ -66,22 +66,45 @@ impl Graph {
     }
 
     fn write_run(&self, index: usize, out: &mut Vec<u8>) {
-        let (run, count) = (&self.runs[index], self.run_ops(index).len());
-        let (kind, single) = match run.body {
-            Body::Typing { .. } => (tag::TYPING, None),
-            Body::Erasing { .. } => (tag::ERASING, None),
+        let run = &self.runs[index];
+        match run.body {
+            Body::Typing { anchor, .. } => {
+                self.write_links(tag::TYPING, run, out);
+                anchor.encode(&mut ByHandle, out);
+            }
+            Body::Erasing { first, backward } => {
+                self.write_links(tag::ERASING, run, out);
+                out.put_number(first);
+                out.put_byte(backward.into());
+            }
             Body::Single(single) => match &self.singles[single as usize] {
-                single @ Single::Paste { .. } => (tag::PASTE, Some(single)),
-                single @ Single::Document { .. } => (tag::DOCUMENT, Some(single)),
-                single @ Single::Edit(_) => (tag::EDIT, Some(single)),
+                Single::Paste { anchor, chars } => {
+                    self.write_links(tag::PASTE, run, out);
+                    anchor.encode(&mut ByHandle, out);
+                    out.put_count(chars.len());
+                }
+                Single::Document { name, .. } => {
+                    self.write_links(tag::DOCUMENT, run, out);
+                    out.put_bytes(name.as_bytes());
+                }
+                Single::Edit(edit) => {
+                    self.write_links(tag::EDIT, run, out);
+                    edit.encode(&mut ByHandle, out);
+                }
                 Single::Permission { entry, kept_edits } => {
                     out.put_byte(tag::PERMISSION);
                     self.ledger.get(*entry).encode(out);
                     put_ops(self.piece(run.first).after(), run.first, out);
-                    return put_ops(kept_edits, run.first, out);
+                    put_ops(kept_edits, run.first, out);
+                    return;
                 }
             },
-        };
+        }
+        out.put_count(self.run_ops(index).len());
+    }
+
+    /// Writes the tag of a run of edits, and what places it in the graph.
+    fn write_links(&self, kind: u8, run: &Run, out: &mut Vec<u8>) {
         let (claims, branch) = (self.claims.get(&run.first), self.branch(run.branch));
         out.put_byte(
             kind | run.after.map_or(0, |_| tag::HAS_AFTER) | claims.map_or(0, |_| tag::HAS_CLAIMS),
@@ -98,22 +121,9 @@ impl Graph {
                 put_ops(&set.ops, run.first, out);
             }
         }
-        claims.inspect(|claims| put_ops(claims, run.first, out));
-        match (run.body, single) {
-            (Body::Typing { anchor, .. }, _) => anchor.encode(&mut ByHandle, out),
-            (Body::Erasing { first, backward }, _) => {
-                out.put_number(first);
-                out.put_byte(backward.into());
-            }
-            (_, Some(Single::Paste { anchor, chars })) => {
-                anchor.encode(&mut ByHandle, out);
-                out.put_count(chars.len());
-            }
-            (_, Some(Single::Document { name, .. })) => out.put_bytes(name.as_bytes()),
-            (_, Some(Single::Edit(edit))) => edit.encode(&mut ByHandle, out),
-            (_, Some(Single::Permission { .. }) | None) => {}
+        if let Some(claims) = claims {
+            put_ops(claims, run.first, out);
         }
-        out.put_count(count);
     }
 }
 
@@ -146,7 +156,8 @@ impl Regrowth {
                 self.graph.extend_last_run(ids[..count].iter().copied().map(OpId));
                 count
             };
-            (ids, self.rest_of_run) = (&ids[taken..], self.rest_of_run.saturating_sub(taken));
+            ids = &ids[taken..];
+            self.rest_of_run = self.rest_of_run.saturating_sub(taken);
         }
         Ok(())
     }
@@ -165,9 +176,10 @@ impl Regrowth {
         let (graph, tag) = (&mut self.graph, from.byte()?);
         let end = graph.end();
         if tag == tag::PERMISSION {
-            let (permission, after, kept_edits) =
-                (Permission::decode(from)?, read_ops(end, from)?, read_ops(end, from)?);
-            return graph.push_permission(permission, &after, &kept_edits).map(|_| 1);
+            let permission = Permission::decode(from)?;
+            let (after, kept_edits) = (read_ops(end, from)?, read_ops(end, from)?);
+            graph.push_permission(permission, &after, &kept_edits)?;
+            return Ok(1);
         }
         let branch = BranchId(from.number()?);
         if branch.index() == graph.branches.len() {

@@ -87,8 +87,8 @@ impl Graph {
         scratch: &mut Vec<u8>,
     ) -> Vec<[u8; 32]> {
         let last = Op(self.end().0 - 1);
-        let (place, mut links) =
-            (Place { author, prev: Some(last), claims: &[] }, AllTo(self.id(last)));
+        let place = Place { author, prev: Some(last), claims: &[] };
+        let mut links = AllTo(self.id(last));
         let mut edit = Edit::Insert { anchor: Anchor::after(0), text: String::new() };
         let next_id = |char| {
             edit.retype(char);

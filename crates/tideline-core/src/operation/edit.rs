@@ -211,11 +211,11 @@ impl Edit {
                 Some((text, limits::COMMENT_BYTES, "a comment"))
             }
             Self::NewDocument { name }
-            | Self::Set {
-                setting:
-                    Setting::Title(name) | Setting::PersonName(_, name) | Setting::DocumentName(_, name),
-                ..
-            } => Some((name, limits::NAME_BYTES, "a name")),
+            | Self::Set { setting: Setting::Title(name), .. }
+            | Self::Set { setting: Setting::PersonName(_, name), .. }
+            | Self::Set { setting: Setting::DocumentName(_, name), .. } => {
+                Some((name, limits::NAME_BYTES, "a name"))
+            }
             Self::Delete { .. } | Self::Set { .. } => None,
         }
     }

@@ -72,7 +72,8 @@ impl Charter {
         let author = *self.admins.first().ok_or(Malformed::Invalid("a dossier needs an admin"))?;
         let action = Action::Create(self);
         let create = Permission { author, prev: None, basis: Vec::new(), after: None, action };
-        create.check().map(|()| create)
+        create.check()?;
+        Ok(create)
     }
 
     fn check(&self, author: Key) -> Result<(), Malformed> {

@@ -15,7 +15,7 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use pen::Pen;
+pub use pen::{Fate, Pen};
 pub(crate) use read::Ids;
 
 use crate::{

@@ -3,7 +3,17 @@
 use std::collections::VecDeque;
 
 use super::VerifiedPack;
-use crate::Refusal;
+
+/// What became of a pack that a [`Pen`] offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It was applied, so others may now have their ancestors.
+    Applied,
+    /// It must go on waiting.
+    Held,
+    /// It is not wanted.
+    Dropped,
+}
 
 /// Packs that are held, and not applied, because an ancestor is missing.
 ///
@@ -32,17 +42,22 @@ impl Pen {
         fits
     }
 
-    /// Offers the packs to `accept` over and over, until all that are left still miss an ancestor.
-    pub fn release(&mut self, mut accept: impl FnMut(&VerifiedPack) -> Result<(), Refusal>) {
+    /// Moves the packs to a pen of their own, and leaves this one empty.
+    pub fn take(&mut self) -> Self {
+        Self { packs: std::mem::take(&mut self.packs), ..*self }
+    }
+
+    /// Offers the packs to `accept` over and over, until all that are left must go on waiting.
+    pub fn release(&mut self, mut accept: impl FnMut(&VerifiedPack) -> Fate) {
         let mut untried = self.packs.len();
         while untried > 0
             && let Some(pack) = self.packs.pop_front()
         {
             untried -= 1;
             match accept(&pack) {
-                Ok(()) => untried = self.packs.len(),
-                Err(Refusal::MissingAncestor) => self.packs.push_back(pack),
-                Err(_) => {}
+                Fate::Applied => untried = self.packs.len(),
+                Fate::Held => self.packs.push_back(pack),
+                Fate::Dropped => {}
             }
         }
     }

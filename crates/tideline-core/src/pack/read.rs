@@ -88,8 +88,8 @@ struct Lanes<'a> {
 impl Lanes<'_> {
     fn index(&self, from: &mut Reader) -> Result<usize, Malformed> {
         let lane = from.number()? as usize;
-        require(lane < self.starts.len(), "a record names a lane that the pack lacks")
-            .map(|()| lane)
+        require(lane < self.starts.len(), "a record names a lane that the pack lacks")?;
+        Ok(lane)
     }
 
     fn head(&mut self, graph: &Graph, lane: usize) -> Result<Option<Head>, Refusal> {

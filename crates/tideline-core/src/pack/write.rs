@@ -121,9 +121,15 @@ struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     fn new(graph: &'a Graph, have: &'a Cut) -> Self {
-        let (lanes, lane_of_permission, sets, typed) = Default::default();
-        let lane_of_branch = vec![None; graph.branches().len()];
-        Self { graph, have, lanes, lane_of_branch, lane_of_permission, sets, typed }
+        Self {
+            graph,
+            have,
+            lanes: Vec::new(),
+            lane_of_branch: vec![None; graph.branches().len()],
+            lane_of_permission: BTreeMap::new(),
+            sets: BTreeMap::new(),
+            typed: String::new(),
+        }
     }
 
     fn piece(&mut self, piece: &Piece, out: &mut Vec<u8>) {
@@ -144,7 +150,9 @@ impl<'a> Writer<'a> {
             Effect::Erased { .. } => self.erasing(*piece, out),
             Effect::Pasted { .. } | Effect::NewDocument { .. } | Effect::Edit(_) => {
                 let lane = self.header(tag::EDIT, piece, out);
-                piece.edit().inspect(|edit| edit.encode(self, out));
+                if let Some(edit) = piece.edit() {
+                    edit.encode(self, out);
+                }
                 self.lanes[lane].end += 1;
             }
         }

@@ -80,8 +80,13 @@ pub struct Ledger {
 impl Ledger {
     /// An empty ledger, which awaits the create of `dossier`.
     pub fn new(dossier: OpId) -> Self {
-        let (records, by_id, chains, people) = Default::default();
-        Self { dossier, records, by_id, chains, people }
+        Self {
+            dossier,
+            records: Vec::new(),
+            by_id: BTreeMap::new(),
+            chains: Chains::default(),
+            people: BTreeMap::new(),
+        }
     }
 
     /// Adds an operation, unless it is already here. The caller answers for its signature.
@@ -203,7 +208,7 @@ impl Ledger {
     }
 
     /// `entry`, then all that it reaches by `prev`.
-    pub fn prev_chain(&self, entry: Entry) -> impl Iterator<Item = Entry> {
+    pub(crate) fn prev_chain(&self, entry: Entry) -> impl Iterator<Item = Entry> {
         std::iter::successors(Some(entry), |&entry| self.record(entry).prev)
     }
 
@@ -239,7 +244,7 @@ impl Ledger {
     }
 
     /// The permission operations that `who` signed.
-    pub fn authored_by(&self, who: Key) -> &[Entry] {
+    pub(crate) fn authored_by(&self, who: Key) -> &[Entry] {
         self.people.get(&who).map_or(&[], |person| &person.authored)
     }
 

@@ -206,10 +206,12 @@ impl Text {
     }
 
     pub fn root_of(&self, char: Char) -> Char {
-        self.order
-            .previous_within(char, Side::After, 0)
-            .filter(|_| self.order.depth(char)[1] > 0)
-            .unwrap_or(char)
+        let is_root = self.order.depth(char)[1] == 0;
+        if is_root {
+            char
+        } else {
+            self.order.previous_within(char, Side::After, 0).unwrap_or(char)
+        }
     }
 
     pub fn following(&self, from: Char) -> impl Iterator<Item = Range<Char>> {
@@ -223,8 +225,10 @@ impl Text {
 
     /// The shown character at a position.
     pub fn char_at(&self, root: Char, position: u32) -> Option<Char> {
-        (position < self.length(root))
-            .then(|| self.order.select(self.order.rank(root) + position))?
+        if position >= self.length(root) {
+            return None;
+        }
+        self.order.select(self.order.rank(root) + position)
     }
 
     /// How many shown characters of its document come before `char`.
@@ -234,8 +238,7 @@ impl Text {
 
     /// Where to hang text that is typed at a position.
     pub fn anchor_at(&self, root: Char, position: u32) -> Option<Anchor> {
-        let left =
-            position.checked_sub(1).map_or(Some(root), |before| self.char_at(root, before))?;
+        let left = if position == 0 { root } else { self.char_at(root, position - 1)? };
         Some(match self.first_of_right_subtree(left) {
             None => Anchor::after(left),
             Some(next) if self.visibility.is_inserted(next) => Anchor::before(next),

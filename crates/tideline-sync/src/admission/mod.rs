@@ -173,8 +173,8 @@ impl Offer<'_> {
         for (id, branch) in
             graph.branches().filter(|(_, branch)| !self.may_write(branch.author, branch.log))
         {
-            let (excess, load) =
-                (by_author.entry(branch.author).or_default(), self.batch.load_of(id));
+            let excess = by_author.entry(branch.author).or_default();
+            let load = self.batch.load_of(id);
             if branch.log == Log::Edits {
                 let new = graph
                     .pieces_on(id, branch.end_before(self.batch.added().start)..branch.seqs.end);

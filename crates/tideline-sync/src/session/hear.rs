@@ -78,7 +78,8 @@ impl Session {
             && !self.epoch.they_flushed
             && !self.epoch.we_declined.is_some_and(Decline::is_brief);
         if is_current {
-            (self.epoch.they_flushed, self.pull_due) = (true, None);
+            self.epoch.they_flushed = true;
+            self.pull_due = None;
             self.say(Message::Stored(epoch));
         }
         is_current
@@ -89,7 +90,8 @@ impl Session {
     }
 
     pub fn on_digest(&mut self, digest: Digest, now: Millis) {
-        (self.their_digest, self.last_active) = (Some(digest), now);
+        self.their_digest = Some(digest);
+        self.last_active = now;
     }
 
     /// A pack missed an ancestor. After one that we declined that is to be expected, and the sender
