@@ -248,7 +248,9 @@ pub(crate) async fn steer(
     for (key, Whereabouts { address, .. }) in keys.into_iter().zip(peers) {
         service.peer.introduce(key, &[address]);
     }
-    roaming.into_iter().for_each(|roaming| service.peer.set_roaming(roaming));
+    if let Some(roaming) = roaming {
+        service.peer.set_roaming(roaming);
+    }
     if disconnect {
         service.peer.disconnect_all();
     }

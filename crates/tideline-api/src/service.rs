@@ -79,7 +79,7 @@ impl Desk<'_> {
     }
 
     pub fn require_complete(&self) -> Result<(), Problem> {
-        self.open.is_complete().then_some(()).ok_or(Error::Incomplete.into())
+        if self.open.is_complete() { Ok(()) } else { Err(Error::Incomplete.into()) }
     }
 
     /// Fails unless what this person signs with that role would count.

@@ -100,8 +100,14 @@ pub(crate) struct Station {
 
 impl Station {
     pub(crate) fn new(public: PublicSocket, link: Link) -> Self {
-        let (uplink, downlink, inbound) = Default::default();
-        Self { public, real_address: None, link, uplink, downlink, inbound }
+        Self {
+            public,
+            real_address: None,
+            link,
+            uplink: Mutex::default(),
+            downlink: Mutex::default(),
+            inbound: Mutex::default(),
+        }
     }
 
     pub(crate) fn link(&self) -> Link {
@@ -111,7 +117,8 @@ impl Station {
     /// The queues start empty, or a slow link's backlog would hold up the fast one that follows.
     pub(crate) fn set_link(&mut self, link: Link) {
         self.link = link;
-        (self.uplink, self.downlink) = Default::default();
+        self.uplink = Mutex::default();
+        self.downlink = Mutex::default();
     }
 
     pub(crate) fn pass_uplink(&self, now: Instant, bytes: usize) -> Option<Instant> {

@@ -128,8 +128,8 @@ impl Camp {
     async fn speak(&self, target: Key, mut sender: FrameSender, heard: &Notify) -> Result<()> {
         loop {
             let mut attacker = self.attacker.lock().await;
-            let (frame, is_done) =
-                (attacker.poll_frame(target, self.now())?, attacker.is_done_with(target));
+            let frame = attacker.poll_frame(target, self.now())?;
+            let is_done = attacker.is_done_with(target);
             drop(attacker);
             if let Some(frame) = frame {
                 let Ok(()) = sender.send(frame).await else { return Ok(()) };

@@ -15,12 +15,13 @@ use tideline_store::Home;
 use crate::{
     attack::{Attack, Attacker, Base, Plan, Siege, Target},
     output::print_line,
+    script::AttackKind,
 };
 
 /// Who attacks whom, and how.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    kind: Kind,
+    kind: AttackKind,
     /// The home that holds the attacker's key
     #[arg(long)]
     home: PathBuf,
@@ -42,19 +43,6 @@ pub struct Arguments {
     /// Decides all else
     #[arg(long, default_value_t = 0)]
     seed: u64,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Kind {
-    Orphans,
-    Forge,
-    Fork,
-    Equivocate,
-    Withhold,
-    Demand,
-    BackdateRevoke,
-    Puppets,
-    Bombs,
 }
 
 /// Runs the attack.
@@ -85,15 +73,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 fn attack(arguments: &Arguments) -> Attack {
     let who: Vec<Key> = arguments.targets.iter().map(|target| target.key).collect();
     match arguments.kind {
-        Kind::Orphans => Attack::Orphans { chain: 2, parents: 2 },
-        Kind::Forge => Attack::Forge { claim: who[arguments.seed as usize % who.len()] },
-        Kind::Fork => Attack::Fork { depth: 2, chars: 1, base: Base::Anywhere },
-        Kind::Equivocate => Attack::Equivocate { depth: 3, chars: 1 },
-        Kind::Withhold => Attack::Withhold { drip: 500 },
-        Kind::Demand => Attack::Demand,
-        Kind::BackdateRevoke => Attack::BackdateRevoke { who, base: Base::Present, grind: 8 },
-        Kind::Puppets => Attack::Puppets { base: Base::Present },
-        Kind::Bombs => Attack::Bombs,
+        AttackKind::Orphans => Attack::Orphans { chain: 2, parents: 2 },
+        AttackKind::Forge => Attack::Forge { claim: who[arguments.seed as usize % who.len()] },
+        AttackKind::Fork => Attack::Fork { depth: 2, chars: 1, base: Base::Anywhere },
+        AttackKind::Equivocate => Attack::Equivocate { depth: 3, chars: 1 },
+        AttackKind::Withhold => Attack::Withhold { drip: 500 },
+        AttackKind::Demand => Attack::Demand,
+        AttackKind::BackdateRevoke => Attack::BackdateRevoke { who, base: Base::Present, grind: 8 },
+        AttackKind::Puppets => Attack::Puppets { base: Base::Present },
+        AttackKind::Bombs => Attack::Bombs,
     }
 }
 

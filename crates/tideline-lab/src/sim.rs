@@ -49,8 +49,8 @@ struct Summary {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let jobs = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     let is_alone = arguments.seeds.start + 1 == arguments.seeds.end;
-    let (began, shared) =
-        (Instant::now(), Mutex::new((arguments.seeds.clone(), Summary::default())));
+    let began = Instant::now();
+    let shared = Mutex::new((arguments.seeds.clone(), Summary::default()));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     let next_seed = || lock().0.next();
     let work = || {

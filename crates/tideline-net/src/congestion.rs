@@ -183,7 +183,8 @@ impl Controller for Window {
         is_underused: bool,
         round_trip: &RttEstimator,
     ) {
-        (self.is_underused, self.smoothed_trip) = (is_underused, round_trip.get());
+        self.is_underused = is_underused;
+        self.smoothed_trip = round_trip.get();
         self.confirm(now, sent, bytes);
     }
 
@@ -199,7 +200,8 @@ impl Controller for Window {
         self.lose(now, sent, lost_bytes, is_marked);
         // Nothing got through for several round trips: start again, by doubling.
         if is_persistent {
-            (self.bytes, self.cut_at) = (self.smallest_bytes(), None);
+            self.bytes = self.smallest_bytes();
+            self.cut_at = None;
         }
     }
 

@@ -83,8 +83,8 @@ impl Gossip {
         }
         self.rested_at = self.rested_at.max(now) + limits::GOSSIP_PAUSE;
         let from = &mut Reader::new(&frame[1..]);
-        let (wants_more, mut records) =
-            (from.flag()?, from.list(limits::GOSSIP_RECORDS, "gossip", Record::decode)?);
+        let wants_more = from.flag()?;
+        let mut records = from.list(limits::GOSSIP_RECORDS, "gossip", Record::decode)?;
         {
             let state = self.peer.state();
             let Some(summary) = state.summary(self.dossier) else { return Ok(None) };

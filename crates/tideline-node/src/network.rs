@@ -48,8 +48,8 @@ pub(crate) struct Link {
 
 impl Contact {
     pub fn fail(&mut self) {
-        self.failures =
-            Some((self.failures.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
+        let earlier = self.failures.map_or(0, |(count, _)| count);
+        self.failures = Some((earlier.saturating_add(1), Instant::now()));
     }
 
     /// Closes the connections that `is_over` picks.
@@ -175,8 +175,10 @@ impl Peer {
         }
         link.connection.admit();
         contact.connections.push(link.clone());
-        let mut excess = contact.connections.len().saturating_sub(limits::CONNECTIONS_PER_PEER);
-        contact.close("replaced", |_| excess.checked_sub(1).map(|left| excess = left).is_some());
+        if contact.connections.len() > limits::CONNECTIONS_PER_PEER {
+            let oldest = contact.connections[0].since;
+            contact.close("replaced", |known| known.since == oldest);
+        }
         state.book.hint(key, link.connection.remote_address().as_slice());
     }
 

@@ -89,14 +89,14 @@ impl OpenDossier {
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &[], Durability::Durable)?;
         }
-        let damage =
-            damage.inspect(|damage| tracing::warn!(%id, %damage, "a dossier's file was damaged"));
-        let (outlets, events) = (BTreeMap::new(), broadcast::Sender::new(limits::EVENTS));
+        if let Some(damage) = &damage {
+            tracing::warn!(%id, %damage, "a dossier's file was damaged");
+        }
         Ok(Self {
             peer,
             replica,
-            outlets,
-            events,
+            outlets: BTreeMap::new(),
+            events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
             damage: damage.map(|damage| damage.to_string()),
         })
@@ -221,10 +221,10 @@ impl OpenDossier {
 
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
-        let records = self.peer.home().dossier_records(&self.dossier().id().0);
-        _ = records.put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
+        _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
         if self.needs_snapshot() {
-            self.take_snapshot()();
+            let save = self.take_snapshot();
+            save();
         }
     }
 
@@ -237,8 +237,7 @@ impl OpenDossier {
     /// Makes a snapshot, and returns the work of saving it, which any thread can do.
     pub(crate) fn take_snapshot(&mut self) -> impl FnOnce() + Send + use<> {
         self.snapshot_covers = self.dossier().graph().end().0;
-        let (records, snapshot) =
-            (self.peer.home().dossier_records(&self.dossier().id().0), self.dossier().snapshot());
+        let (records, snapshot) = (self.records(), self.dossier().snapshot());
         move || {
             if let Err(error) = records.put(SNAPSHOT, &snapshot, Durability::Cache) {
                 tracing::debug!(%error, "the next load will be slower");

@@ -158,8 +158,12 @@ impl Peer {
         let dossier = Dossier::create(charter, self.signer(), unix_seconds())?;
         let block = dossier.graph().block(Op(0)..Op(1)).ok_or(Refusal::Unproven)?;
         self.expect(dossier.id());
-        self.with(dossier.id(), move |open| open.import(&block.pack).map(|_| open.complete()))
-            .await??;
+        let found = move |open: &mut OpenDossier| {
+            open.import(&block.pack)?;
+            open.complete();
+            Ok::<_, Error>(())
+        };
+        self.with(dossier.id(), found).await??;
         Ok(dossier.id())
     }
 
@@ -274,7 +278,8 @@ impl Peer {
         else {
             return;
         };
-        (slot.summary, slot.worker) = (Some(Arc::new(summary)), None);
+        slot.summary = Some(Arc::new(summary));
+        slot.worker = None;
         if !has_log {
             state.dossiers.remove(&id);
         }

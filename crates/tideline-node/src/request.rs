@@ -66,10 +66,8 @@ impl Peer {
             let observe = observe.clone();
             let copied = async {
                 self.sync(ticket.dossier, dialled?, &[], move |progress| observe(progress)).await?;
-                self.with(ticket.dossier, |open| open.is_complete())
-                    .await?
-                    .then_some(())
-                    .ok_or(Error::NotShared)
+                let is_complete = self.with(ticket.dossier, |open| open.is_complete()).await?;
+                if is_complete { Ok(()) } else { Err(Error::NotShared) }
             };
             match copied.await {
                 Ok(()) => return Ok(ticket.dossier),
@@ -104,8 +102,13 @@ impl Peer {
             has_moved |= is_stale;
             is_stale
         });
-        for slot in state.dossiers.values_mut().filter(|_| has_moved) {
-            slot.streams.remove(&key).inspect(stream::Stream::close);
+        if !has_moved {
+            return;
+        }
+        for slot in state.dossiers.values_mut() {
+            if let Some(stream) = slot.streams.remove(&key) {
+                stream.close();
+            }
         }
     }
 
@@ -118,7 +121,8 @@ impl Peer {
             let now = open.peer.now();
             if has_stream {
                 open.replica.resync(key, now);
-            } else if open.outlets.remove(&key).inspect(|outlet| outlet.close()).is_some() {
+            } else if let Some(outlet) = open.outlets.remove(&key) {
+                outlet.close();
                 open.replica.detach(key, now);
             }
         })
@@ -134,7 +138,10 @@ impl Peer {
         let progress = tokio::select! {
             biased;
             progress = self.caught_up(id, key, observe) => progress?,
-            ending = ending => return Err(if ending == Ending::Refused { Error::NotShared } else { Error::Interrupted }),
+            ending = ending => return Err(match ending {
+                Ending::Refused => Error::NotShared,
+                Ending::Other => Error::Interrupted,
+            }),
         };
         self.open_shared_streams(&link, key);
         Ok(progress)

@@ -128,7 +128,8 @@ impl Task {
         sender.set_priority(
             (opening == Opening::Requested || peer.state().focus == Some(dossier)).into(),
         );
-        let (remote, (outlet, writing)) = (Key(link.connection.remote_key()), Outlet::new(sender));
+        let remote = Key(link.connection.remote_key());
+        let (outlet, writing) = Outlet::new(sender);
         let mut task = Self {
             gossip: Gossip::new(peer.clone(), dossier, remote),
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
@@ -143,7 +144,10 @@ impl Task {
         };
         if task.register(&link, opening != Opening::Accepted) {
             // The reader learns how the peer ended the stream, so a failed write does not end it.
-            let writing = async { (writing.await, sleep(limits::REFUSAL_DELAY).await) };
+            let writing = async {
+                writing.await;
+                sleep(limits::REFUSAL_DELAY).await;
+            };
             tokio::select! {
                 _ = task.converse(opening, hello) => {}
                 _ = writing => {}
@@ -192,7 +196,9 @@ impl Task {
         let worker = self.peer.background_worker(self.dossier).await.ok()?;
         let (remote, outlet, round_trip) = (self.remote, self.outlet.clone(), self.round_trip);
         worker.post(move |open| {
-            open.outlets.insert(remote, outlet).inspect(Outlet::close);
+            if let Some(replaced) = open.outlets.insert(remote, outlet) {
+                replaced.close();
+            }
             open.replica.attach(remote, opening, round_trip, open.peer.now());
         });
         self.worker = Some(worker.clone());
@@ -225,7 +231,9 @@ impl Task {
         self.outlet.send(Message::Hello(ours));
         if theirs.is_none() {
             let reply = Hello::decode(&self.next_frame(HELLO_BYTES).await?).ok()?;
-            (reply.dossier == self.dossier).then_some(())?;
+            if reply.dossier != self.dossier {
+                return None;
+            }
         }
         while self.peer.state().dossiers.get(&self.dossier)?.dormant().is_some() {
             tokio::select! {
@@ -268,7 +276,9 @@ impl Task {
                 sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
             }
             worker.post(move |open| {
-                _ = open.hear(remote, &outlet, checked).map(|deaf_until| done.send(deaf_until))
+                if let Some(deaf_until) = open.hear(remote, &outlet, checked) {
+                    _ = done.send(deaf_until);
+                }
             });
         }
     }
@@ -288,14 +298,13 @@ impl Task {
             if frame == REFUSAL {
                 self.ending = Ending::Refused;
                 return None;
-            } else if !std::mem::replace(&mut self.has_heard, true) {
+            } else if !self.has_heard {
+                self.has_heard = true;
                 self.peer.state().contacts.entry(self.remote).or_default().failures = None;
             } else if Gossip::is_gossip(&frame) {
-                self.gossip
-                    .hear(&frame)
-                    .ok()?
-                    .into_iter()
-                    .for_each(|answer| self.outlet.send_frame(answer));
+                if let Some(answer) = self.gossip.hear(&frame).ok()? {
+                    self.outlet.send_frame(answer);
+                }
                 continue;
             }
             return Some(frame);
@@ -328,11 +337,14 @@ impl OpenDossier {
     ) -> Option<Option<Millis>> {
         self.outlets.get(&remote).filter(|current| current.is(outlet))?;
         let now = self.peer.now();
-        let frame = checked.inspect_err(|_| self.replica.handle_bad_frame(remote, now));
-        if let Err(violation) = frame
-            .map_err(Into::into)
-            .and_then(|frame| self.replica.handle_frame(remote, frame, now))
-        {
+        let outcome = match checked {
+            Ok(frame) => self.replica.handle_frame(remote, frame, now),
+            Err(refusal) => {
+                self.replica.handle_bad_frame(remote, now);
+                Err(refusal.into())
+            }
+        };
+        if let Err(violation) = outcome {
             tracing::info!(peer = ?remote, %violation, "a stream was closed");
             self.hang_up(remote, outlet);
             return None;

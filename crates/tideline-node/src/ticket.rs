@@ -36,7 +36,8 @@ impl Ticket {
         let peer =
             |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_addresses(from)?));
         let peers = from.list(Self::PEERS, "a ticket", peer)?;
-        from.finish().map(|()| Self { dossier, peers })
+        from.finish()?;
+        Ok(Self { dossier, peers })
     }
 }
 

@@ -80,7 +80,9 @@ impl Worker {
     pub fn post(&self, work: impl FnOnce(&mut OpenDossier) + Send + 'static) {
         let mut work = Some(work);
         let job = move |open: Result<&mut OpenDossier, Error>| {
-            open.ok().zip(work.take()).into_iter().for_each(|(open, work)| work(open));
+            if let (Ok(open), Some(work)) = (open, work.take()) {
+                work(open);
+            }
             true
         };
         _ = self.submit(Urgency::Network, Box::new(job));

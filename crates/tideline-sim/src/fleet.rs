@@ -54,19 +54,18 @@ pub struct Fleet {
 impl Fleet {
     /// Begins with the founder alone.
     pub fn new(founder: Laptop) -> Self {
-        let (sent_bytes, events, attackers, pipes, timeouts, redials, stirred) = Default::default();
         Self {
             now: 0,
             tap: Box::new(|_, _, _| Ok(())),
-            sent_bytes,
-            events,
+            sent_bytes: BTreeMap::new(),
+            events: Vec::new(),
             dossier: founder.dossier().id(),
             laptops: BTreeMap::from([(founder.key(), founder)]),
-            attackers,
-            pipes,
-            timeouts,
-            redials,
-            stirred,
+            attackers: BTreeMap::new(),
+            pipes: BTreeMap::new(),
+            timeouts: BTreeMap::new(),
+            redials: BTreeMap::new(),
+            stirred: BTreeSet::new(),
         }
     }
 

@@ -56,8 +56,9 @@ impl Target {
     /// Sends Ann frames from a member, or from the removed. She must tell an outsider nothing new,
     /// and then agree with Bob as soon as if nothing had been sent, with the hostile stream still open.
     pub fn send(&self, is_member: bool, frames: &[&[u8]]) -> Result<()> {
-        let (ann, bob, hostile) =
-            (key("ann"), key("bob"), key(if is_member { "mal" } else { "out" }));
+        let ann = key("ann");
+        let bob = key("bob");
+        let hostile = key(if is_member { "mal" } else { "out" });
         let mut fleet =
             Fleet::new(Laptop::start(signer_named("ann"), self.dossier, self.homes[0].clone(), 0));
         fleet.start(signer_named("bob"), self.homes[1].clone());

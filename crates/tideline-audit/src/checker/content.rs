@@ -70,8 +70,8 @@ fn guesses(
             }
             Some(Content::Insert(_, earlier)) => {
                 for offset in 0..earlier.chars().count() {
-                    let (at, place) =
-                        ((link, offset as u32), [&link[..], &number(offset)].concat());
+                    let at = (link, offset as u32);
+                    let place = [&link[..], &number(offset)].concat();
                     guess(insert(Anchor::LeftOf(at)), &[&[0], &place, &[0], &string(text)]);
                     guess(insert(Anchor::RightOf(at)), &[&[0], &place, &[1], &string(text)]);
                     guess(Content::Delete(at), &[&[1, 1], &place, &[1]]);

@@ -88,7 +88,8 @@ impl Run<'_> {
         let Timing { started, stopped, bytes, laggards } = self.await_timing(line, check)?;
         let elsewhen = self.era.loading.iter().filter(|it| it.end < started || it.start > stopped);
         let taken = stopped - started + elsewhen.map(|it| it.end - it.start).sum::<Duration>();
-        (outcome.seconds, outcome.bytes) = (seconds(taken), bytes);
+        outcome.seconds = seconds(taken);
+        outcome.bytes = bytes;
         let (id, listed) = (self.stage.case(&check.dossier).id(), self.era.running(&check.peers));
         let partners = self.stage.keys(&check.peers);
         let rounds = in_parallel(listed, |remote| remote.rounds(id, &partners))?;

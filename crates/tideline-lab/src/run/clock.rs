@@ -141,8 +141,8 @@ impl Run<'_> {
         if check.live_within_s.is_some() {
             self.era.typists.time_among(&check.dossier, self.era.running(&members));
         }
-        let (dossier, outsiders) =
-            (self.stage.case(&check.dossier).id(), Arc::new(RwLock::new(outsiders)));
+        let dossier = self.stage.case(&check.dossier).id();
+        let outsiders = Arc::new(RwLock::new(outsiders));
         let (watchers, (arrive, arrivals), wanted) =
             (Lease::default(), mpsc::channel(), Arc::new(wanted));
         for name in check.peers.iter() {

@@ -116,8 +116,8 @@ impl Run<'_> {
             nobody(screens, |it| it.tokens.has(mark), &format!("`{mark}` is visible"))?;
         }
         for (name, &role) in &check.roles {
-            let (key, role) =
-                (self.stage.key(name).to_string(), Option::from(role).map(Role::as_str));
+            let key = self.stage.key(name).to_string();
+            let role = Option::from(role).map(Role::as_str);
             let differs = |it: &Screen| it.members.members.get(&key).map(String::as_str) != role;
             nobody(
                 screens,

@@ -165,8 +165,8 @@ fn mirror(original: &Path, copy: &Path) -> Result<()> {
         fs::copy(original, copy)?;
         return Ok(File::open(copy)?.sync_all()?);
     }
-    let (original, copy) =
-        (File::open(original)?, File::options().read(true).write(true).open(copy)?);
+    let original = File::open(original)?;
+    let copy = File::options().read(true).write(true).open(copy)?;
     let length = original.metadata()?.len();
     copy.set_len(length)?;
     let (mut wanted, mut found) = (vec![0; CHUNK_BYTES], vec![0; CHUNK_BYTES]);

@@ -47,13 +47,12 @@ impl Machine {
         let scratch = sandbox.path().join("machines").join(key.to_string());
         let disk = Disk::new(&home, &scratch.join("disk"))?;
         let remote = Remote::new(name, key, host.public_address());
-        let (faults, stored) = Default::default();
         Ok(Self {
             remote,
             home,
             disk,
-            faults,
-            stored,
+            faults: Vec::new(),
+            stored: BTreeMap::new(),
             has_secrets: false,
             host,
             process: None,

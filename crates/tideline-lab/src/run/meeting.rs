@@ -89,7 +89,10 @@ impl Run<'_> {
     /// Opens the network as it is now wired, after which these peers may come to hold anything.
     fn connect(&mut self, names: &[String]) -> Result<()> {
         self.era.wiring.apply(&self.stage);
-        names.iter().try_for_each(|name| self.era.machine_mut(name).map(|it| it.has_secrets = true))
+        for name in names {
+            self.era.machine_mut(name)?.has_secrets = true;
+        }
+        Ok(())
     }
 
     fn dial(&self, [a, b]: &[String; 2]) {
@@ -98,8 +101,9 @@ impl Run<'_> {
         common.retain(|dossier| self.stage.case(dossier).is_held_by(callee.key));
         let on_screen = self.stage.on_screen(a).filter(|dossier| common.contains(dossier));
         if let Some(first) = on_screen.as_ref().or(common.first()) {
-            let (id, caller, callee) =
-                (self.stage.case(first).id(), caller.clone(), callee.clone());
+            let id = self.stage.case(first).id();
+            let caller = caller.clone();
+            let callee = callee.clone();
             persist(&self.era.dialling, move |_| caller.sync(id, &callee));
         }
         self.invite(&self.era.dialling, caller, slice::from_ref(callee));

@@ -96,8 +96,13 @@ impl Stage {
 
 impl Case {
     pub fn new(world: World) -> Self {
-        let (marks, pins, honesty, scattered) = Default::default();
-        Self { world, marks, pins, honesty, scattered }
+        Self {
+            world,
+            marks: BTreeMap::new(),
+            pins: BTreeMap::new(),
+            honesty: Honesty::default(),
+            scattered: BTreeMap::new(),
+        }
     }
 
     pub fn id(&self) -> OpId {

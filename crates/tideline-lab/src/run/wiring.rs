@@ -26,8 +26,13 @@ impl Wiring {
     pub fn new(seed: u64) -> Result<Self> {
         let network = Arc::new(Network::start(seed)?);
         network.allow_only(&[]);
-        let (peers, attackers, online, syncing) = Default::default();
-        Ok(Self { network, peers, attackers, online, syncing })
+        Ok(Self {
+            network,
+            peers: BTreeMap::new(),
+            attackers: Vec::new(),
+            online: BTreeSet::new(),
+            syncing: Vec::new(),
+        })
     }
 
     /// Makes the network follow the script's links, partition and connections as they now are.

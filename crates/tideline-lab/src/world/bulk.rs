@@ -274,7 +274,8 @@ impl Session<'_> {
         let mut right = self.char_at(page, position);
         while let Some(inside) = right.filter(|&right| is_token(left) && is_token(right)) {
             position += 1;
-            (left, right) = (inside, self.char_at(page, position));
+            left = inside;
+            right = self.char_at(page, position);
         }
         let anchor = match right {
             // The world has not placed new text yet, but the newer of two neighbours is never the

@@ -95,8 +95,14 @@ impl World {
     /// Makes a dossier with one [document](DOCUMENT). Only the founder holds it.
     pub fn create(charter: Charter, founder: Seed) -> Result<Self> {
         let dossier = Dossier::create(charter, &Signer::from_seed(founder), 0)?;
-        let (keyring, views, nothing, protected) = Default::default();
-        let mut world = Self { dossier, root: 0, keyring, views, nothing, protected };
+        let mut world = Self {
+            dossier,
+            root: 0,
+            keyring: Keyring::default(),
+            views: BTreeMap::new(),
+            nothing: Cut::default(),
+            protected: BTreeSet::new(),
+        };
         let founder = world.enrol(founder);
         world.set_view(founder, world.graph().whole());
         world.root = world.sign(founder, None, |author| author.new_document(DOCUMENT))?;

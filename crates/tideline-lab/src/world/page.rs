@@ -116,7 +116,12 @@ impl Page {
 
 /// The index of the part that holds `position`, which becomes an offset into that part.
 fn locate<T>(parts: &[T], length: impl Fn(&T) -> u32, position: &mut u32) -> usize {
-    let is_passed =
-        |part: &&T| position.checked_sub(length(part)).map(|rest| *position = rest).is_some();
+    let is_passed = |part: &&T| {
+        let is_before = length(part) <= *position;
+        if is_before {
+            *position -= length(part);
+        }
+        is_before
+    };
     parts[..parts.len() - 1].iter().take_while(is_passed).count()
 }

@@ -122,7 +122,8 @@ impl Armoury {
             let Footing { last_permission: prev, basis, .. } = &footing;
             let op = draft.deed(self.signer.key(), *prev, basis, &after, &deed)?;
             if draft.graph().id(op) < lowest_id {
-                (lowest_id, lowest) = (draft.graph().id(op), footing);
+                lowest_id = draft.graph().id(op);
+                lowest = footing;
             }
         }
         let mut author = self.dossier.author_on(lowest, &self.signer, 0);
@@ -132,7 +133,8 @@ impl Armoury {
         let graph = self.dossier.graph();
         graph.add_provable_history(&mut self.base, [op]);
         self.notices.extend(graph.entry_of(op).and_then(|entry| Notice::of(graph, entry)));
-        (self.footing.last_permission, self.footing.basis) = (Some(op), vec![op]);
+        self.footing.last_permission = Some(op);
+        self.footing.basis = vec![op];
         Ok(())
     }
 }

@@ -56,21 +56,19 @@ pub(super) struct Talk {
 
 impl Talk {
     pub fn new(target: Key) -> Self {
-        let (outbox, asked, held, overheard) = Default::default();
-        let (streams, epoch, items, batches, next_item_at, deaf_until) = Default::default();
         Self {
             target,
             stage: Stage::Closed,
-            streams,
-            epoch,
-            outbox,
-            asked,
-            held,
-            overheard,
-            items,
-            batches,
-            next_item_at,
-            deaf_until,
+            streams: 0,
+            epoch: 0,
+            outbox: VecDeque::new(),
+            asked: Vec::new(),
+            held: Cut::default(),
+            overheard: Vec::new(),
+            items: 0,
+            batches: 0,
+            next_item_at: 0,
+            deaf_until: 0,
         }
     }
 
@@ -81,9 +79,12 @@ impl Talk {
     pub fn open(&mut self, armoury: &Armoury) {
         let (graph, attack) = (armoury.dossier.graph(), &armoury.plan.attack);
         if attack.is_brief() {
-            (self.items, self.batches) = (0, 0);
+            self.items = 0;
+            self.batches = 0;
         }
-        (self.epoch, self.held, self.deaf_until) = (0, Cut::default(), 0);
+        self.epoch = 0;
+        self.held = Cut::default();
+        self.deaf_until = 0;
         self.outbox.clear();
         self.say(Message::Hello(armoury.hellos[self.streams % armoury.hellos.len()].clone()));
         self.streams += 1;

@@ -166,6 +166,7 @@ impl Arguments {
         let keystrokes = || trials.iter().flat_map(|trial| &trial.keystrokes).copied();
         let time = Spread::of(trials.iter().map(|trial| milliseconds(trial.time)));
         let timeouts = trials.len() - costs().count();
+        let floor = Spread::of(trials.iter().map(|trial| milliseconds(trial.floor)));
         report! {
             "bench": "catch-up",
             "seed": self.history.seed,
@@ -183,7 +184,7 @@ impl Arguments {
             "keystroke_ms": Spread::of(keystrokes().map(milliseconds)),
             "bytes_per_operation": Spread::of(costs().map(|it| it.bytes as f64 / different as f64)),
             "rounds": Spread::of(costs().map(|cost| cost.rounds as f64)),
-            "floor_ms": Spread::of(trials.iter().map(|trial| milliseconds(trial.floor))).map(|it| it.p50),
+            "floor_ms": floor.map(|floor| floor.p50),
             "p50_ms": time.map(|time| time.p50),
             "worst_ms": time.map(|time| time.worst),
             "p99_ms": time.map(|time| time.p99),

@@ -153,8 +153,9 @@ impl Pair {
         };
         let host = network.add_host(Link::OFFICE)?;
         config.advertise = Some(host.public_address());
-        Siege::start(attacker, config, targets)
-            .inspect(|siege| network.attach(host, siege.listen_address()))
+        let siege = Siege::start(attacker, config, targets)?;
+        network.attach(host, siege.listen_address());
+        Ok(siege)
     }
 
     /// The end of what a laptop wrote to standard error.
