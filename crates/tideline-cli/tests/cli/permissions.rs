@@ -11,6 +11,16 @@ fn concerns(laptop: &Laptop) -> Result<Vec<Value>> {
     Ok(status["alerts"].as_array().into_iter().flatten().map(|it| it["concern"].clone()).collect())
 }
 
+/// Ann, Ben and Cat, who each hold a dossier `d` of which any two of them are a quorum.
+fn trustees(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
+    let [ann, ben, cat] = ["Ann", "Ben", "Cat"].map(|name| Laptop::new(sandbox, name));
+    let (ann, ben, cat) = (ann?, ben?, cat?);
+    ann.run(&format!("new d --trustee {} --trustee {} --trustee {}", ann.key, ben.key, cat.key))?;
+    ben.receive("d", &ann)?;
+    cat.receive("d", &ann)?;
+    Ok([ann, ben, cat])
+}
+
 #[test]
 fn a_removal_is_previewed_and_not_signed_unasked() -> Result<()> {
     let sandbox = Sandbox::new()?;
@@ -100,10 +110,7 @@ fn a_senior_can_contest_a_removal() -> Result<()> {
 #[test]
 fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ann, ben, cat] = ["Ann", "Ben", "Cat"].map(|name| Laptop::new(&sandbox, name));
-    let (ann, ben, cat) = (ann?, ben?, cat?);
-    ann.run(&format!("new d --trustee {} --trustee {} --trustee {}", ann.key, ben.key, cat.key))?;
-    ben.receive("d", &ann)?;
+    let [ann, ben, cat] = trustees(&sandbox)?;
     ben.run("revoke d Ann --yes")?;
     ben.run("confirm d Ann --yes")?;
     assert_eq!(ben.json("members d")?["removed"][&ann.key], "contestable");
@@ -112,6 +119,28 @@ fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
     ann.receive("d", &cat)?;
     assert_eq!(ann.json("members d")?["removed"][&ann.key], "final");
     refusal(&ann, "contest d --yes").map(drop)
+}
+
+#[test]
+fn confirming_a_removal_does_not_carry_a_lapsed_one_that_excludes_more() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
+    ben.receive("d", &ann)?;
+    ann.run(&format!("revoke d {} --yes", ben.key))?;
+    ben.run("revoke d Dee --yes")?;
+    ben.run("confirm d Dee --yes")?;
+    dee.run("edit d notes --at 0 --insert 'Good work'")?;
+    eve.receive("d", &dee)?;
+    eve.run("revoke d Dee --yes")?;
+
+    [&ann, &ben, &eve].into_iter().try_for_each(|other| cat.receive("d", other))?;
+    assert_eq!(cat.run("cat d notes")?, "Good work");
+    cat.run("confirm d Dee --yes")?;
+    assert_eq!(cat.json("members d")?["removed"][&dee.key], "final");
+    assert_eq!(cat.run("cat d notes")?, "Good work");
+    Ok(())
 }
 
 #[test]

@@ -252,7 +252,10 @@ impl View<'_> {
                 ledger.authored_by(who).iter().filter(|&&entry| ledger.keep_reaches(motion, entry));
             let kept = kept_edits.iter().copied().chain(entries.map(|&entry| graph.op_of(entry)));
             let mut shown = self.standing_work_of(who);
-            shown.intersect(&graph.past(graph.op_of(motion)));
+            // One that lapsed has never been seen to exclude anything, however old its past.
+            if stands {
+                shown.intersect(&graph.past(graph.op_of(motion)));
+            }
             graph.cut_of(kept.chain([graph.op_of(Entry::CREATE)])).covers(&shown)
         };
         to_close.all(|seat| ledger.closes(motion, seat)) && (is_member || keeps_enough())
