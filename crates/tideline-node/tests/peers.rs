@@ -6,7 +6,7 @@ use std::{path::PathBuf, time::Duration};
 use tempfile::TempDir;
 use tideline_core::{Anchor, Charter, Deed, OpId, Role};
 use tideline_node::{Error, Network, OpenDossier, Peer};
-use tideline_store::Home;
+use tideline_store::{Durability, Home};
 use tokio::time::{sleep, timeout};
 
 /// Only so that a failure ends. Nothing here is timed.
@@ -178,4 +178,16 @@ async fn a_lost_block_is_fetched_again_and_the_unsent_edit_after_it_survives() {
     dee.sync_with(id, &laptops[0]).await.unwrap();
     assert_eq!(dee.text(id).await, "start DAMAGED-IN-STORAGE unsent");
     laptops[0].comes_to_show(id, " unsent").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_copy_cut_off_after_its_last_operation_is_completed_by_a_closed_dossier() {
+    let (_homes, id, mut laptops) = newsroom(2, false).await;
+    let (dee, ann) = (laptops.remove(1).stop().await, laptops.remove(0).stop().await);
+    let records = Home::open(&dee).unwrap().dossier_records(&id.0);
+    records.put("incomplete", &[], Durability::Durable).unwrap();
+
+    let (ann, dee) = (Laptop::start(ann, false).await, Laptop::start(dee, false).await);
+    assert_eq!(dee.peer.join(&ann.peer.ticket(id), |_| {}).await.unwrap(), id);
+    dee.append(id, " at last").await;
 }

@@ -158,12 +158,14 @@ impl<D: Disk> Replica<D> {
         self.named().filter_map(flood).collect()
     }
 
-    /// What we say first to a member.
+    /// What we say first to a member. An incomplete copy has no digest: a closed dossier that agreed
+    /// with it would never open, and so never confirm that nothing is missing.
     pub fn hello(&self) -> Hello {
         let graph = self.dossier.graph();
         let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
-        let credentials = credentials(&self.dossier, self.me);
-        Hello { dossier: self.dossier.id(), digest: Some(digest), dormant: false, credentials }
+        let (digest, credentials) =
+            (self.is_complete.then_some(digest), credentials(&self.dossier, self.me));
+        Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }
 
     /// Whether updates should list the changes to text, which costs time.
