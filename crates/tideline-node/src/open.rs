@@ -16,6 +16,7 @@ const INCOMPLETE: &str = "incomplete";
 
 const SNAPSHOT: &str = "snapshot";
 const SHARED: &str = "shared";
+const WARNING: &str = "warning";
 
 /// Something that happened to a dossier.
 #[derive(Clone, Debug)]
@@ -85,6 +86,9 @@ impl OpenDossier {
             replica.recall_shared(Op(u32::from_le_bytes(shared)));
             // After a crash it would be stale, and no hint is better than one that resends days.
             _ = records.put(SHARED, &[], Durability::Cache);
+        }
+        if let Ok(Some(warning)) = records.get(WARNING) {
+            replica.recall_warning(&warning, peer.now());
         }
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &[], Durability::Durable)?;
@@ -222,6 +226,10 @@ impl OpenDossier {
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
         _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
+        // Once its notices have been applied, an old warning says nothing.
+        if let Some(warning) = self.replica.warning() {
+            _ = self.records().put(WARNING, &warning, Durability::Cache);
+        }
         if self.needs_snapshot() {
             let save = self.take_snapshot();
             save();

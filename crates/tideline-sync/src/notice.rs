@@ -89,6 +89,13 @@ impl Outlook {
         BTreeSet::from_iter(signatures).len()
     }
 
+    /// As many as one sender may bring, ancestors first.
+    pub fn notices(&self) -> Vec<Notice> {
+        let mut notices = Vec::from_iter(self.held.iter().flat_map(|(_, held)| held).cloned());
+        notices.truncate(fitting(&notices));
+        notices
+    }
+
     pub fn hold(&mut self, sponsor: Option<Key>, arrived: Vec<Notice>) {
         let place = self.held.iter().position(|(other, _)| *other == sponsor);
         let (_, mut notices) =

@@ -8,9 +8,10 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, Decline, Disk, Flood, Hello, Loader, Millis,
+    Access, Decline, Disk, Flood, Hello, Incoming, Loader, Message, Millis,
     access::{Lineage, credentials},
     admission::{Account, Offer, flood_by},
+    incoming::Content,
     limits,
     notice::Outlook,
     session::Session,
@@ -142,6 +143,23 @@ impl<D: Disk> Replica<D> {
     /// The roster as it will be if the permission operations that are held are applied.
     pub fn outlook(&self) -> &Roster {
         self.outlook.expected.as_ref().unwrap_or(self.dossier.roster())
+    }
+
+    /// If the notices that are held would remove the user: those, as a frame. They may never be
+    /// applied, so a host keeps this for [`Replica::recall_warning`], or the user would not be told.
+    pub fn warning(&self) -> Option<Vec<u8>> {
+        let is_foretold =
+            self.dossier.roster().role(self.me).is_some() && self.outlook().role(self.me).is_none();
+        is_foretold.then(|| Message::Notices(self.outlook.notices()).encode())
+    }
+
+    /// Holds the notices of a warning again, if their signatures are good.
+    pub fn recall_warning(&mut self, warning: &[u8], now: Millis) {
+        let checked = Incoming::check(self.dossier.id(), warning).map(|frame| frame.content);
+        if let Ok(Content::Other(Message::Notices(notices))) = checked {
+            self.outlook.hold(Some(self.me), notices);
+            self.review_access(now);
+        }
     }
 
     /// Everyone whom a chain of admin grants has ever named.

@@ -169,3 +169,26 @@ fn one_command_dismisses_someone_from_every_dossier() -> Result<()> {
     assert!(refusal(&ann, "revoke --everywhere Dee --yes")?.contains("none of your dossiers"));
     Ok(())
 }
+
+#[test]
+fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    // Each revocation follows text that the other does not, and that Dee may therefore not read.
+    for admin in [&ann, &ben] {
+        admin.run("edit d notes --at 0 --insert Secret")?;
+        admin.run("revoke d Dee --yes")?;
+    }
+    ann.receive("d", &ben)?;
+    ann.up()?;
+    dee.sync("d", &ann)?;
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    assert_eq!(concerns(&dee)?, ["removal_expected"]);
+
+    ann.run("grant d Dee --role editor")?;
+    dee.sync("d", &ann)?;
+    assert!(concerns(&dee)?.is_empty());
+    Ok(())
+}
