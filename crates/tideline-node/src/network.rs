@@ -169,6 +169,9 @@ impl Peer {
     /// Keeps a connection whose other end is no stranger.
     pub(crate) fn adopt(&self, link: &Link) {
         let (key, mut state) = (Key(link.connection.remote_key()), self.state());
+        if state.names(key) || state.book.knows(key) {
+            state.book.hint(key, link.connection.remote_address().as_slice());
+        }
         let contact = state.contacts.entry(key).or_default();
         if contact.connections.iter().any(|known| known.since == link.since) {
             return;
@@ -179,7 +182,6 @@ impl Peer {
             let oldest = contact.connections[0].since;
             contact.close("replaced", |known| known.since == oldest);
         }
-        state.book.hint(key, link.connection.remote_address().as_slice());
     }
 
     async fn answer_calls(self, endpoint: Endpoint) {
@@ -192,10 +194,20 @@ impl Peer {
         while let Ok(halves) = link.connection.accept_stream().await {
             tokio::spawn(stream::answer(self.clone(), link.clone(), halves));
         }
-        if let Some(contact) = self.state().contacts.get_mut(&Key(link.connection.remote_key())) {
-            contact.close("ended", |known| known.since == link.since);
-        }
+        self.part_with(&link);
         self.reconsider_partners();
+    }
+
+    /// Anyone who was ever an admin can mint keys that are heard, so nothing is kept of a caller whom
+    /// no dossier here has come to name.
+    fn part_with(&self, link: &Link) {
+        let (key, mut state) = (Key(link.connection.remote_key()), self.state());
+        let is_known = state.names(key) || state.book.knows(key);
+        let Some(contact) = state.contacts.get_mut(&key) else { return };
+        contact.close("ended", |known| known.since == link.since);
+        if !is_known && contact.connections.is_empty() {
+            state.contacts.remove(&key);
+        }
     }
 
     async fn meet_neighbours(self, endpoint: Endpoint) {

@@ -81,6 +81,11 @@ impl State {
     pub fn summary(&self, id: OpId) -> Option<Arc<Summary>> {
         self.dossiers.get(&id)?.summary.clone()
     }
+
+    /// Whether a chain of grants in any dossier here leads to `key`.
+    pub fn names(&self, key: Key) -> bool {
+        self.dossiers.values().filter_map(|slot| slot.summary.as_ref()).any(|it| it.names(key))
+    }
 }
 
 impl Peer {

@@ -302,7 +302,10 @@ impl Task {
                 self.has_heard = true;
                 self.peer.state().contacts.entry(self.remote).or_default().failures = None;
             } else if Gossip::is_gossip(&frame) {
-                if let Some(answer) = self.gossip.hear(&frame).ok()? {
+                // Answers must not pile up for a peer that asks and never reads.
+                if let Some(answer) = self.gossip.hear(&frame).ok()?
+                    && self.outlet.has_room()
+                {
                     self.outlet.send_frame(answer);
                 }
                 continue;

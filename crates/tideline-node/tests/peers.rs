@@ -4,9 +4,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
-use tideline_core::{Anchor, Charter, Deed, OpId, Role};
+use tideline_core::{Anchor, Charter, Deed, OpId, Role, Signer};
+use tideline_net::{Config, Endpoint};
 use tideline_node::{Error, Network, OpenDossier, Peer};
 use tideline_store::{Durability, Home};
+use tideline_sync::{Hello, Message, limits::HELLO_BYTES};
 use tokio::time::{sleep, timeout};
 
 /// Only so that a failure ends. Nothing here is timed.
@@ -190,4 +192,34 @@ async fn a_first_copy_cut_off_after_its_last_operation_is_completed_by_a_closed_
     let (ann, dee) = (Laptop::start(ann, false).await, Laptop::start(dee, false).await);
     assert_eq!(dee.peer.join(&ann.peer.ticket(id), |_| {}).await.unwrap(), id);
     dee.append(id, " at last").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_an_admin_mints_in_secret_leave_nothing_behind() {
+    let (_homes, id, laptops) = newsroom(1, false).await;
+    let ann = &laptops[0].peer;
+    let (secret, listen) = ([5; 32], "127.0.0.1:0".parse().unwrap());
+    let puppet = Signer::from_seed(secret).key();
+    let mut copy = ann.with(id, |open| open.dossier().clone()).await.unwrap();
+    let mut author = copy.author(ann.signer(), 0);
+    author.deed(&Deed::Grant(puppet, Role::Reader)).unwrap();
+    author.seal().unwrap().commit();
+    let credentials = tideline_sync::credentials(&copy, puppet);
+    let hello = Message::Hello(Hello { dossier: id, digest: None, dormant: false, credentials });
+
+    let config = Config { secret, listen, advertise: None, relay: None, discovery: false };
+    let endpoint = Endpoint::bind(config).await.unwrap();
+    let connection = endpoint.dial(ann.key().0, &ann.addresses()).await.unwrap();
+    let (mut sender, mut receiver) = connection.open_stream().await.unwrap();
+    sender.send(hello.encode()).await.unwrap();
+    assert!(!receiver.receive(HELLO_BYTES).await.unwrap().unwrap().is_empty());
+    endpoint.close().await;
+    while !ann.connected().is_empty() {
+        sleep(Duration::from_millis(20)).await;
+    }
+
+    assert!(ann.traffic().is_empty());
+    ann.shut_down().await;
+    let book = ann.home().records().get("addresses").unwrap().unwrap_or_default();
+    assert!(!book.windows(32).any(|bytes| bytes == puppet.0));
 }
