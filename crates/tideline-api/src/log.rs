@@ -37,7 +37,7 @@ struct LogLine {
 enum LogContent {
     Create { admins: Vec<String>, trustees: Vec<String>, quorum: u32 },
     Grant { who: String, role: Role },
-    Revoke { who: String, keep: Vec<String> },
+    Revoke { who: String, keep: BTreeSet<String> },
     Endorse { motion: String },
     Edit,
 }

@@ -1,5 +1,7 @@
 //! `log` is a scenario from which the naive model reaches the same verdicts.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -7,7 +9,7 @@ use serde_json::{Value, json};
 use tideline_lab::{laptop::Laptop, process::Sandbox};
 use tideline_model::{graph::Graph, rule, scenario::History};
 
-use crate::{colleague, founder};
+use crate::{colleague, founder, write_a_fork};
 
 /// Returns how many operations are excluded.
 fn assert_the_model_agrees(laptop: &Laptop) -> Result<usize> {
@@ -35,6 +37,27 @@ fn random_command(other: &Laptop, random: &mut impl Rng) -> String {
         4 => "contest d".into(),
         _ => "edit d notes --at 1 --delete 1 --insert ab".into(),
     }
+}
+
+#[test]
+fn every_peer_writes_the_same_line_for_an_operation() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut forks = Vec::new();
+    for nth in 0..3 {
+        let holder = Laptop::new(&sandbox, &format!("holder{nth}"))?;
+        write_a_fork(&dee, &ann, &holder, nth)?;
+        forks.push(holder);
+    }
+    forks.iter().try_for_each(|holder| ann.receive("d", holder))?;
+    forks.iter().rev().try_for_each(|holder| ben.receive("d", holder))?;
+    ann.run("revoke d Dee --yes")?;
+    ben.receive("d", &ann)?;
+    let [anns, bens] = [ann.run("log d")?, ben.run("log d")?];
+    assert_eq!(BTreeSet::from_iter(anns.lines()), BTreeSet::from_iter(bens.lines()));
+    Ok(())
 }
 
 #[test]

@@ -10,7 +10,9 @@ mod permissions;
 mod sharing;
 
 use anyhow::Result;
+use tideline_core::OpId;
 use tideline_lab::{demo, laptop::Laptop, process::Sandbox};
+use tideline_store::Home;
 
 /// Ann, offline, with a dossier `d` whose document `notes` says `The tide`.
 fn founder(sandbox: &Sandbox) -> Result<Laptop<'_>> {
@@ -31,6 +33,15 @@ fn colleague<'a>(
     host.run(&format!("grant d {} --role {role} --name {name}", guest.key))?;
     guest.receive("d", host)?;
     Ok(guest)
+}
+
+/// Has `author` lose their copy of `d`, write on that of `old`, and hand the result to `holder`.
+fn write_a_fork(author: &Laptop, old: &Laptop, holder: &Laptop, nth: usize) -> Result<()> {
+    let id: OpId = old.field("status d", "dossier")?.parse()?;
+    std::fs::remove_file(Home::open(author.home())?.log_path(&id.0))?;
+    author.receive("d", old)?;
+    author.run(&format!("edit d notes --at 0 --insert {nth}"))?;
+    holder.receive("d", author)
 }
 
 /// Runs a command that must fail with a cause and a hint, and returns those.
