@@ -2,11 +2,11 @@
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Act, Op, Preview, Refusal, Setting, rule::Standing};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Answer, Kind, Problem, Removal, Role, Service, Signed, consequences::Consequences, lookup,
@@ -57,6 +57,14 @@ pub enum Intention {
     Contest,
 }
 
+/// What the person agreed to, if they were asked.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Agreement {
+    /// The `outline` of the preview. If the act would now do something else, it is not signed.
+    shown: Option<String>,
+}
+
 /// A grant that is durable.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Granted {
@@ -90,15 +98,17 @@ pub(crate) async fn preview(
 
 /// Gives someone a role.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/grant",
+    params(("dossier" = String, Path), Agreement),
     request_body = Grant, responses((status = OK, body = Granted)))]
 pub(crate) async fn grant(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
     Json(request): Json<Grant>,
 ) -> Answer<Granted> {
     let ticket = service.peer.ticket(service.find(&dossier).await?).to_string();
     let carry_out = move |desk: &mut Desk| {
-        let (act, _) = Intention::Grant(request.clone()).plan(desk)?;
+        let act = Intention::Grant(request.clone()).agreed_act(desk, agreement)?;
         let view = desk.dossier().now();
         let who = lookup::person(&view, &request.who)?;
         let naming = request.name.map(|name| view.set(Setting::PersonName(who, name)));
@@ -115,16 +125,18 @@ pub(crate) async fn grant(
 
 /// Removes someone.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/revoke",
+    params(("dossier" = String, Path), Agreement),
     request_body = Revoke, responses((status = OK, body = Revoked)))]
 pub(crate) async fn revoke(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
     Json(request): Json<Revoke>,
 ) -> Answer<Revoked> {
     let carry_out = move |desk: &mut Desk| {
         // Their name may be among the work that is about to be excluded.
         let who = lookup::person(&desk.dossier().now(), &request.who)?;
-        let signed = Intention::Revoke(request).sign(desk)?;
+        let signed = Intention::Revoke(request).sign(desk, agreement)?;
         let removal = match desk.dossier().roster().standing(who) {
             Some(Standing::Removed(removal)) => removal.into(),
             Some(Standing::Member(_)) => Removal::Contestable,
@@ -137,23 +149,27 @@ pub(crate) async fn revoke(
 
 /// Confirms a removal, or adopts one that lapsed.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/confirm",
+    params(("dossier" = String, Path), Agreement),
     request_body = Subject, responses((status = OK, body = Signed)))]
 pub(crate) async fn confirm(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
     Json(request): Json<Subject>,
 ) -> Answer<Signed> {
-    service.with(&dossier, |desk| Intention::Confirm(request).sign(desk).map(Json)).await
+    service.with(&dossier, |desk| Intention::Confirm(request).sign(desk, agreement).map(Json)).await
 }
 
 /// Contests one's own removal.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/contest",
+    params(("dossier" = String, Path), Agreement),
     responses((status = OK, body = Signed)))]
 pub(crate) async fn contest(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
 ) -> Answer<Signed> {
-    service.with(&dossier, |desk| Intention::Contest.sign(desk).map(Json)).await
+    service.with(&dossier, |desk| Intention::Contest.sign(desk, agreement).map(Json)).await
 }
 
 impl Intention {
@@ -162,8 +178,18 @@ impl Intention {
         Ok(Consequences::of(&desk.dossier().now(), desk.me(), &act, &preview))
     }
 
-    fn sign(&self, desk: &mut Desk) -> Result<Signed, Problem> {
-        let (act, _) = self.plan(desk)?;
+    fn agreed_act(&self, desk: &mut Desk, agreement: Agreement) -> Result<Act, Problem> {
+        let (act, preview) = self.plan(desk)?;
+        let now = || Consequences::of(&desk.dossier().now(), desk.me(), &act, &preview).outline;
+        if agreement.shown.is_some_and(|shown| shown != now()) {
+            let cause = "the dossier has changed, and this would no longer do what you were shown";
+            return Err(Kind::Conflict.because(cause, "nothing was signed; ask again to see anew"));
+        }
+        Ok(act)
+    }
+
+    fn sign(&self, desk: &mut Desk, agreement: Agreement) -> Result<Signed, Problem> {
+        let act = self.agreed_act(desk, agreement)?;
         let first = desk.dossier().graph().end();
         desk.sign(|author| author.act(&act))?;
         Ok(desk.signed(first))

@@ -22,6 +22,10 @@ pub struct Consequences {
     pub restored: Vec<Work>,
     /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
     pub revoked: Vec<LastSeen>,
+    /// Stands for whose standing and whose work would change. Given as `shown` with the act, it
+    /// keeps anything else from being signed. It leaves out how much work, or a vandal could put
+    /// off their removal by typing.
+    pub outline: String,
 }
 
 /// Someone's standing before and after.
@@ -75,13 +79,19 @@ impl Consequences {
             Deed::Revoke(who, _) if *who != me => Some(last_seen(view, *who)),
             _ => None,
         });
-        Self {
-            people: BTreeSet::from_iter(named.chain(changed)).into_iter().map(change).collect(),
-            excluded: by_author(view, &preview.excluded),
-            restored: by_author(view, &preview.restored),
-            revoked: revoked.collect(),
-        }
+        let people =
+            Vec::from_iter(BTreeSet::from_iter(named.chain(changed)).into_iter().map(change));
+        let [excluded, restored] =
+            [&preview.excluded, &preview.restored].map(|it| by_author(view, it));
+        let outline = outline(&people, [&excluded, &restored]);
+        Self { people, excluded, restored, revoked: revoked.collect(), outline }
     }
+}
+
+fn outline(people: &[Change], works: [&[Work]; 2]) -> String {
+    let standings = Vec::from_iter(people.iter().map(|it| (&it.person.key, &it.after)));
+    let authors = works.map(|works| Vec::from_iter(works.iter().map(|it| &it.author.key)));
+    blake3::hash(serde_json::json!([standings, authors]).to_string().as_bytes()).to_string()
 }
 
 fn subject(view: &View, deed: &Deed) -> Option<Key> {

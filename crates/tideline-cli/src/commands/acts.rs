@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde_json::json;
 use tideline_api::{
     self as api, Change, Consequences, Dismissal, Granted, Intention, Kind, LastSeen, Members,
-    Naming, People, Problem, Profile, Removal, Revoked, Signed, Standing, Work, count,
+    Naming, People, Problem, Profile, Prospect, Removal, Revoked, Signed, Standing,
+    Work, count,
 };
 
 use super::{Context, Outcome};
@@ -39,20 +40,22 @@ impl Context {
     }
 
     pub async fn name(&self, dossier: &str, who: String, name: String) -> Outcome {
-        self.sign(dossier, "name", &Naming { who, name }).await
+        self.sign(&within(dossier, "name"), &Naming { who, name }).await
     }
 
     pub async fn grant(&mut self, Grant { dossier, key, role, name, consent }: Grant) -> Outcome {
-        let request = api::Grant { who: key, role: role.into(), name };
+        let (request, mut verb) =
+            (api::Grant { who: key, role: role.into(), name }, "grant".into());
         if !self.console.json {
             let consequences = self.preview(&dossier, &Intention::Grant(request.clone())).await?;
             self.console.say(describe(&consequences))?;
             // Only a demotion takes anything away.
             if !consequences.revoked.is_empty() && self.console.is_attended() {
                 self.ask_to_sign(consent).await?;
+                verb = as_shown("grant", &consequences, consent);
             }
         }
-        let granted = self.client.post(&within(&dossier, "grant"), &request).await?;
+        let granted: Granted = self.client.post(&within(&dossier, &verb), &request).await?;
         self.console.report(&granted, |Granted { signed, ticket }| {
             let advice = "If they are new, they can run this while your `tideline up` is running:";
             vec![format!("{} {advice}", saved(signed)), format!("  tideline join {ticket}")]
@@ -65,8 +68,9 @@ impl Context {
             return self.revoke_everywhere(everywhere.unwrap_or_default(), consent).await;
         };
         let request = api::Revoke { who, since };
-        self.agree_to(&dossier, Intention::Revoke(request.clone()), consent).await?;
-        let revoked = self.client.post(&within(&dossier, "revoke"), &request).await?;
+        let act = Intention::Revoke(request.clone());
+        let path = self.agree_to(&dossier, "revoke", act, consent).await?;
+        let revoked = self.client.post(&path, &request).await?;
         self.console.report(&revoked, |revoked| vec![removed(revoked)])
     }
 
@@ -83,8 +87,10 @@ impl Context {
         self.ask_to_sign(consent).await?;
         let request = api::Revoke { who: key, since: None };
         let (mut done, mut failures) = (std::collections::BTreeMap::new(), Vec::new());
-        for dossier in dossiers.into_iter().map(|it| it.dossier) {
-            match self.client.post::<Revoked>(&within(&dossier.id, "revoke"), &request).await {
+        for Prospect { dossier, consequences, .. } in dossiers {
+            let shown = consequences.filter(|_| !self.console.json);
+            let verb = shown.map_or("revoke".into(), |shown| as_shown("revoke", &shown, consent));
+            match self.client.post::<Revoked>(&within(&dossier.id, &verb), &request).await {
                 Ok(revoked) => {
                     self.console.say([format!("{dossier}: {}", removed(&revoked))])?;
                     done.insert(dossier.id, revoked);
@@ -100,16 +106,26 @@ impl Context {
         Err(Kind::Conflict.because(cause, "ask an admin of each to remove them"))
     }
 
-    /// Shows what an act would change, and fails unless the user agrees.
-    pub async fn agree_to(&mut self, dossier: &str, act: Intention, consent: Consent) -> Outcome {
-        if !self.console.json {
-            self.console.say(describe(&self.preview(dossier, &act).await?))?;
+    /// Shows what an act would change, and fails unless the user agrees. Returns the path that signs
+    /// what they agreed to.
+    pub async fn agree_to(
+        &mut self,
+        dossier: &str,
+        verb: &str,
+        act: Intention,
+        consent: Consent,
+    ) -> Result<String, Problem> {
+        if self.console.json {
+            return Ok(within(dossier, verb));
         }
-        self.ask_to_sign(consent).await
+        let consequences = self.preview(dossier, &act).await?;
+        self.console.say(describe(&consequences))?;
+        self.ask_to_sign(consent).await?;
+        Ok(within(dossier, &as_shown(verb, &consequences, consent)))
     }
 
-    pub async fn sign(&self, dossier: &str, verb: &str, request: &impl Serialize) -> Outcome {
-        let signed = self.client.post(&within(dossier, verb), request).await?;
+    pub async fn sign(&self, path: &str, request: &impl Serialize) -> Outcome {
+        let signed = self.client.post(path, request).await?;
         self.console.report(&signed, |signed| vec![saved(signed)])
     }
 
@@ -127,6 +143,11 @@ impl Context {
     }
 }
 
+/// A verb that signs only what was shown, unless the user agreed beforehand to whatever it does.
+fn as_shown(verb: &str, shown: &Consequences, consent: Consent) -> String {
+    if consent.yes { verb.into() } else { format!("{verb}?shown={}", shown.outline) }
+}
+
 fn saved(signed: &Signed) -> String {
     format!("Signed and saved as {:.12}.", signed.op)
 }
@@ -136,7 +157,7 @@ fn removed(Revoked { signed, removal }: &Revoked) -> String {
 }
 
 fn describe(consequences: &Consequences) -> Vec<String> {
-    let Consequences { people, excluded, restored, revoked } = consequences;
+    let Consequences { people, excluded, restored, revoked, .. } = consequences;
     let mut lines = Vec::from_iter(people.iter().map(change));
     lines.extend(excluded.iter().map(|it| work(it, "will be excluded")));
     lines.extend(restored.iter().map(|it| work(it, "will count again")));

@@ -61,12 +61,13 @@ impl Context {
             Request::Revoke(revoke) => self.revoke(revoke).await,
             Request::Confirm { dossier, who, consent } => {
                 let request = Subject { who };
-                self.agree_to(&dossier, Intention::Confirm(request.clone()), consent).await?;
-                self.sign(&dossier, "confirm", &request).await
+                let act = Intention::Confirm(request.clone());
+                let path = self.agree_to(&dossier, "confirm", act, consent).await?;
+                self.sign(&path, &request).await
             }
             Request::Contest { dossier, consent } => {
-                self.agree_to(&dossier, Intention::Contest, consent).await?;
-                self.sign(&dossier, "contest", &()).await
+                let path = self.agree_to(&dossier, "contest", Intention::Contest, consent).await?;
+                self.sign(&path, &()).await
             }
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,

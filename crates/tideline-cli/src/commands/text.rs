@@ -26,7 +26,7 @@ impl Context {
     pub async fn edit(&self, Edit { dossier, document, at, delete, insert }: Edit) -> Outcome {
         let request =
             api::Edit { document, at, from: None, delete, insert: insert.unwrap_or_default() };
-        self.sign(&dossier, "edit", &request).await
+        self.sign(&within(&dossier, "edit"), &request).await
     }
 
     pub async fn cat(&self, dossier: &str, document: &str) -> Outcome {

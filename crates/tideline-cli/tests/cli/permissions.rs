@@ -222,3 +222,33 @@ fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()
     assert!(concerns(&dee)?.is_empty());
     Ok(())
 }
+
+#[test]
+fn nothing_is_signed_that_would_change_other_things_than_were_shown() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let since = ben.field("edit d notes --at 0 --insert No", "op")?;
+    ann.receive("d", &ben)?;
+    ann.up()?;
+    let (api, request) = (ann.process()?.api(), json!({ "who": "Ben", "since": since }));
+    let preview = || {
+        let shown: Value = api.post("/dossiers/d/preview", &json!({ "revoke": request }))?;
+        anyhow::Ok(shown["outline"].as_str().unwrap_or_default().to_owned())
+    };
+    let sign =
+        |outline| api.post::<Value>(&format!("/dossiers/d/revoke?shown={outline}"), &request);
+
+    let before_dee = preview()?;
+    let dee = colleague(&sandbox, &ben, "Dee", "editor")?;
+    ann.receive("d", &ben)?;
+    assert!(sign(before_dee).is_err());
+    assert_eq!(ann.json("members d")?["members"][&dee.key], "editor");
+
+    // A vandal cannot put off their removal by typing on.
+    let with_dee = preview()?;
+    ben.run("edit d notes --at 0 --insert No")?;
+    ann.receive("d", &ben)?;
+    assert_eq!(sign(with_dee)?["removal"], "final");
+    Ok(())
+}
