@@ -41,7 +41,7 @@ pub use documents::{Character, Document, Edit, Import, Imported};
 pub use dossiers::{Created, Identity, NewDossier, Summary};
 pub use excluded::{Excluded, Passage, Restore, Restored};
 pub use guard::Access;
-pub use network::{Contact, Contacts, Invitation, Progress, SyncWith, Synced};
+pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
 pub use people::{Members, Naming, People, Profile};
 pub use problem::{Kind, Problem};
 pub use server::{Server, router};

@@ -43,6 +43,13 @@ pub struct Synced {
     pub rounds: u32,
 }
 
+/// What came of asking the members at hand for their work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Refreshed {
+    /// The keys of those with whom a sync finished in time.
+    pub synced_with: Vec<String>,
+}
+
 /// How far the joins and syncs that are being waited for have got, in operations.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
@@ -208,6 +215,18 @@ pub(crate) async fn sync(
         digest = Some(service.peer.with(id, |open| open.dossier().now().digest()).await?);
     }
     Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds }))
+}
+
+/// Syncs with the members at hand, for two seconds at most, as is wise before removing someone. A
+/// peer that is offline, or dials only when told to, answers at once.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/refresh",
+    responses((status = OK, body = Refreshed)))]
+pub(crate) async fn refresh(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Refreshed> {
+    let synced = service.peer.refresh(service.find(&dossier).await?).await;
+    Ok(Json(Refreshed { synced_with: synced.iter().map(Key::to_string).collect() }))
 }
 
 impl SyncWith {

@@ -71,6 +71,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(network::ticket))
         .routes(routes!(network::join))
         .routes(routes!(network::sync))
+        .routes(routes!(network::refresh))
         .routes(routes!(network::progress))
         .routes(routes!(network::contacts, network::steer))
         .routes(routes!(metrics::metrics))

@@ -29,7 +29,9 @@ pub const CROSSING: Duration = Duration::from_secs(1);
 pub const CONNECTIONS_PER_PEER: usize = 2;
 /// How long a sync that the user asked for may go with no progress.
 pub const STALL: Duration = Duration::from_secs(60);
-/// How many streams it may try.
+/// How long a removal waits for the members at hand to bring their work.
+pub const REFRESH: Duration = Duration::from_secs(2);
+/// How many streams a sync may try.
 pub const SYNC_ATTEMPTS: u32 = 6;
 /// How much longer it waits before each.
 pub const SYNC_RETRY: Duration = Duration::from_millis(20);

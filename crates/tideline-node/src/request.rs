@@ -77,6 +77,35 @@ impl Peer {
         Err(failure.unwrap_or(Error::NotShared))
     }
 
+    /// Syncs briefly with the members who are connected, or being dialled and not known to be away,
+    /// and returns those with whom that finished. A peer that does not roam asks nobody.
+    pub async fn refresh(&self, id: OpId) -> Vec<Key> {
+        let (mut syncs, mut synced) = (JoinSet::new(), Vec::new());
+        for key in self.members_at_hand(id) {
+            let peer = self.clone();
+            syncs.spawn(async move { peer.sync(id, key, &[], |_| {}).await.map(|_| key) });
+        }
+        let finish = async {
+            while let Some(outcome) = syncs.join_next().await {
+                synced.extend(outcome.ok().and_then(Result::ok));
+            }
+        };
+        _ = timeout(limits::REFRESH, finish).await;
+        synced
+    }
+
+    fn members_at_hand(&self, id: OpId) -> Vec<Key> {
+        let state = self.state();
+        let Some(summary) = state.summary(id).filter(|_| !state.is_manual) else {
+            return Vec::new();
+        };
+        let at_hand = state.contacts.iter().filter(|(_, contact)| {
+            !contact.connections.is_empty()
+                || (contact.dialling_since.is_some() && contact.failures.is_none())
+        });
+        at_hand.map(|(&key, _)| key).filter(|&key| summary.is_member(key)).collect()
+    }
+
     /// A ticket to a dossier, naming this peer and members that it is connected to.
     pub fn ticket(&self, id: OpId) -> Ticket {
         let mut peers = vec![(self.key(), self.addresses())];

@@ -223,3 +223,20 @@ async fn keys_that_an_admin_mints_in_secret_leave_nothing_behind() {
     let book = ann.home().records().get("addresses").unwrap().unwrap_or_default();
     assert!(!book.windows(32).any(|bytes| bytes == puppet.0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_roaming_peer_fetches_the_work_at_hand_before_a_removal() {
+    let (_homes, id, laptops) = newsroom(2, false).await;
+    let [ann, dee] = &laptops[..] else { unreachable!() };
+    assert!(ann.peer.refresh(id).await.is_empty());
+    ann.peer.set_roaming(true);
+    dee.append(id, " late").await;
+    // On a busy machine an attempt may run out of time, and then claims nothing.
+    let refreshed = async {
+        while ann.peer.refresh(id).await != [dee.peer.key()] {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE, refreshed).await.unwrap();
+    assert_eq!(ann.text(id).await, "start late");
+}

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 use tideline_api::{
     self as api, Change, Consequences, Dismissal, Granted, Intention, Kind, LastSeen, Members,
-    Naming, People, Problem, Profile, Prospect, Removal, Revoked, Signed, Standing,
+    Naming, People, Problem, Profile, Prospect, Refreshed, Removal, Revoked, Signed, Standing,
     Work, count,
 };
 
@@ -68,6 +68,7 @@ impl Context {
             return self.revoke_everywhere(everywhere.unwrap_or_default(), consent).await;
         };
         let request = api::Revoke { who, since };
+        self.refresh(&dossier).await?;
         let act = Intention::Revoke(request.clone());
         let path = self.agree_to(&dossier, "revoke", act, consent).await?;
         let revoked = self.client.post(&path, &request).await?;
@@ -90,6 +91,7 @@ impl Context {
         for Prospect { dossier, consequences, .. } in dossiers {
             let shown = consequences.filter(|_| !self.console.json);
             let verb = shown.map_or("revoke".into(), |shown| as_shown("revoke", &shown, consent));
+            self.refresh(&dossier.id).await?;
             match self.client.post::<Revoked>(&within(&dossier.id, &verb), &request).await {
                 Ok(revoked) => {
                     self.console.say([format!("{dossier}: {}", removed(&revoked))])?;
@@ -104,6 +106,11 @@ impl Context {
         }
         let cause = format!("they are still a member of {}", failures.join("; "));
         Err(Kind::Conflict.because(cause, "ask an admin of each to remove them"))
+    }
+
+    /// Work that has not arrived is about to be excluded, so whoever is at hand is asked for theirs.
+    async fn refresh(&self, dossier: &str) -> Outcome {
+        self.client.post::<Refreshed>(&within(dossier, "refresh"), &()).await.map(drop)
     }
 
     /// Shows what an act would change, and fails unless the user agrees. Returns the path that signs
