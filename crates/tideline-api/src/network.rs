@@ -15,7 +15,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
-use tideline_node::{Network, Ticket};
+use tideline_node::{Error, Network, Ticket};
 use utoipa::ToSchema;
 
 use crate::{Answer, Created, Kind, Problem, Service, lookup, status::Detail};
@@ -188,10 +188,20 @@ pub(crate) async fn join(
 ) -> Answer<Created> {
     let hint = "copy the whole of it, or ask a member to run `tideline ticket`";
     let ticket: Ticket = invitation.ticket.parse().map_err(|it| Kind::Invalid.because(it, hint))?;
-    let addresses = Vec::from_iter(ticket.peers.iter().flat_map(|(_, at)| at.iter().copied()));
-    service.reach_for(&addresses).await?;
-    let dossier = service.peer.join(&ticket, service.activity.observer()).await?;
-    Ok(Json(Created { dossier: dossier.to_string() }))
+    service.reach_for(&ticket.addresses()).await?;
+    match service.peer.join(&ticket, service.activity.observer()).await {
+        Err(Error::Dial(_)) if ticket.addresses().is_empty() => Err(leads_nowhere(&ticket)),
+        joined => Ok(Json(Created { dossier: joined?.to_string() })),
+    }
+}
+
+fn leads_nowhere(ticket: &Ticket) -> Problem {
+    let hint = format!(
+        "have them start `tideline up` and send what `tideline ticket` then prints; or, given their \
+         address, run `tideline sync {} --with KEY@IP:PORT`",
+        ticket.dossier
+    );
+    Kind::Unreachable.because("the ticket has no address, as its maker had never been online", hint)
 }
 
 /// Syncs with one peer, and answers once both are done. Given the whole id of a dossier that is not

@@ -54,6 +54,13 @@ impl Console {
         _ = writeln!(io::stderr(), "{}", json.unwrap_or_else(|| harmless(&plain())));
     }
 
+    /// Tells a person something beside the result.
+    pub fn warn(self, warning: &str) {
+        if !self.json {
+            _ = writeln!(io::stderr(), "note: {warning}");
+        }
+    }
+
     /// Whether there is someone to ask.
     pub fn is_attended(self) -> bool {
         !self.json && io::stdin().is_terminal()

@@ -30,6 +30,11 @@ impl Ticket {
     /// The most peers that a ticket lists.
     pub const PEERS: usize = 3;
 
+    /// Where its peers were last seen. There is no address for one that has never been online.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.peers.iter().flat_map(|(_, addresses)| addresses).copied().collect()
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut from = Reader::new(bytes);
         let dossier = OpId::decode(&mut from)?;

@@ -56,6 +56,7 @@ impl Context {
             }
         }
         let granted: Granted = self.client.post(&within(&dossier, &verb), &request).await?;
+        self.explain_ticket(&granted.ticket);
         self.console.report(&granted, |Granted { signed, ticket }| {
             let advice = "If they are new, they can run this while your `tideline up` is running:";
             vec![format!("{} {advice}", saved(signed)), format!("  tideline join {ticket}")]

@@ -4,6 +4,7 @@ use serde_json::json;
 use tideline_api::{
     Created, Identity, Invitation, NewDossier, People, Summary, SyncWith, Synced, count,
 };
+use tideline_node::Ticket;
 
 use super::{Context, Outcome};
 use crate::{arguments::New, client::within, console::table};
@@ -45,7 +46,18 @@ impl Context {
 
     pub async fn ticket(&self, dossier: &str) -> Outcome {
         let invitation: Invitation = self.client.get(&within(dossier, "ticket")).await?;
+        self.explain_ticket(&invitation.ticket);
         self.console.report(&invitation, |invitation| vec![invitation.ticket.clone()])
+    }
+
+    pub fn explain_ticket(&self, ticket: &str) {
+        if ticket.parse::<Ticket>().is_ok_and(|ticket| ticket.addresses().is_empty()) {
+            self.console.warn(
+                "this ticket has no address, so it works only where both of you run `tideline up` \
+                 on one local network or relay. For one that has, start `tideline up` and run \
+                 `tideline ticket`.",
+            );
+        }
     }
 
     pub async fn join(&self, ticket: String) -> Outcome {

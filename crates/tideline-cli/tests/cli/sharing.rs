@@ -71,3 +71,18 @@ fn a_removed_peer_learns_why_and_reads_nothing_new() -> Result<()> {
     assert!(ann.run("excluded d")?.contains("[+ turns+]"));
     Ok(())
 }
+
+#[test]
+fn a_ticket_from_a_peer_that_was_never_up_says_what_to_do_instead() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, mut dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let granted = ann.command(&format!("grant d {} --role editor", dee.key))?.output()?;
+    assert!(String::from_utf8(granted.stderr)?.contains("this ticket has no address"));
+    let (ticket, id) = (ann.field("ticket d", "ticket")?, ann.field("status d", "dossier")?);
+    ann.up()?;
+    dee.up()?;
+    assert!(refusal(&dee, &format!("join {ticket}"))?.contains(&format!("tideline sync {id}")));
+    dee.sync(&id, &ann)?;
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    Ok(())
+}
