@@ -1,10 +1,11 @@
 //! Admission under attack. Run with `--nocapture` for the figures in `journal/admission.md`.
 
 use anyhow::{Context, Result};
-use tideline_core::{Deed, Log, Role};
+use tideline_core::{Deed, Log, Op, Role};
 use tideline_sim::{
     Link,
     attack::{Attack, Base, is_marked},
+    fleet::Fleet,
 };
 use tideline_sync::{Decline, Millis, Opening};
 
@@ -32,6 +33,7 @@ fn besieged() -> Result<Office> {
 /// at most twice the round trip that they would alone.
 fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
     let mut office = besieged()?;
+    let old_branches = office.peer("ann").dossier().graph().branches().len();
     let (weight, disk) = (office.weight("ann"), office.peer("ann").replica.disk().size_bytes());
     office.attack(by, &office.copy("ann"), &["ann"], attack.clone(), MILLION)?;
     office.fleet.run(span)?;
@@ -40,10 +42,7 @@ fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
     let (branches, held) =
         (office.peer("ann").dossier().graph().branches().len(), office.peer("ann").replica.held());
 
-    // What Ann has accepted must reach Bob too, which is no part of the catch-up that is timed.
-    office.connect("bob", "ann")?;
-    println!("passed on in {:?} ms", office.converge(&["ann", "bob"], 10_000)?);
-    office.fleet.disconnect(key("bob"), key("ann"));
+    catch_up_while_the_flood_is_passed_on(&mut office)?;
     office.type_keys("bob", 'b', 20_000)?;
     office.remove("ann", "cy")?;
     office.connect("bob", "ann")?;
@@ -54,9 +53,24 @@ fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
         "{by} {attack:?}: weight {grown}, disk {stored}, {branches} branches, {held} held, caught up in {took} ms; {tally:?}"
     );
     assert!(took <= 2 * ROUND_TRIP, "{took} ms");
-    // Each branch has a signature on disk besides.
-    assert!(stored as u64 <= grown + 128 * branches as u64);
+    // Each new branch has a signature on disk besides.
+    assert!(stored as u64 <= grown + 128 * (branches - old_branches) as u64);
     Ok((office, grown))
+}
+
+/// What Ann has accepted must reach Bob too, and must not hold up the work that he brings.
+fn catch_up_while_the_flood_is_passed_on(office: &mut Office) -> Result<()> {
+    office.type_keys("bob", 'b', 20_000)?;
+    let graph = office.peer("bob").dossier().graph();
+    let last = graph.name(Op(graph.end().0 - 1));
+    office.connect("ann", "bob")?;
+    let has_arrived =
+        |fleet: &Fleet| fleet.laptops()[&key("ann")].dossier().graph().locate(&last).is_some();
+    office.fleet.run_until(2 * ROUND_TRIP, has_arrived)?.context("honest work was held up")?;
+    let took = office.converge(&["ann", "bob"], 10_000)?.context("the flood was not passed on")?;
+    println!("passed on in {took} ms more");
+    office.fleet.disconnect(key("bob"), key("ann"));
+    Ok(())
 }
 
 #[test]

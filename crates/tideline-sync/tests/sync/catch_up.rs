@@ -1,7 +1,7 @@
 //! Reconciliation and spreading among honest members.
 
 use anyhow::{Context, Result};
-use tideline_core::{Pack, Role};
+use tideline_core::{Op, Pack, Role};
 use tideline_sim::{Link, laptop::Home};
 use tideline_sync::{Event, Hello, Incoming, Message, Opening};
 
@@ -76,6 +76,22 @@ fn offline_work_sent_to_a_peer_who_lacks_its_past_costs_no_further_request() -> 
     let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
     assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
     assert_eq!((office.progress("ann", "bob").rounds, office.peer("ann").replica.held()), (1, 0));
+    Ok(())
+}
+
+#[test]
+fn a_wrong_guess_about_what_is_shared_costs_bytes_and_no_further_request() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    let shared = office.peer("bob").dossier().graph().end().0;
+    office.fleet.laptop(key("ann"))?.replica.recall_shared(Op(0));
+    office.type_keys("ann", 'a', 1000)?;
+    office.type_keys("bob", 'b', 700)?;
+    office.connect("ann", "bob")?;
+    let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+    assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
+    office.fleet.run(5000)?;
+    let bobs = office.progress("bob", "ann");
+    assert_eq!((bobs.rounds, bobs.received, bobs.duplicates), (1, 1000, shared.into()));
     Ok(())
 }
 
@@ -159,6 +175,24 @@ fn live_edits_reach_everyone_exactly_once() -> Result<()> {
         let sessions = Vec::from_iter(replica.peers().filter_map(|peer| replica.progress(peer)));
         assert_eq!(sessions.iter().map(|progress| progress.duplicates).sum::<u64>(), 0);
         assert!(sessions.iter().all(|progress| progress.is_in_sync));
+    }
+    Ok(())
+}
+
+#[test]
+fn live_edits_with_no_pause_between_them_reach_everyone_at_most_twice() -> Result<()> {
+    let mut office = ring()?;
+    let authors = SIX.repeat(5);
+    for name in &authors {
+        office.write(name, "x")?;
+        let took = office.converge(&SIX, 2000)?.context("the edit did not spread")?;
+        assert!(took <= 2 * ROUND_TRIP + 5, "{took} ms");
+    }
+    office.fleet.run(5000)?;
+    for replica in office.fleet.laptops().values().map(|laptop| &laptop.replica) {
+        let sessions = replica.peers().filter_map(|peer| replica.progress(peer));
+        let duplicates: u64 = sessions.map(|progress| progress.duplicates).sum();
+        assert!(duplicates <= authors.len() as u64, "{duplicates}");
     }
     Ok(())
 }
@@ -272,7 +306,9 @@ fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_
             _ => 0,
         };
         let sent: usize = record.borrow().iter().map(operations).sum();
-        assert!(loses_source || sent < 401_000, "{sent} operations were sent (dials: {dials})");
+        let most = if loses_source { 801_000 } else { 401_000 };
+        assert!(sent < most, "{sent} operations were sent (dials: {dials})");
+        assert!(office.agree(&["bob", "cy", "dee"]));
     }
     Ok(())
 }
