@@ -33,3 +33,8 @@ fn a_write_that_failed_yet_lasted_costs_at_most_one_more_allowance() -> Result<(
 fn members_converge_though_the_removed_believe_everyone_removed() -> Result<()> {
     run(55_074).map(drop)
 }
+
+#[test]
+fn seed_7914() -> Result<()> {
+    run(7914).map(drop)
+}

@@ -52,7 +52,7 @@ impl Story {
                     (Health::Sound, "mends the disk"),
                 ][roll - 13];
                 disk.set_health(health);
-                self.doubtful_writes += usize::from(health == Health::Doubtful);
+                self.doubtful_writes.extend((health == Health::Doubtful).then_some(who));
                 what
             }
         };

@@ -73,8 +73,8 @@ struct Story {
     acknowledged: BTreeSet<OpId>,
     /// Whether a laptop with part of a copy ever took the outcast for a member.
     was_outcast_welcome: Rc<Cell<bool>>,
-    /// How many writes may have been stored without their replica's knowing.
-    doubtful_writes: usize,
+    /// Whose it was, for each write that may have been stored without its replica's knowing.
+    doubtful_writes: Vec<&'static str>,
 }
 
 impl Story {
@@ -126,7 +126,7 @@ impl Story {
             backups,
             dawn,
             acknowledged: BTreeSet::new(),
-            doubtful_writes: 0,
+            doubtful_writes: Vec::new(),
             was_outcast_welcome,
         })
     }

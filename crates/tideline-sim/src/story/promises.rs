@@ -140,14 +140,14 @@ impl Story {
 
     fn check_hostile_work(&self, all: &Dossier) -> Result<()> {
         let (graph, ledger, view) = (all.graph(), all.graph().ledger(), all.now());
+        let is_honest = |who| HONEST.iter().any(|name| self.key(name) == who);
         for op in operations(graph) {
             let author = graph.author(op);
-            let is_honest = HONEST.iter().any(|name| self.key(name) == author);
             let is_attack = matches!(graph.piece(op).edit(), Some(Edit::Insert { text, .. }) if is_marked(&text));
-            ensure!(!(is_honest && is_attack), "a forgery was applied");
+            ensure!(!(is_honest(author) && is_attack), "a forgery was applied");
             ensure!(author != self.key("zed"), "a stranger's operation was stored");
             let is_adopted = || {
-                ledger.entries().any(|entry| {
+                ledger.entries().filter(|&entry| is_honest(ledger.get(entry).author)).any(|entry| {
                     ledger.motion(entry).is_some_and(|motion| graph.op_of(motion) == op)
                 })
             };
@@ -159,13 +159,16 @@ impl Story {
         Ok(())
     }
 
-    /// A member's forks are bounded too, but not by the allowance.
+    /// One allowance, and one more for each write of this laptop's that failed yet may have lasted.
+    /// A laptop that took the outcast for a member may have kept a member's flood, which is smaller
+    /// than an allowance, and passed that on.
     fn check_storage(&self, name: &str) -> Result<()> {
         let graph = self.fleet.laptops()[&self.key(name)].dossier().graph();
         let forks = graph.branches_of(self.key("outcast"), Log::Edits).len();
+        let doubtful = self.doubtful_writes.iter().filter(|&&who| who == name).count();
+        let welcomed = if self.was_outcast_welcome.get() { HONEST.len() } else { 0 };
         ensure!(
-            forks <= limits::ALLOWANCE_BRANCHES * (1 + self.doubtful_writes)
-                || self.was_outcast_welcome.get(),
+            forks <= limits::ALLOWANCE_BRANCHES * (1 + doubtful + welcomed),
             "{name} keeps {forks} of the outcast's forks"
         );
         Ok(())
