@@ -35,6 +35,6 @@ fn members_converge_though_the_removed_believe_everyone_removed() -> Result<()> 
 }
 
 #[test]
-fn seed_7914() -> Result<()> {
+fn a_signature_that_was_wrongly_left_out_is_sent_in_the_end() -> Result<()> {
     run(7914).map(drop)
 }

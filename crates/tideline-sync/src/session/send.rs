@@ -127,7 +127,10 @@ impl Session {
         } else {
             graph.add_provable_history(&mut want, tips);
         }
-        Some((graph.next_lean_pack(held, &want, &self.epoch.knowledge.signed)?, spare))
+        // What a pack lacked may have been a signature that the peer was wrongly thought to have.
+        let knowledge = &self.epoch.knowledge;
+        let signed = if knowledge.is_careful { &Cut::default() } else { &knowledge.signed };
+        Some((graph.next_lean_pack(held, &want, signed)?, spare))
     }
 
     /// Tells a member what we have gained. For its sender that is the receipt, and for the others an

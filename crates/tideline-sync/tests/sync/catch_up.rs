@@ -161,6 +161,26 @@ fn a_revocation_travels_without_the_signatures_that_its_receiver_has() -> Result
 }
 
 #[test]
+fn a_revocation_reaches_a_peer_that_holds_its_past_without_the_signature() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee", "eve"])?;
+    office.write("bob", "seen")?;
+    let backup = office.peer("bob").home();
+    office.sync("bob", "ann")?;
+    office.write("bob", " lost")?;
+    office.sync("cy", "bob")?;
+    office.sync("dee", "bob")?;
+    office.remove("ann", "eve")?;
+    // To Ann, Cy's tip is then on a fork, and so seems to vouch for the edit at which it forks.
+    office.start("bob", backup);
+    office.write("bob", " again")?;
+    office.sync("bob", "ann")?;
+    office.sync("dee", "ann")?;
+    office.sync("cy", "ann")?;
+    assert!(office.agree(&["ann", "cy"]));
+    Ok(())
+}
+
+#[test]
 fn live_edits_reach_everyone_exactly_once() -> Result<()> {
     let mut office = ring()?;
     for name in SIX.repeat(5) {
