@@ -99,7 +99,18 @@ impl Home {
         for name in [RECORDS, DOSSIERS] {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }
-        Ok(LockedHome { home: self.clone(), lock: Arc::new(lock) })
+        Ok(LockedHome { home: self.clone(), lock: Arc::new(Lock(lock)) })
+    }
+}
+
+/// A locked file. Closing it would not be enough to unlock it: a child that another thread is
+/// starting shares it for a moment.
+#[derive(Debug)]
+pub(crate) struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
     }
 }
 
@@ -107,7 +118,7 @@ impl Home {
 #[derive(Clone, Debug)]
 pub struct LockedHome {
     home: Home,
-    lock: Arc<File>,
+    lock: Arc<Lock>,
 }
 
 impl LockedHome {

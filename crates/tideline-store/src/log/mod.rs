@@ -6,7 +6,6 @@ mod salvage;
 mod stream;
 mod wal;
 
-use std::fs::File;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,6 +15,7 @@ use self::piece::Header;
 use self::salvage::Salvage;
 use crate::DossierId;
 use crate::error::{At, Damage, Error};
+use crate::home::Lock;
 
 /// The most that a block's `pack` and `ids` may hold together.
 pub const MAX_BLOCK_BYTES: usize = 256 << 20;
@@ -44,11 +44,11 @@ pub struct Log {
     checked: Vec<Header>,
     /// What the next load will report.
     damage: Option<Damage>,
-    _home_lock: Arc<File>,
+    _home_lock: Arc<Lock>,
 }
 
 impl Log {
-    pub(crate) fn open(path: PathBuf, dossier: DossierId, lock: Arc<File>) -> Result<Self, Error> {
+    pub(crate) fn open(path: PathBuf, dossier: DossierId, lock: Arc<Lock>) -> Result<Self, Error> {
         let checked = Vec::new();
         let mut log =
             Self { path, dossier, database: None, checked, damage: None, _home_lock: lock };

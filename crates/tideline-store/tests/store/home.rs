@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -77,6 +78,17 @@ fn a_home_is_in_use_until_its_holder_dies_and_its_key_is_readable_meanwhile() {
     let waiter = thread::spawn(move || home.lock(Duration::from_secs(30)));
     holder.kill();
     waiter.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_home_is_free_at_once_though_its_holder_is_starting_other_programs() {
+    let root = tempdir().unwrap();
+    let home = Home::open(root.path()).unwrap();
+    let starter = thread::spawn(|| (0..200).all(|_| Command::new("true").status().is_ok()));
+    while !starter.is_finished() {
+        home.lock(Duration::ZERO).unwrap();
+    }
+    assert!(starter.join().unwrap());
 }
 
 #[test]
