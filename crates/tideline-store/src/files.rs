@@ -86,7 +86,7 @@ pub(crate) fn read_checked(path: &Path, label: &str) -> Result<Option<Vec<u8>>, 
     Ok(intact.map(|(value, _)| value.to_vec()))
 }
 
-fn checksum(label: &str, value: &[u8]) -> blake3::Hash {
+pub(crate) fn checksum(label: &str, value: &[u8]) -> blake3::Hash {
     blake3::keyed_hash(blake3::hash(label.as_bytes()).as_bytes(), value)
 }
 

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, thread::sleep, time::Duration};
 
 use anyhow::Result;
-use rand::{Rng, seq::SliceRandom};
+use rand::Rng;
 use tideline_emulator::{Host, Network};
 use tideline_faults::{Disk, copy_home, flip_bytes};
 
@@ -108,14 +108,10 @@ impl<'a> Victim<'a> {
             Fault::OldDisk => self.disk.restore(&self.beside("backup"))?,
             Fault::EmptyDisk => self.disk.restore(&self.beside("blank"))?,
             Fault::FlippedBytes => {
-                // One copy of the key is always harmed and the other never: with both gone, the
-                // person is gone, and nothing is promised.
-                let mut keys = ["key", "key.copy"].map(|name| self.laptop.home.join(name));
-                keys.shuffle(dice);
-                let spared = fs::read(&keys[0])?;
                 flip_bytes(&self.laptop.home, FLIPPED_BYTES, dice)?;
-                flip_bytes(&keys[1], 1, dice)?;
-                fs::write(&keys[0], spared)?;
+                // In a large home they would never hit the key.
+                let copy = if dice.random() { "key" } else { "key.copy" };
+                flip_bytes(&self.laptop.home.join(copy), 1, dice)?;
                 self.disk.settle()?;
             }
             Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}

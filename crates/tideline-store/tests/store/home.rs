@@ -46,7 +46,7 @@ fn processes_that_race_on_first_use_get_one_key() {
 }
 
 #[test]
-fn a_damaged_copy_of_the_key_is_mended_and_two_never_give_a_new_key() {
+fn a_damaged_copy_of_the_key_is_mended() {
     let root = tempdir().unwrap();
     let home = Home::open(root.path()).unwrap();
     let mut random = ChaCha8Rng::seed_from_u64(0);
@@ -56,9 +56,36 @@ fn a_damaged_copy_of_the_key_is_mended_and_two_never_give_a_new_key() {
         flip(name);
         assert_eq!(home.seed().unwrap(), [3; 32]);
     }
-    flip("key");
-    flip("key.copy");
-    assert!(matches!(home.seed(), Err(Error::KeyDamaged(_))));
+}
+
+#[test]
+fn a_key_is_pieced_together_from_two_damaged_copies() {
+    let root = tempdir().unwrap();
+    let home = Home::open(root.path()).unwrap();
+    home.seed_or([3; 32]).unwrap();
+    let apart = [vec![0, 9, 40], vec![1, 31, 63]];
+    let in_the_same_places = [vec![5, 7, 40], vec![7, 20, 40]];
+    for places in [apart, in_the_same_places] {
+        for ((name, places), mask) in ["key", "key.copy"].into_iter().zip(places).zip([1, 2]) {
+            let mut bytes = fs::read(root.path().join(name)).unwrap();
+            places.into_iter().for_each(|place| bytes[place] ^= mask);
+            fs::write(root.path().join(name), bytes).unwrap();
+        }
+        assert_eq!(home.seed().unwrap(), [3; 32]);
+    }
+}
+
+#[test]
+fn a_key_that_is_beyond_mending_never_gives_way_to_a_new_one() {
+    let root = tempdir().unwrap();
+    let home = Home::open(root.path()).unwrap();
+    home.seed().unwrap();
+    for wreck in [vec![0; 64], Vec::new()] {
+        for name in ["key", "key.copy"] {
+            fs::write(root.path().join(name), &wreck).unwrap();
+        }
+        assert!(matches!(home.seed(), Err(Error::KeyDamaged(_))));
+    }
 }
 
 #[test]
