@@ -105,11 +105,7 @@ fn ask(api: &Api) -> Answer<(Reading, Vec<Operation>)> {
     let mut reading = Reading { status, text, roster, log: Vec::new(), excluded: Vec::new() };
     let mut operations = Vec::new();
     for line in api.bytes("log")?.split_inclusive(|&byte| byte == b'\n') {
-        let LogLine { mut operation, excluded } = parse("log", line)?;
-        // It is a set, which each peer may list in its own order.
-        if let Act::Revoke { keep, .. } = &mut operation.act {
-            keep.sort();
-        }
+        let LogLine { operation, excluded } = parse("log", line)?;
         let id = short(&operation.id).to_owned();
         reading.excluded.extend(excluded.then(|| id.clone()));
         reading.log.push(id);
