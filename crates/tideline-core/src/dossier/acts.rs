@@ -90,8 +90,12 @@ impl View<'_> {
         if demotes && by == who {
             return Err(ActError::SelfDemotion);
         }
-        let revocation = demotes.then(|| self.revocation(who, &self.work_of(who)));
-        Ok(Vec::from_iter(revocation.into_iter().chain([Deed::Grant(who, role)])).into())
+        let mut deeds = Vec::new();
+        if demotes {
+            deeds.push(self.revocation(who, &self.work_of(who)));
+        }
+        deeds.push(Deed::Grant(who, role));
+        Ok(deeds.into())
     }
 
     /// Removes `who`, keeping all that is here of theirs; or if they are already removed, what still
@@ -142,31 +146,24 @@ impl View<'_> {
 
     /// Contests the removal or demotion of `by`.
     pub fn plan_contest(&self, by: Key) -> Result<Act, ActError> {
-        let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
+        let (ledger, roster) = (self.ledger(), self.roster());
         let is_trustee = ledger.trustees().contains(&by);
         if roster.standing(by) == Some(Standing::Removed(Removal::Final)) {
             return Err(ActError::NothingToContest);
         }
+        // By author, the revocations and endorsements that must fall for the seats to reopen.
         let mut unwanted = BTreeMap::<Key, BTreeSet<Entry>>::new();
         let seats =
             self.passed_seats(by).filter(|seat| is_trustee || roster.can_revoke(ledger, seat));
         for revocation in seats.flat_map(|seat| self.behind_closure(seat)) {
-            for (who, entry) in
-                self.endorsers(revocation).chain([(ledger.get(revocation).author, revocation)])
-            {
-                unwanted.entry(who).or_default().insert(entry);
+            unwanted.entry(ledger.get(revocation).author).or_default().insert(revocation);
+            for (endorser, endorsement) in self.endorsers(revocation) {
+                unwanted.entry(endorser).or_default().insert(endorsement);
             }
         }
         unwanted.remove(&by);
-        let deeds = Vec::from_iter(unwanted.into_iter().map(|(who, unwanted)| {
-            let is_wanted = |&&entry: &&Entry| {
-                !ledger.prev_chain(entry).any(|earlier| unwanted.contains(&earlier))
-            };
-            let wanted =
-                ledger.authored_by(who).iter().filter(is_wanted).map(|&entry| graph.op_of(entry));
-            let ops = wanted.filter(|&op| self.holds(op)).chain(self.last_ops(who, Log::Edits));
-            self.revocation(who, &graph.cut_of(ops))
-        }));
+        let revoke = |(who, entries)| self.revocation(who, &self.work_without(who, &entries));
+        let deeds = Vec::from_iter(unwanted.into_iter().map(revoke));
         if deeds.is_empty() {
             Err(ActError::NothingToContest)
         } else {
@@ -226,6 +223,7 @@ impl View<'_> {
         doubtful
     }
 
+    /// Whether an endorsement that `by` signed now would pass the motion: "The two sweeps".
     fn endorsement_passes(&self, by: Key, motion: Entry) -> bool {
         let best =
             self.passed_seats(by).filter(|seat| self.roster().can_revoke(self.ledger(), seat));
@@ -268,7 +266,9 @@ impl View<'_> {
     /// The endorsements of a motion that have any effect, each with its author.
     fn endorsers(&self, motion: Entry) -> impl Iterator<Item = (Key, Entry)> {
         let ledger = self.ledger();
-        (ledger.entries().filter(move |&entry| ledger.motion(entry) == Some(motion)))
+        ledger
+            .entries()
+            .filter(move |&entry| ledger.motion(entry) == Some(motion))
             .filter(|&entry| self.holds(self.graph().op_of(entry)))
             .map(|entry| (ledger.get(entry).author, entry))
             .filter(|(author, entry)| {
@@ -284,11 +284,23 @@ impl View<'_> {
             .filter_map(|&branch| Some(graph.branch(branch).op_at(self.seqs(branch).last()?)))
     }
 
+    /// All that this version holds of someone's two logs.
     fn work_of(&self, who: Key) -> Cut {
         self.graph()
             .cut_of(self.last_ops(who, Log::Edits).chain(self.last_ops(who, Log::Permissions)))
     }
 
+    /// Their work, but for these permission operations and those that follow them by `prev`.
+    fn work_without(&self, who: Key, unwanted: &BTreeSet<Entry>) -> Cut {
+        let (graph, ledger) = (self.graph(), self.ledger());
+        let is_wanted =
+            |&&entry: &&Entry| !ledger.prev_chain(entry).any(|earlier| unwanted.contains(&earlier));
+        let wanted =
+            ledger.authored_by(who).iter().filter(is_wanted).map(|&entry| graph.op_of(entry));
+        graph.cut_of(wanted.filter(|&op| self.holds(op)).chain(self.last_ops(who, Log::Edits)))
+    }
+
+    /// Their work up to the last of it that counts or stands.
     fn standing_work_of(&self, who: Key) -> Cut {
         let graph = self.graph();
         let last_counted =

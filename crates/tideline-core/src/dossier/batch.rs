@@ -93,6 +93,23 @@ impl<'a> Batch<'a> {
     }
 
     /// Decides the batch's permission operations, and changes nothing.
+    ///
+    /// ```
+    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # let ann = Signer::from_seed([1; 32]);
+    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # use tideline_core::Role;
+    /// let dee = Signer::from_seed([2; 32]).key();
+    /// let invitation = dossier.now().plan_grant(ann.key(), dee, Role::Editor)?;
+    /// let mut author = dossier.author(&ann, 0);
+    /// author.act(&invitation)?;
+    ///
+    /// let batch = author.seal()?;
+    /// assert_eq!(batch.preview().roster.role(dee), Some(Role::Editor));
+    /// drop(batch);
+    /// assert_eq!(dossier.roster().role(dee), None);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn preview(&self) -> Preview {
         let (dossier, graph) = (&*self.0.dossier, self.graph());
         let roster = self.roster().into_owned();

@@ -55,17 +55,15 @@ impl Catalogue {
             }
             Effect::Edit(Edit::Set { setting, replaces }) => {
                 let (_, distance) = self.chain(op, *replaces);
-                self.settings.entry(Subject::of(setting)).or_default().insert((
-                    distance,
-                    graph.id(op),
-                    op,
-                ));
+                let succession = self.settings.entry(Subject::of(setting)).or_default();
+                succession.insert((distance, graph.id(op), op));
             }
             _ => return false,
         }
         true
     }
 
+    /// Records that `op` follows another, and returns the first of their chain and how far back it is.
     fn chain(&mut self, op: Op, follows: Option<Op>) -> (Op, u32) {
         let Some(earlier) = follows else { return (op, 0) };
         let (first, distance) = self.chains.get(&earlier).copied().unwrap_or((earlier, 0));

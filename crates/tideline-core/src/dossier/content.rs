@@ -1,4 +1,4 @@
-//! What a version shows: documents, comments and names, and one digest of it all.
+//! What a version shows: documents, comments and names.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,10 +6,7 @@ use std::{
 };
 
 use super::{View, catalogue::Subject};
-use crate::{
-    Char, Digest, Edit, Key, Op, OpId, Setting, bits::stretches, codec::Put, graph::Effect,
-    rule::Standing,
-};
+use crate::{Char, Edit, Key, Op, OpId, Setting, bits::stretches, graph::Effect};
 
 /// A document that is shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,7 +133,7 @@ impl<'a> View<'a> {
         self.counts(op).then_some(Remark {
             op,
             author: self.graph().author(op),
-            text: edit.text()?.0,
+            text: edit.text()?,
         })
     }
 
@@ -163,49 +160,13 @@ impl<'a> View<'a> {
     }
 
     fn name(&self, subject: Subject) -> Option<&'a str> {
-        Some(self.in_force(subject)?.1.text()?.0)
+        let (_, edit) = self.in_force(subject)?;
+        edit.text()
     }
 
     fn flag(&self, subject: Subject) -> bool {
-        matches!(
-            self.in_force(subject),
-            Some((
-                _,
-                Edit::Set {
-                    setting: Setting::DocumentDeleted(_, true) | Setting::Resolved(_, true),
-                    ..
-                }
-            ))
-        )
-    }
-
-    /// One digest of every document's bytes, the comments, the names and the permission state.
-    pub fn digest(&self) -> Digest {
-        let graph = self.graph();
-        let mut state = graph.ledger().dossier().0.to_vec();
-        let put_name = |name: Option<&str>, out: &mut Vec<u8>| {
-            out.put_option(name, |name, out| out.put_bytes(name.as_bytes()))
-        };
-        put_name(self.title(), &mut state);
-        state.put_list(&Vec::from_iter(self.roster().people()), |&(who, standing), out| {
-            out.put(&who.0);
-            out.put_bytes(match standing {
-                Standing::Member(role) => role.as_str().as_bytes(),
-                Standing::Removed(removal) => removal.as_str().as_bytes(),
-            });
-            put_name(self.person_name(who), out);
-        });
-        state.put_list(&self.documents(), |document, out| {
-            out.put(&document.id.0);
-            out.put_bytes(document.name.as_bytes());
-            out.put(blake3::hash(self.text(document.root).as_bytes()).as_bytes());
-        });
-        state.put_list(&self.threads(), |thread, out| {
-            out.put(&graph.id(thread.op).0);
-            out.put_byte(thread.resolved.into());
-            out.put_list(&thread.remarks, |remark, out| out.put(&graph.id(remark.op).0));
-        });
-        Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
+        let Some((_, Edit::Set { setting, .. })) = self.in_force(subject) else { return false };
+        matches!(setting, Setting::DocumentDeleted(_, true) | Setting::Resolved(_, true))
     }
 }
 

@@ -253,7 +253,11 @@ impl<'a> Draft<'a> {
     fn weight_since_seam(&mut self) -> u64 {
         let graph = &self.dossier.graph;
         for piece in graph.pieces(self.weighed..graph.end()) {
-            self.weight += piece.weight() + if self.weight == 0 { piece.run_discount() } else { 0 };
+            let starts_pack = self.weight == 0;
+            self.weight += piece.weight();
+            if starts_pack {
+                self.weight += piece.run_discount();
+            }
         }
         self.weighed = graph.end();
         self.weight

@@ -12,6 +12,7 @@ mod content;
 mod coverage;
 mod decide;
 mod difference;
+mod digest;
 mod draft;
 mod lapsed;
 mod passage;
@@ -110,6 +111,26 @@ impl Dossier {
 
     /// The dossier as a replica would show it that held only `version`, which must include its own
     /// past, as a [history](Graph::history) does.
+    ///
+    /// ```
+    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # let ann = Signer::from_seed([1; 32]);
+    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// let mut author = dossier.author(&ann, 0);
+    /// let notes = author.new_document("notes")?;
+    /// author.insert(Anchor::after(notes), "High tide")?;
+    /// author.seal()?.commit();
+    /// let yesterday = dossier.graph().whole();
+    ///
+    /// let first_word = dossier.splice(notes, 0, 4)?;
+    /// let mut author = dossier.author(&ann, 0);
+    /// author.replace(&first_word, "Low")?;
+    /// author.seal()?.commit();
+    ///
+    /// assert_eq!(dossier.now().text(notes), "Low tide");
+    /// assert_eq!(dossier.at(yesterday).text(notes), "High tide");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn at(&self, version: Cut) -> View<'_> {
         View::past(self, version)
     }
@@ -131,6 +152,28 @@ impl Dossier {
 
     /// Stages a block that this host made and has kept under a checksum. Its ids and signatures are
     /// believed, so nothing from another peer may come this way.
+    ///
+    /// ```
+    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # let ann = Signer::from_seed([1; 32]);
+    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # use tideline_core::Op;
+    /// let mut disk = Vec::from_iter(dossier.graph().block(Op(0)..Op(1)));
+    ///
+    /// let mut author = dossier.author(&ann, 0);
+    /// author.new_document("notes")?;
+    /// let batch = author.seal()?;
+    /// // Store first, so that nothing is ever shown which a crash could take back.
+    /// disk.extend(batch.blocks().map(|(_, block)| block));
+    /// batch.commit();
+    ///
+    /// let mut reopened = Dossier::new(dossier.id());
+    /// for block in &disk {
+    ///     reopened.stage_stored(&block.pack, &block.ids)?.commit();
+    /// }
+    /// assert_eq!(reopened.now().digest(), dossier.now().digest());
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn stage_stored(&mut self, pack: &[u8], ids: &[u8]) -> Result<Batch<'_>, Refusal> {
         let (pack, (ids, ragged)) = (Pack::decode(pack)?, ids.as_chunks());
         if ids.len() != pack.operations() || !ragged.is_empty() {

@@ -72,12 +72,36 @@ impl Dossier {
 
     /// What restores a passage. Text is inserted afresh and the original deleted, so that it is not
     /// offered for restoring again, nor shown twice if its author's removal is ever overturned.
+    ///
+    /// ```
+    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # let ann = Signer::from_seed([1; 32]);
+    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # let mut author = dossier.author(&ann, 0);
+    /// # let notes = author.new_document("notes")?;
+    /// # author.seal()?.commit();
+    /// // Anyone can sign. Dee has no seat, so what she signs is excluded.
+    /// let dee = Signer::from_seed([2; 32]);
+    /// let mut author = dossier.author(&dee, 0);
+    /// author.insert(Anchor::after(notes), "The pier is sold")?;
+    /// author.seal()?.commit();
+    /// assert_eq!(dossier.now().text(notes), "");
+    ///
+    /// let passages = dossier.excluded_passages(dee.key());
+    /// let restoration = dossier.plan_restoration(&passages[0]);
+    /// let mut author = dossier.author(&ann, 0);
+    /// author.restore(&restoration)?;
+    /// author.seal()?.commit();
+    /// assert_eq!(dossier.now().text(notes), "The pier is sold");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn plan_restoration(&self, passage: &Passage) -> Restoration {
         let mut deleted = Vec::new();
         for mut chars in passage.chars.iter().cloned() {
             while !chars.is_empty() {
                 let end = chars.end.min(self.graph.origin(chars.start).1.end);
-                deleted.push(std::mem::replace(&mut chars.start, end)..end);
+                deleted.push(chars.start..end);
+                chars.start = end;
             }
         }
         let anchor = self.anchor_between(passage.left, Some(passage.chars[0].start));
@@ -100,16 +124,22 @@ impl Dossier {
     fn places(&self, root: Char, changed: &Bits) -> Vec<(Char, Vec<Range<Char>>)> {
         let shown = self.text.shown();
         let mut places = Vec::<(Char, Vec<Range<Char>>)>::new();
-        let (mut left, mut open_is_shown) = (root, None);
+        let mut left = root;
+        // While the last group can still grow: whether its characters are shown.
+        let mut open_is_shown = None;
         for span in self.text.following(root) {
             let window = |bits: &Bits| bits.window(span.start, span.len() as u32);
             for char in stretches(window(shown) | window(changed), span.start).flatten() {
-                let kind = changed.contains(char).then(|| shown.contains(char));
-                if kind.is_some() && kind != open_is_shown {
+                if !changed.contains(char) {
+                    open_is_shown = None;
+                    continue;
+                }
+                let is_shown = shown.contains(char);
+                if open_is_shown != Some(is_shown) {
+                    open_is_shown = Some(is_shown);
                     places.push((if char == span.start { left } else { char - 1 }, Vec::new()));
                 }
-                open_is_shown = kind;
-                if let Some((_, chars)) = places.last_mut().filter(|_| kind.is_some()) {
+                if let Some((_, chars)) = places.last_mut() {
                     extend(chars, char);
                 }
             }

@@ -1,6 +1,6 @@
 //! Why an operation counts, or does not.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::discriminant};
 
 use super::{View, coverage::Coverage};
 use crate::{
@@ -43,38 +43,38 @@ pub enum Reason {
 impl View<'_> {
     /// Why an operation of this version has the verdict that it has.
     pub fn reason(&self, op: Op) -> Reason {
-        let (graph, roster) = (self.graph(), self.roster());
-        let seats = self
-            .ledger()
-            .seats_of(graph.author(op))
-            .iter()
-            .filter(|seat| self.holds(graph.op_of(seat.grant)));
-        let reasons = match graph.entry_of(op) {
-            None => Vec::from_iter(seats.map(|seat| (self.edit_reason(op, seat), seat.rank))),
-            Some(Entry::CREATE) => return Reason::Create,
-            Some(entry) if roster.authority(entry) == Some(Authority::Quorum) => {
-                return Reason::Carried;
-            }
-            Some(entry) => {
-                match roster.appointment(entry).filter(|_| self.ledger().is_revocation(entry)) {
-                    Some(grant) => return Reason::Seat { grant: graph.op_of(grant) },
-                    None => Vec::from_iter(
-                        seats.map(|seat| (self.permission_reason(entry, seat), seat.rank)),
-                    ),
-                }
-            }
+        let Some(entry) = self.graph().entry_of(op) else {
+            return self.best_reason(op, |seat| self.edit_reason(op, seat));
         };
+        if entry == Entry::CREATE {
+            Reason::Create
+        } else if self.roster().authority(entry) == Some(Authority::Quorum) {
+            Reason::Carried
+        } else if self.ledger().is_revocation(entry)
+            && let Some(grant) = self.roster().appointment(entry)
+        {
+            Reason::Seat { grant: self.graph().op_of(grant) }
+        } else {
+            self.best_reason(op, |seat| self.permission_reason(entry, seat))
+        }
+    }
+
+    /// The best of the reasons that the seats of an operation's author give.
+    fn best_reason(&self, op: Op, reason_by: impl Fn(&Seat) -> Reason) -> Reason {
+        let graph = self.graph();
+        let seats = self.ledger().seats_of(graph.author(op)).iter();
+        let present = seats.filter(|seat| self.holds(graph.op_of(seat.grant)));
+        let reasons = Vec::from_iter(present.map(|seat| (reason_by(seat), seat.rank)));
         // Handles differ between replicas and ranks do not, so rank breaks ties within a kind.
         let Some((best, _)) = reasons.iter().min() else { return Reason::NoSeat };
-        let alike = reasons
-            .iter()
-            .filter(|(reason, _)| std::mem::discriminant(reason) == std::mem::discriminant(best));
+        let alike = reasons.iter().filter(|(reason, _)| discriminant(reason) == discriminant(best));
         alike.max_by_key(|&(_, rank)| rank).map_or(*best, |&(reason, _)| reason)
     }
 
     fn edit_reason(&self, op: Op, seat: &Seat) -> Reason {
         let (graph, roster) = (self.graph(), self.roster());
-        let ((branch, seq), grant) = (graph.position(op), graph.op_of(seat.grant));
+        let (branch, seq) = graph.position(op);
+        let grant = graph.op_of(seat.grant);
         let mut pasts = BTreeMap::new();
         let mut coverage = Coverage::new(graph, roster, &mut pasts);
         if coverage.held_from(seat, branch).is_none_or(|from| seq < from) {
@@ -98,11 +98,13 @@ impl View<'_> {
         let grant = self.graph().op_of(seat.grant);
         // A grant must survive the second sweep; anything else, only the first.
         let is_grant = ledger.get(entry).who().is_some() && !ledger.is_revocation(entry);
+        let seat_survives =
+            if is_grant { roster.stands(seat.grant) } else { roster.passed(seat.grant) };
         if !ledger.in_past(seat.grant, entry) {
             Reason::NoSeat
         } else if seat.role < Role::Admin {
             Reason::RoleTooLow { grant }
-        } else if !(if is_grant { roster.stands(seat.grant) } else { roster.passed(seat.grant) }) {
+        } else if !seat_survives {
             Reason::GrantFell { grant }
         } else {
             let binding = roster

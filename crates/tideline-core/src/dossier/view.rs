@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Digest, Log, Op,
     bits::Bits,
-    graph::{BranchId, Cut, Graph},
+    graph::{Branch, BranchId, Cut, Graph},
     rule::{Entry, Ledger, Roster},
     text::Visibility,
 };
@@ -113,7 +113,7 @@ impl<'a> View<'a> {
     /// and nobody is obliged to fetch the rest.
     pub fn essentials(&self) -> Cut {
         let graph = self.graph();
-        let last_counted = |(id, branch): (BranchId, &crate::graph::Branch)| {
+        let last_counted = |(id, branch): (BranchId, &Branch)| {
             self.counted(id).next_back().map(|seqs| branch.op_at(seqs.end - 1))
         };
         let permissions = self.essential_entries().into_iter().map(|entry| graph.op_of(entry));
@@ -133,9 +133,9 @@ impl<'a> View<'a> {
             ledger.motion(entry).is_some() && ledger.trustees().contains(&ledger.get(entry).author)
         };
         let last_on = |id: BranchId| {
-            let entries =
+            let mut entries =
                 self.seqs(id).rev().filter_map(|seq| graph.entry_of(graph.branch(id).op_at(seq)));
-            entries.into_iter().find(|&entry| self.roster.passed(entry) || is_vote(entry))
+            entries.find(|&entry| self.roster.passed(entry) || is_vote(entry))
         };
         graph
             .branches()

@@ -5,7 +5,7 @@ use super::{
     Body, BranchId, Graph, LinkSet, Run, SetId, Single,
     name::{INDEXED_FORK_OPS, shorten},
 };
-use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal, rule::Entry};
+use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
 
 /// Where in its author's log an edit goes.
 #[derive(Clone, Copy, Debug)]
@@ -52,11 +52,9 @@ impl Graph {
         }
         for branch in self.branches.drain(mark.branches..) {
             let log = (branch.author, branch.log);
-            if self
-                .logs
-                .get_mut(&log)
-                .is_some_and(|branches| branches.pop().is_some() && branches.is_empty())
-            {
+            let Some(branches) = self.logs.get_mut(&log) else { continue };
+            branches.pop();
+            if branches.is_empty() {
                 self.logs.remove(&log);
             }
         }
@@ -153,7 +151,7 @@ impl Graph {
         let author = permission.author;
         let entry = self.ledger.insert(permission)?;
         if entry.index() == self.op_of_entry.len() {
-            let prev = self.ledger.prev_chain(entry).nth(1).map(|prev: Entry| self.op_of(prev));
+            let prev = self.ledger.prev_chain(entry).nth(1).map(|prev| self.op_of(prev));
             let branch = self.branch_after(author, Log::Permissions, prev);
             let after = (!after.is_empty()).then(|| self.store_set(after));
             let body = self.single(Single::Permission { entry, kept_edits: kept_edits.into() });
@@ -206,8 +204,9 @@ impl Graph {
                 if count == 1 {
                     *backward = next < *first;
                 }
-                Some(next)
-                    == if *backward { first.checked_sub(count) } else { first.checked_add(count) }
+                let expected =
+                    if *backward { first.checked_sub(count) } else { first.checked_add(count) };
+                expected == Some(next)
             }
             _ => false,
         }
@@ -235,14 +234,17 @@ impl Graph {
         self.ids.extend(ids);
         let count = self.end().0 - first.0;
         let branch = &mut self.branches[branch_id.index()];
-        let unindexed = INDEXED_FORK_OPS.saturating_sub(branch.seqs.len() as u32).min(count);
+        let old_length = branch.seqs.len() as u32;
         branch.seqs.end += count;
-        let length = branch.seqs.len() as u32;
-        let is_young = length - count <= INDEXED_FORK_OPS;
+        let is_young = old_length <= INDEXED_FORK_OPS;
         if is_young && self.logs[&(branch.author, branch.log)][0] != branch_id {
-            self.long_forks.extend((length > INDEXED_FORK_OPS).then_some(branch_id));
-            for op in (first.0..first.0 + unindexed).map(Op) {
+            // It is a fork, whose first operations `Graph::locate` finds by id.
+            let indexed = count.min(INDEXED_FORK_OPS - old_length);
+            for op in (first.0..first.0 + indexed).map(Op) {
                 self.fork_starts.insert(shorten(self.id(op)), op);
+            }
+            if indexed < count {
+                self.long_forks.insert(branch_id);
             }
         }
     }

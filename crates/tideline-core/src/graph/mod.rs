@@ -14,6 +14,7 @@ mod name;
 mod past;
 mod piece;
 mod snapshot;
+mod weight;
 mod well_formed;
 
 use std::{

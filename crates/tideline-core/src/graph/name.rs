@@ -91,7 +91,9 @@ impl Graph {
             return (self.name(op) == *name).then_some(op);
         }
         let first_branches = self.logs_like(name).filter_map(|branches| branches.first());
-        (first_branches.chain(&self.long_forks).map(|&id| self.branch(id)))
+        first_branches
+            .chain(&self.long_forks)
+            .map(|&id| self.branch(id))
             .filter(|branch| (Name::hint(branch.author), branch.log) == (name.author, name.log))
             .filter(|branch| branch.seqs.contains(&name.seq))
             .map(|branch| branch.op_at(name.seq))
@@ -106,7 +108,8 @@ impl Graph {
     fn logs_like(&self, name: &Name) -> impl Iterator<Item = &Vec<BranchId>> {
         let mut lowest = Key([0; 32]);
         lowest.0[..4].copy_from_slice(&name.author);
-        (self.logs.range((lowest, Log::Edits)..))
+        self.logs
+            .range((lowest, Log::Edits)..)
             .take_while(|((author, _), _)| Name::hint(*author) == name.author)
             .filter(|((_, log), _)| *log == name.log)
             .map(|(_, branches)| branches)

@@ -43,7 +43,9 @@ impl Graph {
         let mut wanted = Vec::from_iter(ops);
         while !wanted.is_empty() {
             self.add_history(cut, wanted);
-            wanted = (cut.branches().filter(|&branch| cut.end(branch) > start.end(branch)))
+            wanted = cut
+                .branches()
+                .filter(|&branch| cut.end(branch) > start.end(branch))
                 .filter_map(|branch| cut.last(self, branch))
                 .filter(|&last| self.proof(last).is_none())
                 .filter_map(|last| self.next_proven(last))

@@ -8,7 +8,7 @@ use crate::{Anchor, Char, Edit, Op, rule::Entry};
 /// One operation, or several keystrokes of one kind that follow one another by `prev`.
 #[derive(Clone, Copy)]
 pub struct Piece<'a> {
-    graph: &'a Graph,
+    pub(super) graph: &'a Graph,
     run: &'a Run,
     first: u32,
     end: u32,
@@ -54,22 +54,6 @@ pub enum Effect<'a> {
         /// The edits in a revocation's `keep`.
         kept_edits: &'a [Op],
     },
-}
-
-/// What things weigh: about the bytes of memory that they take, and no less than in a pack.
-mod weight {
-    pub const KEYSTROKE: u64 = 46;
-    pub const ERASURE: u64 = 72;
-    pub const RUN: u64 = 120;
-    pub const SINGLE: u64 = 200;
-    pub const PERMISSION: u64 = 1000;
-    pub const CHAR: u64 = 10;
-    pub const LINK: u64 = 8;
-    /// A link that comes with an id or a proof of its own.
-    pub const PERMISSION_LINK: u64 = 150;
-    /// A character deleted twice is counted in a map, though only at the ragged ends of a range.
-    pub const DELETED_CHAR: u64 = 16;
-    pub const RAGGED_CHARS: u64 = 126;
 }
 
 impl<'a> Piece<'a> {
@@ -196,56 +180,18 @@ impl<'a> Piece<'a> {
         }
     }
 
-    /// About the bytes of memory that it costs. Limits and budgets are in this unit, and the parts
-    /// of a piece weigh together what it does.
-    pub fn weight(&self) -> u64 {
+    /// Whether it is the first to use its `after`, which later operations may share.
+    pub(super) fn stores_after(&self) -> bool {
         let first_user = |set: SetId| self.graph.link_sets[set.number() as usize].first_user;
-        self.weight_with(self.after_set().is_some_and(|set| first_user(set) == self.first()))
+        self.after_set().is_some_and(|set| first_user(set) == self.first())
     }
 
-    /// Its weight, with or without an `after` that other edits may share and pay for.
-    pub(crate) fn weight_with(&self, pays_for_after: bool) -> u64 {
-        let after = if pays_for_after { self.after().len() } else { 0 };
-        let links = (after + self.claims().len()) as u64 * weight::LINK;
-        let count = u64::from(self.count());
-        links
-            + match self.effect() {
-                Effect::Typed { .. } => {
-                    count * weight::KEYSTROKE + weight::RUN - self.run_discount()
-                }
-                Effect::Erased { .. } => count * weight::ERASURE,
-                Effect::Pasted { chars, .. } => weight::SINGLE + chars.len() as u64 * weight::CHAR,
-                Effect::NewDocument { name, .. } => weight::SINGLE + name.len() as u64,
-                Effect::Edit(Edit::Delete { ranges }) => {
-                    let ragged = |range: &Range<Char>| weight::RAGGED_CHARS.min(range.len() as u64);
-                    let chars: u64 = ranges.iter().map(ragged).sum();
-                    weight::SINGLE
-                        + ranges.len() as u64 * weight::LINK
-                        + chars * weight::DELETED_CHAR
-                }
-                Effect::Edit(edit) => {
-                    weight::SINGLE + edit.text().map_or(0, |(text, ..)| text.len() as u64)
-                }
-                Effect::Permission { entry, kept_edits } => {
-                    let ledger = &self.graph.ledger;
-                    let founders = ledger.charter().filter(|_| entry == Entry::CREATE);
-                    let links =
-                        ledger.get(entry).links().count() + kept_edits.len() + self.after().len();
-                    let listed = links + founders.map_or(0, |charter| charter.admins.len());
-                    weight::PERMISSION + listed as u64 * weight::PERMISSION_LINK
-                }
-            }
+    /// Whether it is typing that carries on from earlier keystrokes of its run.
+    pub(super) fn continues_typing(&self) -> bool {
+        matches!(self.run.body, Body::Typing { .. }) && self.skipped() > 0
     }
 
-    /// What it would weigh more if it began a run, as it does at the start of a pack.
-    pub(crate) fn run_discount(&self) -> u64 {
-        if matches!(self.run.body, Body::Typing { .. }) && self.skipped() > 0 {
-            weight::RUN
-        } else {
-            0
-        }
-    }
-
+    /// How many operations of its run come before it.
     fn skipped(&self) -> u32 {
         self.first - self.run.first.0
     }

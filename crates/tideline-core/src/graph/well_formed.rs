@@ -22,15 +22,17 @@ impl LinkWriter for ById<'_> {
 }
 
 /// Writes every link as one to this operation, or to the one character that it made.
-struct AllTo(OpId);
+struct AllTo {
+    id: OpId,
+}
 
 impl LinkWriter for AllTo {
     fn op(&mut self, _: Op, out: &mut Vec<u8>) {
-        out.put(&self.0.0);
+        out.put(&self.id.0);
     }
 
     fn char(&mut self, _: Char, out: &mut Vec<u8>) {
-        out.put(&self.0.0);
+        out.put(&self.id.0);
         out.put_number(0);
     }
 }
@@ -53,15 +55,18 @@ fn encode_edit(
 }
 
 /// Collects links instead of writing them.
-struct Collect<'a>(&'a Graph, Vec<Op>);
+struct Collect<'a> {
+    graph: &'a Graph,
+    links: Vec<Op>,
+}
 
 impl LinkWriter for Collect<'_> {
     fn op(&mut self, op: Op, _: &mut Vec<u8>) {
-        self.1.push(op);
+        self.links.push(op);
     }
 
     fn char(&mut self, char: Char, _: &mut Vec<u8>) {
-        self.1.push(self.0.origin(char).0);
+        self.links.push(self.graph.origin(char).0);
     }
 }
 
@@ -88,13 +93,13 @@ impl Graph {
     ) -> Vec<[u8; 32]> {
         let last = Op(self.end().0 - 1);
         let place = Place { author, prev: Some(last), claims: &[] };
-        let mut links = AllTo(self.id(last));
+        let mut links = AllTo { id: self.id(last) };
         let mut edit = Edit::Insert { anchor: Anchor::after(0), text: String::new() };
         let next_id = |char| {
             edit.retype(char);
             encode_edit(&place, None, &edit, &mut links, scratch);
-            links.0 = OpId::of(self.ledger.dossier(), scratch);
-            links.0.0
+            links.id = OpId::of(self.ledger.dossier(), scratch);
+            links.id.0
         };
         text.chars().map(next_id).collect()
     }
@@ -106,9 +111,9 @@ impl Graph {
 
     /// The operations that an edit refers to.
     pub(super) fn references(&self, edit: &Edit) -> Vec<Op> {
-        let mut links = Collect(self, Vec::new());
-        edit.encode(&mut links, &mut Vec::new());
-        links.1
+        let mut collect = Collect { graph: self, links: Vec::new() };
+        edit.encode(&mut collect, &mut Vec::new());
+        collect.links
     }
 
     pub(crate) fn check_place(&self, place: &Place) -> Result<(), Malformed> {
@@ -135,9 +140,7 @@ impl Graph {
     }
 
     pub(crate) fn check_edit(&self, edit: &Edit) -> Result<(), Malformed> {
-        if let Some((_, _, what)) = edit.text().filter(|(text, limit, _)| text.len() > *limit) {
-            return Err(Malformed::TooLarge(what));
-        }
+        edit.check_size()?;
         match edit {
             Edit::Insert { anchor, text } => {
                 require(!text.is_empty(), "an insertion must insert something")?;
@@ -145,9 +148,6 @@ impl Graph {
                 require(inside, "nothing comes before the start of a document")
             }
             Edit::Delete { ranges } => {
-                if ranges.len() > limits::DELETE_RANGES {
-                    return Err(Malformed::TooLarge("a deletion"));
-                }
                 let whole = ranges.iter().all(|range| {
                     !range.is_empty()
                         && self.is_text(range.start)

@@ -203,21 +203,34 @@ impl Edit {
         }
     }
 
-    /// The text that it carries, with the limit on that and a word for it.
-    pub(crate) fn text(&self) -> Option<(&str, usize, &'static str)> {
+    /// The text that it carries.
+    pub(crate) fn text(&self) -> Option<&str> {
         match self {
-            Self::Insert { text, .. } => Some((text, limits::INSERT_BYTES, "an insertion")),
-            Self::Comment { text, .. } | Self::Reply { text, .. } => {
-                Some((text, limits::COMMENT_BYTES, "a comment"))
-            }
-            Self::NewDocument { name }
-            | Self::Set { setting: Setting::Title(name), .. }
-            | Self::Set { setting: Setting::PersonName(_, name), .. }
-            | Self::Set { setting: Setting::DocumentName(_, name), .. } => {
-                Some((name, limits::NAME_BYTES, "a name"))
-            }
+            Self::Insert { text, .. }
+            | Self::Comment { text, .. }
+            | Self::Reply { text, .. }
+            | Self::NewDocument { name: text }
+            | Self::Set { setting: Setting::Title(text), .. }
+            | Self::Set { setting: Setting::PersonName(_, text), .. }
+            | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
             Self::Delete { .. } | Self::Set { .. } => None,
         }
+    }
+
+    /// Fails if it is larger than [`Edit::decode`] would accept.
+    pub(crate) fn check_size(&self) -> Result<(), Malformed> {
+        let text_bytes = self.text().map_or(0, str::len);
+        let (size, limit, what) = match self {
+            Self::Insert { .. } => (text_bytes, limits::INSERT_BYTES, "an insertion"),
+            Self::Delete { ranges } => (ranges.len(), limits::DELETE_RANGES, "a deletion"),
+            Self::Comment { .. } | Self::Reply { .. } => {
+                (text_bytes, limits::COMMENT_BYTES, "a comment")
+            }
+            Self::NewDocument { .. } | Self::Set { .. } => {
+                (text_bytes, limits::NAME_BYTES, "a name")
+            }
+        };
+        if size <= limit { Ok(()) } else { Err(Malformed::TooLarge(what)) }
     }
 }
 
@@ -238,10 +251,15 @@ impl Setting {
                 links.op(*document, out);
                 out.put_bytes(name.as_bytes());
             }
-            Self::DocumentDeleted(op, flag) | Self::Resolved(op, flag) => {
-                out.put_byte(if matches!(self, Self::Resolved(..)) { 4 } else { 3 });
-                links.op(*op, out);
-                out.put_byte((*flag).into());
+            Self::DocumentDeleted(document, is_deleted) => {
+                out.put_byte(3);
+                links.op(*document, out);
+                out.put_byte((*is_deleted).into());
+            }
+            Self::Resolved(comment, is_resolved) => {
+                out.put_byte(4);
+                links.op(*comment, out);
+                out.put_byte((*is_resolved).into());
             }
         }
     }

@@ -114,13 +114,18 @@ impl Lanes<'_> {
     }
 }
 
-struct Resolver<'a, 'b>(&'a Graph, &'a mut Lanes<'b>);
+/// Turns a pack's links into handles.
+struct Resolver<'a, 'b> {
+    graph: &'a Graph,
+    lanes: &'a mut Lanes<'b>,
+}
 
 impl Resolver<'_, '_> {
     /// Reads a link as a branch, and a seq on the way to its tip.
     fn place(&mut self, from: &mut Reader) -> Result<(BranchId, u32), Refusal> {
-        let Self(graph, lanes) = self;
-        let (head, back) = (lanes.head(graph, lanes.index(from)?)?, from.number()?);
+        let lane = self.lanes.index(from)?;
+        let head = self.lanes.head(self.graph, lane)?;
+        let back = from.number()?;
         let place = head.and_then(|head| Some((head.branch, head.seq.checked_sub(back)?)));
         Ok(place.ok_or(Malformed::Invalid("a link goes back past the start of its log"))?)
     }
@@ -130,7 +135,7 @@ impl Resolver<'_, '_> {
     }
 
     fn char_in(&self, op: Op, from: &mut Reader) -> Result<Char, Malformed> {
-        let mut chars = self.0.chars_of(op);
+        let mut chars = self.graph.chars_of(op);
         let offset = if chars.len() > 1 { from.number()? } else { 0 };
         chars.nth(offset as usize).ok_or(NO_SUCH_CHARACTER)
     }
@@ -141,7 +146,7 @@ const NO_SUCH_CHARACTER: Malformed =
 
 impl LinkReader for Resolver<'_, '_> {
     fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
-        self.place(from).map(|(branch, seq)| self.0.op_on_path(branch, seq))
+        self.place(from).map(|(branch, seq)| self.graph.op_on_path(branch, seq))
     }
 
     fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {
@@ -150,6 +155,7 @@ impl LinkReader for Resolver<'_, '_> {
     }
 }
 
+/// One pack on its way into a draft. The slices shrink as records use them up.
 struct Reading<'a, 'b> {
     draft: &'a mut Draft<'b>,
     lanes: Lanes<'a>,
@@ -198,8 +204,8 @@ impl<'a> Reading<'a, '_> {
         let count = from.number()? as usize;
         let ids = self.begin(count)?;
         let (start, last) = self.typed.char_indices().nth(count - 1).ok_or(Malformed::Truncated)?;
-        let text;
-        (text, self.typed) = self.typed.split_at(start + last.len_utf8());
+        let (text, rest) = self.typed.split_at(start + last.len_utf8());
+        self.typed = rest;
         self.draft.type_with_ids(links, anchor, text, ids)
     }
 
@@ -221,7 +227,8 @@ impl<'a> Reading<'a, '_> {
             };
             let char = match &pasted {
                 Some(chars) => stepped(first).filter(|char| chars.contains(char)),
-                None => (stepped(seq).filter(|&seq| seq < graph.branch(branch).seqs.end))
+                None => stepped(seq)
+                    .filter(|&seq| seq < graph.branch(branch).seqs.end)
                     .and_then(|seq| graph.chars_of(graph.op_on_path(branch, seq)).next()),
             };
             if let Edit::Delete { ranges } = &mut edit {
@@ -261,6 +268,6 @@ impl<'a> Reading<'a, '_> {
     }
 
     fn resolver(&mut self) -> Resolver<'_, 'a> {
-        Resolver(self.draft.graph(), &mut self.lanes)
+        Resolver { graph: self.draft.graph(), lanes: &mut self.lanes }
     }
 }

@@ -167,11 +167,8 @@ impl<'a> Writer<'a> {
         {
             let first = if backward { chars.end - 1 } else { chars.start };
             let source = self.graph.run_around(first);
-            let count = piece.count().min(if backward {
-                first + 1 - source.start
-            } else {
-                source.end - first
-            });
+            let in_source = if backward { first + 1 - source.start } else { source.end - first };
+            let count = piece.count().min(in_source);
             let lane = self.header(tag::ERASING, &piece, out);
             self.char(first, out);
             out.put_number(count);

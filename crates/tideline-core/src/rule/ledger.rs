@@ -129,9 +129,11 @@ impl Ledger {
                 for id in keep {
                     let last = resolve(id)?;
                     require(self.get(last).author == *who, "`keep` must be by the person revoked")?;
-                    let mut chain = self.prev_chain(last);
-                    while chain.next().is_some_and(|entry| kept.insert(self.record(entry).ordinal))
-                    {
+                    for entry in self.prev_chain(last) {
+                        let is_new = kept.insert(self.record(entry).ordinal);
+                        if !is_new {
+                            break;
+                        }
                     }
                 }
             }
@@ -280,7 +282,10 @@ impl Ledger {
 
 fn seats_made(record: &Record, grant: Entry) -> Vec<Seat> {
     match &record.permission.action {
-        Action::Create(charter) => (charter.admins.iter().enumerate())
+        Action::Create(charter) => charter
+            .admins
+            .iter()
+            .enumerate()
             .map(|(place, &holder)| Seat {
                 holder,
                 role: Role::Admin,

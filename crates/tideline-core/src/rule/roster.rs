@@ -168,7 +168,7 @@ impl Roster {
 
     /// The grant whose past a standing revocation keeps, because its seat is the authority.
     pub fn appointment(&self, revocation: Entry) -> Option<Entry> {
-        self.passed(revocation).then(|| self.sweeps.appointment(revocation))?
+        if self.passed(revocation) { self.sweeps.appointment(revocation) } else { None }
     }
 
     /// The people whose edits may have other verdicts than under `earlier`.

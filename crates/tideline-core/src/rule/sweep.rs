@@ -144,7 +144,8 @@ impl Sweeps {
 
     pub fn keeps(&self, ledger: &Ledger, revocation: Entry, entry: Entry) -> bool {
         ledger.keep_reaches(revocation, entry)
-            || (self.appointment(revocation))
+            || self
+                .appointment(revocation)
                 .is_some_and(|grant| entry == grant || ledger.in_past(entry, grant))
     }
 }

@@ -8,11 +8,13 @@
 //! `c`, the subtree of `c` ends before the next character with `right ≤ right(c)`, and begins after
 //! the previous one with `left ≤ left(c)`; the order answers both in logarithmic time.
 
+mod depth;
 mod order;
 mod visibility;
 
 use std::{collections::BTreeMap, ops::Range};
 
+use depth::Depth;
 use order::{FETCH_CHARS, Gap, Order};
 pub(crate) use visibility::Visibility;
 
@@ -63,19 +65,18 @@ impl Text {
     fn place(&mut self, graph: &Graph, effect: &Effect) {
         match effect {
             Effect::NewDocument { root, .. } => {
-                self.order.insert(Gap::End, *root..root + 1, [0, 0])
+                self.order.insert(Gap::End, *root..root + 1, Depth::ROOT)
             }
             Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
-                let mut depth = self.order.depth(anchor.char);
+                let depth = self.order.depth(anchor.char);
                 let gap = self.gap_for(graph, *anchor, depth, chars.start);
-                depth[anchor.side as usize] += 1;
-                self.order.insert(gap, chars.clone(), depth);
+                self.order.insert(gap, chars.clone(), depth.down(anchor.side, 1));
             }
             Effect::Erased { .. } | Effect::Edit(_) | Effect::Permission { .. } => {}
         }
     }
 
-    fn gap_for(&mut self, graph: &Graph, anchor: Anchor, depth: order::Depth, new: Char) -> Gap {
+    fn gap_for(&mut self, graph: &Graph, anchor: Anchor, depth: Depth, new: Char) -> Gap {
         let beside_parent = match anchor.side {
             Side::Before => Gap::Before(anchor.char),
             Side::After => Gap::After(anchor.char),
@@ -102,31 +103,33 @@ impl Text {
     }
 
     /// The child at an anchor that is nearest to its parent, if there is any.
-    fn some_child(&self, anchor: Anchor, [left, right]: order::Depth) -> Option<Char> {
+    fn some_child(&self, anchor: Anchor, Depth { left, right }: Depth) -> Option<Char> {
         // If the neighbour on that side is deeper, it is a descendant. The child is then the first
         // character that way which has no more edges of the other kind above it than its parent.
         let (order, parent) = (&self.order, anchor.char);
         match anchor.side {
-            Side::After => (order.next_within(parent, Side::After, u32::MAX))
-                .filter(|&next| order.depth(next)[1] > right)
+            Side::After => order
+                .next(parent)
+                .filter(|&next| order.depth(next).right > right)
                 .and_then(|_| order.next_within(parent, Side::Before, left)),
-            Side::Before => (order.previous_within(parent, Side::After, u32::MAX))
-                .filter(|&previous| order.depth(previous)[0] > left)
+            Side::Before => order
+                .previous(parent)
+                .filter(|&previous| order.depth(previous).left > left)
                 .and_then(|_| order.previous_within(parent, Side::After, right)),
         }
     }
 
     fn first_of_right_subtree(&self, char: Char) -> Option<Char> {
-        let next = self.order.next_within(char, Side::After, u32::MAX)?;
-        (self.order.depth(next)[1] > self.order.depth(char)[1]).then_some(next)
+        let next = self.order.next(char)?;
+        (self.order.depth(next).right > self.order.depth(char).right).then_some(next)
     }
 
     fn after_subtree(&self, char: Char) -> Option<Char> {
-        self.order.next_within(char, Side::After, self.order.depth(char)[1])
+        self.order.next_within(char, Side::After, self.order.depth(char).right)
     }
 
     fn before_subtree(&self, char: Char) -> Option<Char> {
-        self.order.previous_within(char, Side::Before, self.order.depth(char)[0])
+        self.order.previous_within(char, Side::Before, self.order.depth(char).left)
     }
 
     /// Shows and hides whatever [`Text::visibility`] now says to, listing the changes if asked.
@@ -206,7 +209,7 @@ impl Text {
     }
 
     pub fn root_of(&self, char: Char) -> Char {
-        let is_root = self.order.depth(char)[1] == 0;
+        let is_root = self.order.depth(char).right == 0;
         if is_root {
             char
         } else {

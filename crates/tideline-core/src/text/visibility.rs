@@ -78,7 +78,9 @@ impl Visibility {
 
     fn delete(&mut self, chars: &Range<Char>, counts: bool) {
         let (mut start, end) = (chars.start.div_ceil(64), chars.end / 64);
-        let middle = (start * 64).min(chars.end)..(end * 64).max((start * 64).min(chars.end));
+        // The whole words go into blocks, and what is left at each end into bits.
+        let middle_start = (start * 64).min(chars.end);
+        let middle = middle_start..(end * 64).max(middle_start);
         for (word, mask) in masks(chars.start..middle.start).chain(masks(middle.end..chars.end)) {
             self.delete_bits(word, mask, counts);
         }
@@ -88,7 +90,9 @@ impl Visibility {
                 self.blocks.resize_with(level + 1, BTreeMap::new);
             }
             let words = start..start + (1 << level);
-            if adjust(&mut self.blocks[level], start >> level, counts) == u32::from(counts) {
+            let deletions = adjust(&mut self.blocks[level], start >> level, counts);
+            let is_first_or_last = deletions == if counts { 1 } else { 0 };
+            if is_first_or_last {
                 self.touch(words.clone());
             }
             start = words.end;

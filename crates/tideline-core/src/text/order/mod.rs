@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
+use super::depth::Depth;
 use crate::{Char, Side, bits::Bits};
 
 /// The children of a branch node, and the spans of a leaf.
@@ -20,9 +21,6 @@ const SPAN_CHARS: u32 = 64;
 
 /// The most characters for one [`Order::fetch`].
 pub(crate) const FETCH_CHARS: usize = 64;
-
-/// Left and right edges from the root, indexed by [`Side`].
-pub(super) type Depth = [u32; 2];
 
 /// Characters with consecutive handles, each a right child of the one before.
 #[derive(Clone, Copy, Debug)]
@@ -39,12 +37,12 @@ impl Span {
     }
 
     fn depth_of(&self, char: Char) -> Depth {
-        [self.depth[0], self.depth[1] + (char - self.start)]
+        self.depth.down(Side::After, char - self.start)
     }
 
     /// Its characters that are at most `limit` deep on one side. They are always a prefix.
     fn shallow(&self, side: Side, limit: u32) -> Range<Char> {
-        let count = match (limit.checked_sub(self.depth[side as usize]), side) {
+        let count = match (limit.checked_sub(self.depth.on(side)), side) {
             (None, _) => 0,
             (Some(room), Side::After) => room.saturating_add(1).min(self.length.into()),
             (Some(_), Side::Before) => self.length.into(),
@@ -70,16 +68,12 @@ struct Child {
 
 impl Child {
     fn summing(node: u32, parts: impl Iterator<Item = (u32, Depth)>) -> Self {
-        parts.fold(Self { node, shown: 0, least: [u32::MAX; 2] }, |sum, (shown, depth)| Self {
+        parts.fold(Self { node, shown: 0, least: Depth::MAX }, |sum, (shown, depth)| Self {
             shown: sum.shown + shown,
-            least: least(sum.least, depth),
+            least: sum.least.least(depth),
             ..sum
         })
     }
-}
-
-fn least(one: Depth, other: Depth) -> Depth {
-    [one[0].min(other[0]), one[1].min(other[1])]
 }
 
 #[derive(Clone, Debug)]
@@ -180,6 +174,16 @@ impl Order {
         address(one) < address(other)
     }
 
+    /// The character after `from`, shown or not.
+    pub fn next(&self, from: Char) -> Option<Char> {
+        self.next_within(from, Side::After, u32::MAX)
+    }
+
+    /// The character before `from`, shown or not.
+    pub fn previous(&self, from: Char) -> Option<Char> {
+        self.previous_within(from, Side::After, u32::MAX)
+    }
+
     /// The first character after `from` that is at most `limit` deep on one side.
     pub fn next_within(&self, from: Char, side: Side, limit: u32) -> Option<Char> {
         let (leaf, slot) = self.locate(from);
@@ -187,7 +191,7 @@ impl Order {
             return Some(from + 1);
         }
         let first = |spans: &[Span]| spans.iter().find_map(|span| span.shallow(side, limit).next());
-        let fits = |child: &&Child| child.least[side as usize] <= limit;
+        let fits = |child: &&Child| child.least.on(side) <= limit;
         first(&self.spans(leaf)[slot + 1..]).or_else(|| {
             let beside = |(inner, slot): (&Inner, usize)| {
                 Some((inner.over_leaves, inner.children[slot + 1..].iter().find(fits)?.node))
@@ -206,7 +210,7 @@ impl Order {
         let in_span = (shallow.start..shallow.end.min(from)).last();
         let last =
             |spans: &[Span]| spans.iter().rev().find_map(|span| span.shallow(side, limit).last());
-        let fits = |child: &&Child| child.least[side as usize] <= limit;
+        let fits = |child: &&Child| child.least.on(side) <= limit;
         in_span.or_else(|| last(&self.spans(leaf)[..slot])).or_else(|| {
             let beside = |(inner, slot): (&Inner, usize)| {
                 Some((inner.over_leaves, inner.children[..slot].iter().rfind(fits)?.node))
@@ -223,7 +227,7 @@ impl Order {
         let (leaf, slot) = self.locate(from);
         let leaves = std::iter::successors(Some(leaf), |&leaf| self.leaves[leaf as usize].next);
         let later = leaves.flat_map(|leaf| self.spans(leaf)).skip(slot + 1);
-        let in_document = later.take_while(|span| span.depth != [0, 0]).map(Span::chars);
+        let in_document = later.take_while(|span| span.depth != Depth::ROOT).map(Span::chars);
         let rest = from + 1..self.spans(leaf)[slot].chars().end;
         (!rest.is_empty()).then_some(rest).into_iter().chain(in_document)
     }

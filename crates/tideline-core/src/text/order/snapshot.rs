@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 
-use super::{Child, FANOUT, Inner, Leaf, Order, Span};
+use super::{Child, Depth, FANOUT, Inner, Leaf, Order, Span};
 use crate::{
     Malformed,
     bits::Bits,
@@ -18,7 +18,8 @@ impl Order {
         let leaves = std::iter::successors(Some(0), |&leaf| self.leaves[leaf as usize].next);
         for span in leaves.flat_map(|leaf| self.spans(leaf)) {
             out.put(&span.start.to_le_bytes());
-            span.depth.iter().for_each(|&depth| out.put_number(depth));
+            out.put_number(span.depth.left);
+            out.put_number(span.depth.right);
             out.put_byte(span.length);
         }
     }
@@ -48,7 +49,7 @@ impl Order {
         let (leaf, mut spans) = (self.leaves.len() as u32, ArrayVec::new());
         for _ in 0..count {
             let start = u32::from_le_bytes(from.array()?);
-            let depth = [from.number()?, from.number()?];
+            let depth = Depth { left: from.number()?, right: from.number()? };
             spans.push(Span { start, depth, length: from.byte()?, shown: 0 });
         }
         for span in &mut spans {

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
-use super::{Child, Depth, FANOUT, Gap, Inner, Leaf, Order, SPAN_CHARS, Span, least};
-use crate::Char;
+use super::{Child, Depth, FANOUT, Gap, Inner, Leaf, Order, SPAN_CHARS, Span};
+use crate::{Char, Side};
 
 impl Order {
     /// Puts the next characters in a gap, hidden. The first has `depth`; the rest chain to its right.
@@ -14,7 +14,7 @@ impl Order {
             let length = SPAN_CHARS.min(chars.end - start) as u8;
             let span = Span {
                 start,
-                depth: [depth[0], depth[1] + (start - chars.start)],
+                depth: depth.down(Side::After, start - chars.start),
                 length,
                 shown: 0,
             };
@@ -53,8 +53,9 @@ impl Order {
         }
         spans.insert(slot, span);
         self.update_above(leaf, |child| {
-            let lower = least(child.least, span.depth);
-            std::mem::replace(&mut child.least, lower) != lower
+            let before = child.least;
+            child.least = before.least(span.depth);
+            child.least != before
         });
     }
 
@@ -75,12 +76,20 @@ impl Order {
         };
         let whole = self.spans(leaf)[slot];
         if cut > whole.start && cut < whole.chars().end {
-            let (length, shown) =
-                ((cut - whole.start) as u8, self.count_shown(whole.start..cut) as u8);
+            let head = Span {
+                length: (cut - whole.start) as u8,
+                shown: self.count_shown(whole.start..cut) as u8,
+                ..whole
+            };
+            let tail = Span {
+                start: cut,
+                depth: whole.depth_of(cut),
+                length: whole.length - head.length,
+                shown: whole.shown - head.shown,
+            };
             let spans = &mut self.leaves[leaf as usize].spans;
-            spans[slot] = Span { length, shown, ..whole };
-            let (length, shown) = (whole.length - length, whole.shown - shown);
-            spans.insert(slot + 1, Span { start: cut, depth: whole.depth_of(cut), length, shown });
+            spans[slot] = head;
+            spans.insert(slot + 1, tail);
         }
         (leaf, slot + usize::from(cut > whole.start))
     }
@@ -160,7 +169,8 @@ impl Order {
         while let Some(index) = parent {
             let inner = &mut self.inners[index as usize];
             let slot = inner.slot_of(node);
-            (node, parent) = (index, inner.parent);
+            node = index;
+            parent = inner.parent;
             if !update(&mut inner.children[slot]) {
                 return;
             }

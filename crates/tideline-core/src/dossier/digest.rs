@@ -1,0 +1,35 @@
+//! One hash of all that a version shows, by which two replicas can be seen to agree.
+
+use super::View;
+use crate::{Digest, codec::Put, rule::Standing};
+
+impl View<'_> {
+    /// One digest of every document's bytes, the comments, the names and the permission state.
+    pub fn digest(&self) -> Digest {
+        let graph = self.graph();
+        let mut state = graph.ledger().dossier().0.to_vec();
+        let put_name = |name: Option<&str>, out: &mut Vec<u8>| {
+            out.put_option(name, |name, out| out.put_bytes(name.as_bytes()))
+        };
+        put_name(self.title(), &mut state);
+        state.put_list(&Vec::from_iter(self.roster().people()), |&(who, standing), out| {
+            out.put(&who.0);
+            out.put_bytes(match standing {
+                Standing::Member(role) => role.as_str().as_bytes(),
+                Standing::Removed(removal) => removal.as_str().as_bytes(),
+            });
+            put_name(self.person_name(who), out);
+        });
+        state.put_list(&self.documents(), |document, out| {
+            out.put(&document.id.0);
+            out.put_bytes(document.name.as_bytes());
+            out.put(blake3::hash(self.text(document.root).as_bytes()).as_bytes());
+        });
+        state.put_list(&self.threads(), |thread, out| {
+            out.put(&graph.id(thread.op).0);
+            out.put_byte(thread.resolved.into());
+            out.put_list(&thread.remarks, |remark, out| out.put(&graph.id(remark.op).0));
+        });
+        Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
+    }
+}
