@@ -1,16 +1,19 @@
 .PHONY: build test lint
 
+# Leaves the program and its lab in target/release.
 build: editor
-	cargo build --release --locked
+	cargo build --release --locked -p tideline-cli -p tideline-lab
 
+# The editor's tests drive the program that Cargo builds for the others.
 test: editor
 	cargo test --workspace --locked
-	$(MAKE) test-editor
+	npm --prefix web test
 
 lint: web/node_modules
 	npm --prefix web run lint
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.
 .PHONY: test-damage
@@ -70,7 +73,7 @@ web/node_modules: web/package-lock.json
 # These drive a real Chromium, found on the PATH, against real peers.
 .PHONY: test-editor bench-editor pictures
 test-editor: editor
-	cargo build --workspace --locked
+	cargo build --locked -p tideline-cli
 	npm --prefix web test
 
 bench-editor: build
@@ -78,13 +81,14 @@ bench-editor: build
 
 # Every screen, light, dark and narrow, into web/test-results/pictures.
 pictures: editor
-	cargo build --workspace --locked
+	cargo build --locked -p tideline-cli
 	npm --prefix web run pictures
 
 # Real peers under faults and attacks, recorded and held against each promise: docs/PROMISES.md.
 AUDIT_SEEDS ?= $(shell seq 1 12)
 .PHONY: audit
 audit: build
+	cargo build --release --locked -p tideline-audit
 	target/release/tideline-audit run $(AUDIT_SEEDS)
 
 # Measures Tideline against its rivals and against the designs that lost, on three fresh histories each.
