@@ -159,7 +159,8 @@ impl CustomEndpoint for Reader {
             let length = datagram.len().min(buffer.len());
             buffer[..length].copy_from_slice(&datagram[..length]);
             metas[count] = RecvMeta::default();
-            (metas[count].len, metas[count].stride) = (length, length);
+            metas[count].len = length;
+            metas[count].stride = length;
             infos[count] = RecvInfo::new(encode(self.meta.addr), None);
             self.consumed_bytes += datagram.len();
             count += 1;

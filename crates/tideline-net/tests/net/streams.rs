@@ -1,13 +1,12 @@
 //! Frames, windows and the lobby.
 
-mod support;
-
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use support::{carries_a_frame, connect, loopback};
 use tideline_net::{Connection, Disconnected, Endpoint, FrameSender, StreamError};
 use tokio::time::timeout;
+
+use crate::{carries_a_frame, connect, loopback};
 
 const MIB: usize = 1 << 20;
 const MOMENT: Duration = Duration::from_millis(500);

@@ -1,14 +1,13 @@
 //! Binding, dialling and closing, with real sockets on loopback.
 
-mod support;
-
 use std::{net::UdpSocket, time::Duration};
 
 use anyhow::{Context, Result};
 use iroh_relay::server::{RelayConfig, Server, ServerConfig};
-use support::{carries_a_frame, connect, loopback};
 use tideline_net::{BindError, Config, DialError, Disconnected, Endpoint};
 use tokio::time::sleep;
+
+use crate::{carries_a_frame, connect, loopback};
 
 async fn two_peers() -> Result<(Endpoint, Endpoint)> {
     Ok((Endpoint::bind(loopback(1)).await?, Endpoint::bind(loopback(2)).await?))

@@ -1,14 +1,19 @@
 //! What an endpoint does on a local network. Each test runs again inside a network namespace of
 //! its own, whose one link leads nowhere, so that no packet can leave.
 
-mod support;
-
-use std::{env, fs, process::Command, thread, time::Duration};
+use std::{
+    env, fs,
+    io::{self, Write},
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
-use support::{carries_a_frame, connect, loopback};
 use tideline_net::{Config, Endpoint};
 use tokio::time::{sleep, timeout};
+
+use crate::{carries_a_frame, connect, loopback};
 
 const INSIDE: &str = "TIDELINE_TEST_IN_NAMESPACE";
 /// With IPv6 off, the kernel itself sends nothing on the link. There is no name server.
@@ -28,7 +33,8 @@ fn enter_namespace() -> Result<bool> {
         command
     };
     if !unshare(SETUP).output().is_ok_and(|output| output.status.success()) {
-        eprintln!("skipped: a network namespace needs Linux, root, unshare and ip");
+        // Unlike `eprintln!`, this is not captured by the test harness.
+        writeln!(io::stderr(), "skipped: a network namespace needs Linux, root, unshare and ip")?;
         return Ok(false);
     }
     let status = unshare(&format!("{SETUP} && exec \"$0\" --exact \"$1\""))
