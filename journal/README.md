@@ -1,0 +1,40 @@
+# The journal
+
+A page for each key decision: the problem, the options with their numbers, the wrong turns, and what was chosen. Figures
+are of the day they were taken. [The alternatives](../alternatives/README.md) can be run again.
+
+## The design
+
+| Page | Decision |
+|---|---|
+| [Arbitration](arbitration.md) | The senior wins a duel, a junior's removal of a senior is contestable, and trustees have the last word |
+| [Text](text.md) | Every character has its place in a Fugue tree whether or not it counts, so a verdict flips only a bit |
+| [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
+| [Ids](hashes.md) | Stored beside each block and kept in memory, not recomputed at load |
+| [Reconciliation](reconciliation.md) | Peers compare authors' tips, and probe only where there is a fork |
+| [Admission](admission.md) | Budgets delay and never decide, and the sender pays |
+| [Spreading](spreading.md) | How an edit reaches every member, and how often each hears it |
+| [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
+| [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
+| [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
+| [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
+
+## Speed
+
+| Page | Decision |
+|---|---|
+| [Workload](workload.md) | Two million keystrokes are made up in one graph, with a view for each author |
+| [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
+| [The baseline](baseline.md) | What the first version measured, before any tuning |
+| [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
+| [Rivals](rivals.md) | How Automerge, yrs and Loro are compared fairly, and where they win |
+
+## Checking
+
+| Page | Decision |
+|---|---|
+| [Checking the engine](checking-the-engine.md) | Against a naive model written from the rule alone, not against other replicas |
+| [Simulation](simulation.md) | The real protocol lives through faults and attacks on a virtual clock, from a seed |
+| [Running scripts](running-scripts.md) | Three hundred real processes on one machine, in a lab that can fail |
+| [The fleet](fleet.md) | How many machines stand in for the cooperative |
+| [The audit](audit.md) | The promises are checked from outside, from a record of what clients saw |
