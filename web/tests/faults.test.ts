@@ -101,3 +101,25 @@ test("a peer put back from a backup keeps what was being typed", async ({ office
   await expect.poll(() => office.text(ann)).toBe("Old. End. Typing.");
   expect(await shown(page)).toBe("Old. End. Typing.");
 });
+
+test("typing is saved even though every keystroke crosses with a colleague's", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Mine: ");
+  const page = await office.open(ann);
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage(async (message) => {
+      if (String(message).includes('"edit"')) await office.insert(ann, 0, "🌊");
+      peer.send(message);
+    });
+  });
+  await page.reload();
+  await saved(page);
+  await page.keyboard.press("Control+End");
+  await page.keyboard.type("tidy");
+  await page.keyboard.press("Backspace");
+  await page.keyboard.type("e.");
+  await expect.poll(() => office.text(ann)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
+  await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
+});

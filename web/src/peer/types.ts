@@ -151,5 +151,6 @@ export type Reply =
   | { type: "opened"; text: string; saved: number | null }
   | { type: "steps"; version: Moment; steps: Step[] }
   | { type: "saved"; version: Moment }
+  | { type: "stale" }
   | { type: "refused"; problem: { cause: string } }
   | ({ type: "marks" } & Marks);

@@ -120,13 +120,16 @@ export class Writer {
         return this.queue ? this.reopen(this.queue, reply) : this.open(reply);
       case "steps":
         await this.applySteps(reply.steps);
-        [this.version, this.isLive, this.isInFlight] = [reply.version, true, false];
+        [this.version, this.isLive] = [reply.version, true];
         if (this.obstacle.value === "unreachable" || !this.queue!.length)
           this.obstacle.value = null;
         return this.proceed();
       case "saved":
         this.queue!.confirm(1);
         [this.version, this.isInFlight, this.obstacle.value] = [reply.version, false, null];
+        return this.proceed();
+      case "stale":
+        this.isInFlight = false;
         return this.proceed();
       case "refused":
         this.isInFlight = false;

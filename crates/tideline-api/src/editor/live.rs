@@ -22,9 +22,9 @@ use super::{
 };
 use crate::{Problem, Service, service::Desk};
 
-/// Marks are worked out no more often than this, however fast the text changes.
-const MARKS_PAUSE: Duration = Duration::from_millis(60);
-/// And no less often than this, so that the cursors of people who have left fade.
+/// The editor is sent news and marks this often, however fast the text changes.
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
+/// And when nothing happens, so that the cursors of people who have left fade.
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
 /// A WebSocket for editing one document, which is given by its id.
@@ -54,45 +54,33 @@ struct Connection {
     alarm: Receiver<Event>,
 }
 
-enum Task {
-    Handle(Option<Request>),
-    Refresh,
-}
-
 impl Connection {
     /// Ends when either side has gone.
     async fn run(mut self, mut session: Session) -> Option<()> {
         let mut refresh_due = Instant::now() + IDLE_PAUSE;
         loop {
-            let task = tokio::select! {
-                message = self.socket.recv() => match message?.ok()? {
-                    Message::Text(text) => Some(Task::Handle(serde_json::from_str(&text).ok()?)),
-                    _ => continue,
+            tokio::select! {
+                message = self.socket.recv() => if let Message::Text(text) = message?.ok()? {
+                    session = self.answer(session, Some(serde_json::from_str(&text).ok()?)).await?;
                 },
-                event = self.alarm.recv() => match event {
-                    Ok(Event::Updated(update)) => (update.text.iter())
-                        .any(|change| change.document == session.document())
-                        .then_some(Task::Handle(None)),
-                    Ok(_) | Err(RecvError::Lagged(_)) => None,
-                    Err(RecvError::Closed) => return None,
+                event = self.alarm.recv() => if matches!(event, Err(RecvError::Closed)) {
+                    return None;
                 },
-                () = sleep_until(refresh_due) => Some(Task::Refresh),
-            };
-            refresh_due = match task {
-                Some(Task::Refresh) => Instant::now() + IDLE_PAUSE,
-                _ => refresh_due.min(Instant::now() + MARKS_PAUSE),
-            };
-            if let Some(task) = task {
-                session = self.carry_out(session, task).await?;
+                () = sleep_until(refresh_due) => {
+                    session = self.answer(session, None).await?;
+                    refresh_due = Instant::now() + IDLE_PAUSE;
+                    continue;
+                }
             }
+            refresh_due = refresh_due.min(Instant::now() + BUSY_PAUSE);
         }
     }
 
-    async fn carry_out(&mut self, mut session: Session, task: Task) -> Option<Session> {
+    async fn answer(&mut self, mut session: Session, request: Option<Request>) -> Option<Session> {
         let job = move |desk: &mut Desk| {
-            let replies = match task {
-                Task::Handle(request) => session.handle(desk, request),
-                Task::Refresh => session.refresh(desk),
+            let replies = match request {
+                Some(request) => session.handle(desk, request),
+                None => session.refresh(desk),
             };
             Ok((session, replies))
         };

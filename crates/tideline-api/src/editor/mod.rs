@@ -5,6 +5,7 @@
 
 mod assets;
 mod comments;
+mod crossing;
 mod filing;
 mod history;
 mod live;

@@ -2,7 +2,7 @@
 //!
 //! 1. The peer is the authority. Every position is in the text as of the last version that it sent.
 //! 2. The editor has one edit in flight, which names that version. If the text has moved on, the
-//!    peer drops the edit in silence: the steps that tell the editor so are already on their way.
+//!    peer [moves the edit with it](super::crossing), or else asks for it again.
 //! 3. On connecting, the editor lists the edits that it never saw confirmed, and the peer finds in
 //!    the graph how many of them were saved. So nothing is lost, and nothing is saved twice.
 
@@ -58,7 +58,9 @@ pub(super) enum Reply {
     Steps { version: Moment, steps: Vec<Step> },
     /// The edit is durable.
     Saved { version: Moment },
-    /// The edit is not, and may be tried again.
+    /// The edit crossed with steps that touch it, and should be sent again as it now is.
+    Stale,
+    /// The edit cannot be saved just now, and may be tried again.
     Refused { problem: Problem },
     /// What to draw over the text.
     Marks(Marks),

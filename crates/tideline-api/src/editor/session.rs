@@ -11,6 +11,7 @@ use tideline_node::Event;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
 use super::{
+    crossing::Sent,
     find_document,
     marks::Marker,
     protocol::{Moment, Reply, Request, Step, steps_between},
@@ -51,8 +52,7 @@ pub(super) struct Session {
     events: Receiver<Event>,
     /// The operations whose changes the editor has been sent.
     told: Op,
-    /// The last version that it was sent.
-    base: Option<u32>,
+    sent: Sent,
     marker: Marker,
 }
 
@@ -66,49 +66,52 @@ impl Session {
             turn: Turn::default(),
             events: desk.open.watch(),
             told: desk.dossier().graph().end(),
-            base: None,
+            sent: Sent::default(),
             marker: Marker::new(desk, document.root),
         })
     }
 
-    pub fn document(&self) -> OpId {
-        self.document
-    }
-
-    /// Tells of what others have done, and then carries out the request if it still applies.
-    pub fn handle(&mut self, desk: &mut Desk, request: Option<Request>) -> Vec<Reply> {
-        let (steps, mut replies) = (self.read_news(desk.dossier()), Vec::new());
-        if self.base.is_some() && !steps.is_empty() {
-            replies.push(Reply::Steps { version: self.advance(desk.dossier()), steps });
-        }
+    /// Tells of what others have done, and then carries out the request.
+    pub fn handle(&mut self, desk: &mut Desk, request: Request) -> Vec<Reply> {
+        let mut replies = Vec::from_iter(self.tell_news(desk.dossier()));
         match request {
-            Some(Request::Open { writer, version, unconfirmed }) => {
+            Request::Open { writer, version, unconfirmed } => {
                 self.turn = self.writers.take_turn(writer);
                 replies.extend(self.open(desk, version, &unconfirmed));
             }
-            Some(Request::Edit { base, steps }) if self.accepts(base) => {
-                replies.push(match self.save(desk, &steps) {
-                    Ok(version) => Reply::Saved { version },
-                    Err(problem) => Reply::Refused { problem },
+            Request::Edit { .. } if !self.turn.is_current() => {}
+            Request::Edit { base, steps } => {
+                let saved = self.sent.carry_edit(base, steps).map(|steps| self.save(desk, &steps));
+                replies.push(match saved {
+                    Some(Ok(version)) => Reply::Saved { version },
+                    Some(Err(problem)) => Reply::Refused { problem },
+                    None => Reply::Stale,
                 });
             }
-            Some(Request::Look { base, from, to, anchor, head }) if self.accepts(base) => {
-                self.marker.look(desk.dossier(), from..to, [anchor, head]);
+            Request::Look { base, from, to, anchor, head } => {
+                if let Some([from, to, ends @ ..]) = self.sent.carry(base, [from, to, anchor, head])
+                {
+                    self.marker.look(desk.dossier(), from..to, ends);
+                }
             }
-            Some(Request::Edit { .. } | Request::Look { .. }) | None => {}
         }
         replies
     }
 
     /// The news, and then the marks if they have changed.
     pub fn refresh(&mut self, desk: &mut Desk) -> Vec<Reply> {
-        let mut replies = self.handle(desk, None);
-        replies.extend(self.marker.refresh(desk).map(Reply::Marks));
-        replies
+        let news = self.tell_news(desk.dossier());
+        news.into_iter().chain(self.marker.refresh(desk).map(Reply::Marks)).collect()
     }
 
-    fn accepts(&self, base: u32) -> bool {
-        self.base == Some(base) && self.turn.is_current()
+    fn tell_news(&mut self, dossier: &Dossier) -> Option<Reply> {
+        let steps = self.read_news(dossier);
+        if steps.is_empty() || self.sent.is_nothing() {
+            return None;
+        }
+        self.sent.add(&steps, dossier.graph().end().0);
+        self.marker.forget_sent();
+        Some(Reply::Steps { version: Moment::now(dossier.graph()), steps })
     }
 
     fn open(&mut self, desk: &Desk, from: Option<Moment>, unconfirmed: &[Vec<Step>]) -> [Reply; 2] {
@@ -125,7 +128,7 @@ impl Session {
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
         [
             Reply::Opened { text: then.unwrap_or_else(|| dossier.now()).text(root), saved },
-            Reply::Steps { version: self.advance(dossier), steps: steps.unwrap_or_default() },
+            Reply::Steps { version: self.start_afresh(dossier), steps: steps.unwrap_or_default() },
         ]
     }
 
@@ -139,11 +142,11 @@ impl Session {
         })?;
         // The only news is the edit itself, which the editor has.
         self.read_news(desk.dossier());
-        Ok(self.advance(desk.dossier()))
+        Ok(self.start_afresh(desk.dossier()))
     }
 
-    fn advance(&mut self, dossier: &Dossier) -> Moment {
-        self.base = Some(dossier.graph().end().0);
+    fn start_afresh(&mut self, dossier: &Dossier) -> Moment {
+        self.sent = Sent::at(dossier.graph().end().0);
         self.marker.forget_sent();
         Moment::now(dossier.graph())
     }
