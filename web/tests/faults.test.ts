@@ -1,20 +1,28 @@
 import { cpSync, rmSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
-import { sheet, shown, test, truth } from "./support/office";
+import { dice } from "./support/dice";
+import { DOCUMENT, type Office, sheet, shown, test, truth, visit } from "./support/office";
+import type { Laptop } from "./support/laptop";
 
 const saved = (page: Page) => expect(truth(page)).toHaveText(/^Saved/);
 
-/** Returns a way to lose all that the peer says from then on, until the page connects afresh. */
+/** Once plugged, the page misses all that the peer says until it connects afresh. */
 async function earplugs(page: Page) {
   let connection = { isDeaf: false };
+  const missed: unknown[] = [];
   await page.routeWebSocket(/\/live\//, (socket) => {
     const own = (connection = { isDeaf: false });
-    socket.connectToServer().onMessage((message) => own.isDeaf || socket.send(message));
+    socket
+      .connectToServer()
+      .onMessage((message) => (own.isDeaf ? missed.push(message) : socket.send(message)));
   });
   await page.reload();
-  await saved(page);
+  await expect(truth(page)).toHaveText(/^(Saved|You can read)/);
   await page.keyboard.press("Control+End");
-  return () => (connection.isDeaf = true);
+  return {
+    plug: () => (connection.isDeaf = true),
+    missed: (message: RegExp) => expect.poll(() => missed.join()).toMatch(message),
+  };
 }
 
 test("a peer that is killed again and again in mid-word loses nothing and doubles nothing", async ({
@@ -61,8 +69,8 @@ for (const interruption of ["restart", "reload"]) {
   }) => {
     const [ann] = await office.found("a");
     const page = await office.open(ann);
-    const deafen = await earplugs(page);
-    deafen();
+    const ears = await earplugs(page);
+    ears.plug();
     await page.keyboard.type("aab");
     await expect.poll(() => office.text(ann)).toBe("aa");
     await office.insert(ann, 0, ">");
@@ -105,12 +113,15 @@ test("a peer put back from a backup keeps what was being typed", async ({ office
 test("typing is saved even though every keystroke crosses with a colleague's", async ({
   office,
 }) => {
-  const [ann] = await office.found("Mine: ");
+  const [ann, ben] = await office.found("Mine: ", { Ben: "editor" });
   const page = await office.open(ann);
   await page.routeWebSocket(/\/live\//, (socket) => {
     const peer = socket.connectToServer();
     socket.onMessage(async (message) => {
-      if (String(message).includes('"edit"')) await office.insert(ann, 0, "🌊");
+      if (String(message).includes('"edit"')) {
+        await office.insert(ben, 0, "🌊");
+        await office.sync(ann, ben);
+      }
       peer.send(message);
     });
   });
@@ -122,4 +133,168 @@ test("typing is saved even though every keystroke crosses with a colleague's", a
   await page.keyboard.type("e.");
   await expect.poll(() => office.text(ann)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
   await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
+});
+
+const CROSSINGS: Record<string, (office: Office, ann: Laptop, ben: Laptop) => Promise<unknown>> = {
+  "a colleague's": (office, ann) => office.insert(ann, 0, ">"),
+  "another window's": (office, _ann, ben) => office.insert(ben, 0, ">"),
+};
+
+for (const [what, cross] of Object.entries(CROSSINGS)) {
+  test(`an unconfirmed edit that crossed with ${what} is saved once`, async ({ office }) => {
+    const [ann, ben] = await office.found("Tide", { Ben: "editor" });
+    const page = await office.open(ben);
+    const ears = await earplugs(page);
+    ears.plug();
+    await cross(office, ann, ben);
+    await office.sync(ben, ann);
+    await page.keyboard.type("s.");
+    await ears.missed(/"type":"(saved|stale)"/);
+
+    await page.reload();
+    await expect.poll(() => office.text(ben)).toMatch(/\.$/);
+    await saved(page);
+    expect([await office.text(ben), await shown(page)]).toEqual([">Tides.", ">Tides."]);
+  });
+}
+
+test("a promoted reader's first keystroke, never confirmed, is saved once", async ({ office }) => {
+  const [ann, ben] = await office.found("Tide", { Ben: "reader" });
+  const page = await office.open(ben);
+  const ears = await earplugs(page);
+  ears.plug();
+  await office.ask(ann, "grant", { who: ben.key, role: "editor" });
+  await saved(page);
+  await page.keyboard.type("s.");
+  await ears.missed(/"type":"(saved|stale)"/);
+
+  await page.reload();
+  await saved(page);
+  expect([await office.text(ben), await shown(page)]).toEqual(["Tides.", "Tides."]);
+});
+
+test("two windows that begin alike while the peer is down both keep every word", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Saw");
+  const pages = [await office.open(ann), await office.open(ann)];
+  await ann.kill();
+  for (const page of pages) await expect(truth(page)).toContainText("not answering");
+  await pages[0].keyboard.type(" the pier");
+  await pages[1].keyboard.type(" the deed");
+  await pages[1].route("**/api/identity", (route) => route.abort());
+  await ann.up();
+  await saved(pages[0]);
+  await pages[1].unrouteAll();
+  await saved(pages[1]);
+  expect(await office.text(ann)).toBe("Saw the deed the pier");
+});
+
+test("text left unsaved in one document is saved while another is open", async ({ office }) => {
+  const [ann] = await office.found("Saved.");
+  await office.ask(ann, "filing", { make: { name: "Timeline", text: "" } });
+  const page = await office.open(ann);
+  await ann.kill();
+  await page.keyboard.type(" Left behind.");
+  await visit(page, "Timeline");
+  await expect(page.getByRole("link", { name: DOCUMENT })).toContainText("unsaved");
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Saved. Left behind.");
+  await expect(page.getByRole("link", { name: DOCUMENT })).not.toContainText("unsaved");
+});
+
+test("text kept for a version that a backup has undone comes back as it was typed", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Old.");
+  const page = await office.open(ann);
+  const address = page.url();
+  await ann.kill();
+  cpSync(ann.home, `${ann.home}-backup`, { recursive: true });
+  await ann.up();
+  await office.insert(ann, 0, "Newer. ");
+  await expect(sheet(page)).toHaveText("Newer. Old.");
+
+  await ann.kill();
+  await page.keyboard.type(" Typo");
+  await page.keyboard.press("Backspace");
+  await page.keyboard.type("ing.");
+  await page.goto("about:blank");
+  rmSync(ann.home, { recursive: true });
+  cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
+  await ann.up();
+  await page.goto(address);
+  await saved(page);
+  expect(await office.text(ann)).toBe("Old. Typing.");
+});
+
+test("an input method composes through the peer's death and return", async ({ office }) => {
+  const [ann] = await office.found("start ");
+  const page = await office.open(ann);
+  const method = await page.context().newCDPSession(page);
+  const compose = (text: string) =>
+    method.send("Input.imeSetComposition", {
+      text,
+      selectionStart: text.length,
+      selectionEnd: text.length,
+    });
+  await compose("う");
+  await ann.kill();
+  await compose("うし");
+  await expect(truth(page)).toContainText("not saved");
+  await compose("うしお");
+  await ann.up();
+  await saved(page);
+  await method.send("Input.insertText", { text: "潮" });
+  await page.keyboard.type("!");
+  await expect.poll(() => office.text(ann)).toBe("start 潮!");
+  expect(await shown(page)).toBe("start 潮!");
+});
+
+/** Delays each message to the page, and now and then drops the connection with some on their way. */
+async function fray(page: Page, roll: (sides: number) => number) {
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    let [passing, isCut] = [Promise.resolve(), false];
+    peer.onMessage((message) => {
+      passing = passing.then(async () => {
+        await new Promise((wake) => setTimeout(wake, roll(15)));
+        if (isCut) return;
+        isCut = roll(25) === 0;
+        if (isCut) await Promise.all([socket.close(), peer.close()]);
+        else socket.send(message);
+      });
+    });
+  });
+  await page.reload();
+  await expect(sheet(page)).toBeFocused();
+  await expect(sheet(page)).not.toHaveAttribute("aria-readonly");
+}
+
+test("three windows type at one place over failing lines, and each letter is there once, in order", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("", { Ben: "editor" });
+  const pages = [await office.open(ann), await office.open(ann), await office.open(ben)];
+  // No letter is typed twice, and each takes two UTF-16 units.
+  const alphabets = pages.map((_, window) =>
+    Array.from({ length: 60 }, (_, index) => String.fromCodePoint(0x20000 + 100 * window + index)),
+  );
+  for (const [window, page] of pages.entries()) await fray(page, dice(window + 1));
+  await Promise.all(
+    pages.map(async ({ keyboard }, window) => {
+      const roll = dice(window + 11);
+      for (const letter of alphabets[window]) {
+        await keyboard.insertText(letter);
+        await new Promise((wake) => setTimeout(wake, roll(80)));
+      }
+    }),
+  );
+  for (const page of pages) await saved(page);
+  const texts = () => Promise.all([...pages.map(shown), office.text(ann), office.text(ben)]);
+  await expect.poll(async () => new Set(await texts()).size).toBe(1);
+  const letters = [...(await office.text(ann))];
+  expect(alphabets.map((own) => letters.filter((letter) => own.includes(letter)))).toEqual(
+    alphabets,
+  );
 });

@@ -147,9 +147,18 @@ export interface Marks {
   threads: { id: string; from: number; to: number }[];
 }
 
+export interface Opening {
+  text: string;
+  saved: number | null;
+}
+export interface News {
+  version: Moment;
+  steps: Step[];
+}
+
 export type Reply =
-  | { type: "opened"; text: string; saved: number | null }
-  | { type: "steps"; version: Moment; steps: Step[] }
+  | ({ type: "opened" } & Opening & News)
+  | ({ type: "steps" } & News)
   | { type: "saved"; version: Moment }
   | { type: "stale" }
   | { type: "refused"; problem: { cause: string } }

@@ -5,6 +5,7 @@ import { Failure } from "../parts/Form";
 import { Dossier } from "../peer/dossier";
 import { go, type Page, route } from "../route";
 import { Outbox } from "../text/outbox";
+import { rescueUnsaved } from "../text/rescue";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { importDocuments, newDocument } from "./Filing";
@@ -22,6 +23,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const dossier = useMemo(() => new Dossier(id, me), []);
   const [isListOpen, setListOpen] = useState(false);
   useEffect(() => () => dossier.close(), []);
+  useEffect(() => rescueUnsaved(dossier), []);
   useEffect(() => setListOpen(false), [route.value]);
   return (
     <div class={`shell ${isListOpen ? "list-open" : ""}`}>
@@ -75,7 +77,10 @@ function Documents({ dossier }: Within) {
             >
               <bdi>{name}</bdi>
               {id !== current && Outbox.isLeftIn(id) && (
-                <small class="badge warning" title="Open it to save what was typed">
+                <small
+                  class="badge warning"
+                  title="Kept in this browser until Tideline can save it"
+                >
                   unsaved
                 </small>
               )}

@@ -1,9 +1,14 @@
 // Edits that the peer has not confirmed, kept in the browser so that they outlive the page.
 //
-// Each window keeps its own, under a lock. A window that opens the document takes over any that
-// nobody has locked, which is how they come back after a reload or a crash.
+// Each window keeps its own, under a lock. Any window can take over one that nobody has locked,
+// which is how they come back after a reload or a crash.
 
+import { signal } from "@preact/signals";
 import type { Moment, Step } from "../peer/types";
+import { passagesOf } from "./passages";
+
+/** Changes whenever an outbox is let go, so that a list of documents is drawn afresh. */
+const releases = signal(0);
 
 export interface Unconfirmed {
   version: Moment;
@@ -14,25 +19,38 @@ export class Outbox {
   private constructor(
     /** Also the name by which the peer knows this queue of edits. */
     readonly name: string,
-    readonly release: () => void,
+    private readonly unlock: () => void,
   ) {}
 
-  static async claim(document: string): Promise<Outbox> {
+  /** Those that no window is using, each of which must be released. */
+  static async *abandonedIn(document: string): AsyncGenerator<Outbox> {
     for (const name of namesFor(document)) {
-      const release = await lock(name);
-      if (release) return new Outbox(name, release);
+      const unlock = await lock(name);
+      if (unlock) yield new Outbox(name, unlock);
     }
+  }
+
+  /** An abandoned one if there is any, and otherwise a new one. */
+  static async claim(document: string): Promise<Outbox> {
+    for await (const outbox of Outbox.abandonedIn(document)) return outbox;
     const name = `unsaved/${document}/${crypto.randomUUID()}`;
     return new Outbox(name, (await lock(name))!);
   }
 
   static isLeftIn(document: string): boolean {
+    void releases.value;
     return namesFor(document).length > 0;
   }
 
   /** What has been typed into a document in any window, and is still not saved. */
   static unsavedIn(document: string): string[] {
-    return namesFor(document).flatMap((name) => passagesOf(read(name)?.edits ?? []));
+    const passages = namesFor(document).flatMap((name) => passagesOf(read(name)?.edits ?? []));
+    return passages.map(({ insert }) => insert);
+  }
+
+  release() {
+    this.unlock();
+    releases.value = releases.peek() + 1;
   }
 
   read(): Unconfirmed | null {
@@ -53,25 +71,6 @@ export class Outbox {
 
 function read(name: string): Unconfirmed | null {
   return JSON.parse(localStorage.getItem(name) ?? "null");
-}
-
-/** The text that some edits leave behind, worked out in code points and with no document. */
-function passagesOf(edits: Step[][]): string[] {
-  const passages: { at: number; chars: string[] }[] = [];
-  for (const step of edits.flatMap((steps) => steps.toReversed())) {
-    const last = passages.at(-1);
-    const offset = last ? step.at - last.at : -1;
-    if (last && offset >= 0 && offset <= last.chars.length) {
-      last.chars = [
-        ...last.chars.slice(0, offset),
-        ...step.insert,
-        ...last.chars.slice(offset + step.delete),
-      ];
-    } else {
-      passages.push({ at: step.at, chars: [...step.insert] });
-    }
-  }
-  return passages.map(({ chars }) => chars.join("")).filter(Boolean);
 }
 
 function namesFor(document: string): string[] {

@@ -3,8 +3,9 @@
 import { ChangeSet, Text } from "@codemirror/state";
 import { computed, signal } from "@preact/signals";
 import { Line, Problem } from "../peer/client";
-import type { Marks, Moment, Reply, Step } from "../peer/types";
+import type { Marks, Moment, News, Opening, Reply } from "../peer/types";
 import type { Outbox } from "./outbox";
+import { passagesOf } from "./passages";
 import { Queue } from "./queue";
 import { compose, difference, textOf, toPoints } from "./units";
 
@@ -37,6 +38,7 @@ export class Writer {
   /** Absent while the text is between two of the peer's versions. */
   private version?: Moment;
   private isLive = false;
+  /** Whether the first edit has been sent, on this connection or the last, and not answered. */
   private isInFlight = false;
   private hasEnded = false;
   private inbox = Promise.resolve();
@@ -89,15 +91,16 @@ export class Writer {
   }
 
   private greet() {
+    // An edit that was never sent could be mistaken for one just like it from another window.
     const kept = this.queue
-      ? { version: this.version, edits: this.queue.steps }
+      ? { version: this.version, edits: this.queue.steps.slice(0, Number(this.isInFlight)) }
       : this.outbox.read();
     const [version, unconfirmed] = [kept?.version, kept?.edits ?? []];
     this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed });
   }
 
   private lose() {
-    this.isLive = this.isInFlight = false;
+    this.isLive = false;
     this.stall("unreachable");
     this.proceed();
   }
@@ -116,14 +119,12 @@ export class Writer {
   private async hear(reply: Reply) {
     switch (reply.type) {
       case "opened":
-        this.version = undefined;
-        return this.queue ? this.reopen(this.queue, reply) : this.open(reply);
+        [this.version, this.isInFlight] = [undefined, false];
+        if (this.queue) this.reopen(this.queue, reply);
+        else this.open(reply);
+        return this.catchUp(reply);
       case "steps":
-        await this.applySteps(reply.steps);
-        [this.version, this.isLive] = [reply.version, true];
-        if (this.obstacle.value === "unreachable" || !this.queue!.length)
-          this.obstacle.value = null;
-        return this.proceed();
+        return this.catchUp(reply);
       case "saved":
         this.queue!.confirm(1);
         [this.version, this.isInFlight, this.obstacle.value] = [reply.version, false, null];
@@ -140,28 +141,31 @@ export class Writer {
     }
   }
 
-  private open({ text, saved }: { text: string; saved: number | null }) {
+  private open({ text, saved }: Opening) {
     const queue = (this.queue = new Queue(textOf(text)));
+    const kept = this.outbox.read()?.edits ?? [];
     // On a text that they were not made for, deletions could strike anything.
-    const harmless = (step: Step) => (saved === null ? { ...step, delete: 0 } : step);
-    for (const steps of this.outbox.read()?.edits.slice(saved ?? 0) ?? [])
-      queue.pushSteps(steps.map(harmless));
+    const edits = saved === null ? passagesOf(kept).map((step) => [step]) : kept.slice(saved);
+    for (const steps of edits) queue.pushSteps(steps);
     this.screen?.open(queue.confirmed, queue.changes);
   }
 
-  private reopen(queue: Queue, { text, saved }: { text: string; saved: number | null }) {
+  private reopen(queue: Queue, { text, saved }: Opening) {
     queue.confirm(saved ?? 0);
     const theirs = textOf(text);
     // They differ only if the peer's home has been put back from a backup.
     if (!theirs.eq(queue.confirmed)) this.applyChanges(difference(queue.confirmed, theirs));
   }
 
-  private async applySteps(steps: Step[]) {
+  private async catchUp({ version, steps }: News) {
     this.version = undefined;
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask();
       this.applyChanges(compose(this.queue!.confirmed, steps.slice(done, done + STEPS_AT_ONCE)));
     }
+    [this.version, this.isLive] = [version, true];
+    if (this.obstacle.value === "unreachable" || !this.queue!.length) this.obstacle.value = null;
+    this.proceed();
   }
 
   private applyChanges(theirs: ChangeSet) {

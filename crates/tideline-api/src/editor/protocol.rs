@@ -3,8 +3,10 @@
 //! 1. The peer is the authority. Every position is in the text as of the last version that it sent.
 //! 2. The editor has one edit in flight, which names that version. If the text has moved on, the
 //!    peer [moves the edit with it](super::crossing), or else asks for it again.
-//! 3. On connecting, the editor lists the edits that it never saw confirmed, and the peer finds in
-//!    the graph how many of them were saved. So nothing is lost, and nothing is saved twice.
+//! 3. On connecting, the editor lists the edits that it may have sent and never saw confirmed, and
+//!    the peer [finds in the graph](super::resume) how many of them were saved.
+//! 4. So that it can, an edit is moved only past other people's edits: never past a change of
+//!    permissions, nor past what the same person typed in another window.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Char, Op, View, graph::Graph};
@@ -38,7 +40,7 @@ pub(super) enum Request {
         writer: String,
         /// The version that the editor last had, if any.
         version: Option<Moment>,
-        /// The edits on top of it, each as in [`Request::Edit`].
+        /// The edits on top of it that may have been saved, each as in [`Request::Edit`].
         unconfirmed: Vec<Vec<Step>>,
     },
     /// One keystroke or command. Its steps are in reading order and do not touch, and the position
@@ -51,14 +53,14 @@ pub(super) enum Request {
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub(super) enum Reply {
-    /// The text at the editor's version, with the first `saved` of its unconfirmed edits. If
-    /// that version is not known here, the present text and no count. [`Reply::Steps`] follows.
-    Opened { text: String, saved: Option<usize> },
+    /// The text at the editor's version, with the first `saved` of its unconfirmed edits, and the
+    /// steps from there to now. If that version is not known here, the present text and no count.
+    Opened { text: String, saved: Option<usize>, version: Moment, steps: Vec<Step> },
     /// What others did. Each step applies to the result of the one before.
     Steps { version: Moment, steps: Vec<Step> },
     /// The edit is durable.
     Saved { version: Moment },
-    /// The edit crossed with steps that touch it, and should be sent again as it now is.
+    /// The edit could not be moved past what it crossed with, and should be sent again as it now is.
     Stale,
     /// The edit cannot be saved just now, and may be tried again.
     Refused { problem: Problem },

@@ -8,7 +8,15 @@ use tideline_core::{
 
 use super::protocol::{Step, steps_between};
 
+/// Whether this person has changed the document, in any window, from `since` on.
+pub(super) fn has_typed(dossier: &Dossier, (me, root): (Key, Char), since: Op) -> bool {
+    own_ops(dossier, me, since).any(|op| Stroke::of(dossier, root, op).is_some())
+}
+
 /// How many of `unconfirmed` were saved after `since`, and the version that is those on top of it.
+///
+/// That version leaves out the colleagues' edits that they crossed with, though those are in their
+/// past. It is fit only for reading the text, in which no edit's verdict depends on another edit.
 pub(super) fn recognize(
     dossier: &Dossier,
     (me, root): (Key, Char),

@@ -44,6 +44,14 @@ impl Turn {
     }
 }
 
+/// What has happened since the editor was last told.
+#[derive(Default)]
+struct News {
+    steps: Vec<Step>,
+    /// Or may have.
+    changes_permissions: bool,
+}
+
 pub(super) struct Session {
     document: OpId,
     root: Char,
@@ -73,11 +81,11 @@ impl Session {
 
     /// Tells of what others have done, and then carries out the request.
     pub fn handle(&mut self, desk: &mut Desk, request: Request) -> Vec<Reply> {
-        let mut replies = Vec::from_iter(self.tell_news(desk.dossier()));
+        let mut replies = Vec::from_iter(self.tell_news(desk));
         match request {
             Request::Open { writer, version, unconfirmed } => {
                 self.turn = self.writers.take_turn(writer);
-                replies.extend(self.open(desk, version, &unconfirmed));
+                replies.push(self.open(desk, version, &unconfirmed));
             }
             Request::Edit { .. } if !self.turn.is_current() => {}
             Request::Edit { base, steps } => {
@@ -100,13 +108,20 @@ impl Session {
 
     /// The news, and then the marks if they have changed.
     pub fn refresh(&mut self, desk: &mut Desk) -> Vec<Reply> {
-        let news = self.tell_news(desk.dossier());
+        let news = self.tell_news(desk);
         news.into_iter().chain(self.marker.refresh(desk).map(Reply::Marks)).collect()
     }
 
-    fn tell_news(&mut self, dossier: &Dossier) -> Option<Reply> {
-        let steps = self.read_news(dossier);
-        if steps.is_empty() || self.sent.is_nothing() {
+    fn tell_news(&mut self, desk: &Desk) -> Option<Reply> {
+        let (dossier, since) = (desk.dossier(), self.told);
+        let News { steps, changes_permissions } = self.read_news(dossier);
+        if self.sent.is_nothing() {
+            return None;
+        }
+        if changes_permissions || resume::has_typed(dossier, (desk.me(), self.root), since) {
+            return Some(Reply::Steps { version: self.start_afresh(dossier), steps });
+        }
+        if steps.is_empty() {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
@@ -114,7 +129,7 @@ impl Session {
         Some(Reply::Steps { version: Moment::now(dossier.graph()), steps })
     }
 
-    fn open(&mut self, desk: &Desk, from: Option<Moment>, unconfirmed: &[Vec<Step>]) -> [Reply; 2] {
+    fn open(&mut self, desk: &Desk, from: Option<Moment>, unconfirmed: &[Vec<Step>]) -> Reply {
         let (dossier, root) = (desk.dossier(), self.root);
         let graph = dossier.graph();
         let (saved, then) = match from.filter(|version| version.is_in(graph)) {
@@ -126,10 +141,12 @@ impl Session {
             present => (present.map(|_| 0), None),
         };
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
-        [
-            Reply::Opened { text: then.unwrap_or_else(|| dossier.now()).text(root), saved },
-            Reply::Steps { version: self.start_afresh(dossier), steps: steps.unwrap_or_default() },
-        ]
+        Reply::Opened {
+            text: then.unwrap_or_else(|| dossier.now()).text(root),
+            saved,
+            version: self.start_afresh(dossier),
+            steps: steps.unwrap_or_default(),
+        }
     }
 
     fn save(&mut self, desk: &mut Desk, steps: &[Step]) -> Result<Moment, Problem> {
@@ -151,18 +168,19 @@ impl Session {
         Moment::now(dossier.graph())
     }
 
-    fn read_news(&mut self, dossier: &Dossier) -> Vec<Step> {
+    fn read_news(&mut self, dossier: &Dossier) -> News {
         let told = std::mem::replace(&mut self.told, dossier.graph().end());
-        let (mut steps, mut has_lagged) = (Vec::new(), false);
+        let (mut news, mut has_lagged) = (News::default(), false);
         loop {
             match self.events.try_recv() {
                 Ok(Event::Updated(update)) => {
                     let changes = update.text.iter().filter(|it| it.document == self.document);
-                    steps.extend(changes.map(|change| Step {
+                    news.steps.extend(changes.map(|change| Step {
                         at: change.at,
                         delete: change.delete,
                         insert: change.insert.clone(),
                     }));
+                    news.changes_permissions |= update.permissions;
                     if update.catalogue {
                         self.marker.forget_threads();
                     }
@@ -175,8 +193,9 @@ impl Session {
         }
         if has_lagged {
             self.marker.forget_threads();
-            return steps_between(&view_after(dossier, told.0), &dossier.now(), self.root);
+            let steps = steps_between(&view_after(dossier, told.0), &dossier.now(), self.root);
+            return News { steps, changes_permissions: true };
         }
-        steps
+        news
     }
 }
