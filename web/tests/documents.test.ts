@@ -162,3 +162,50 @@ test("a document is renamed and deleted under a colleague, who brings it back", 
   await expect(anns.getByRole("link", { name: "Pier" })).toBeVisible();
   expect(await office.text(ann, "Pier")).toBe("Kept.");
 });
+
+test("a half-written reply outlives a colleague's resolving the comment, and a reload", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("The price", { Ben: "editor" });
+  const [{ id: document }] = await office.ask(ben, "documents");
+  const { op: thread } = await office.ask(ben, "comments", {
+    comment: { document, operations: 1e9, from: 4, to: 9, text: "Which?" },
+  });
+  const page = await office.open(ann);
+  await press(page, /^Comments/);
+  await press(page, "Reply");
+  await page.getByLabel("Your reply").fill("The one in the deed");
+  await office.ask(ben, "comments", { resolve: { thread, resolved: true } });
+  await expect(page.locator(".commented")).toHaveCount(0);
+  await expect(page.getByRole("button", { name: "Comments", exact: true })).toBeVisible();
+  await expect(page.getByLabel("Your reply")).toBeFocused();
+
+  await page.reload();
+  await press(page, /^Comments/);
+  await expect(page.getByLabel("Your reply")).toHaveValue("The one in the deed");
+  await press(page, "Reply");
+  await expect(page.getByText("1 resolved")).toBeVisible();
+  expect((await office.ask(ann, "comments"))[0].remarks[1].text).toBe("The one in the deed");
+});
+
+test("a deleted document can be found again, with what was typed into it meanwhile", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Kept.", { Ben: "editor" });
+  const [{ id: document }] = await office.ask(ben, "documents");
+  const page = await office.open(ann);
+  await ann.kill();
+  await page.keyboard.type(" And more.");
+  await page.goto("about:blank");
+  await office.ask(ben, "filing", { delete: { document } });
+  await ann.up();
+  await office.sync(ann, ben);
+
+  await page.goto(`${ann.origin}/#/${office.dossier}/write`);
+  await page.getByText("1 deleted").click();
+  await visit(page, "Harbour story");
+  await expect(sheet(page)).toHaveText("Kept. And more.");
+  await press(page, "Undelete");
+  await expect(page.getByText("1 deleted")).toBeHidden();
+  await expect.poll(() => office.text(ann)).toBe("Kept. And more.");
+});

@@ -11,6 +11,7 @@ const STATUS_PAUSE_MS = 400;
 export class Dossier {
   readonly status = signal<Status | null>(null);
   readonly documents = signal<Document[] | null>(null);
+  readonly deleted = signal<Document[]>([]);
   readonly people = signal<People>({ people: [], quorum: 0 });
   readonly threads = signal<Thread[]>([]);
   readonly deeds = signal<Deed[]>([]);
@@ -24,6 +25,9 @@ export class Dossier {
   readonly canEdit = computed(
     () => !!this.status.value?.complete && (this.isAdmin.value || this.standing.value === "editor"),
   );
+
+  /** The listed documents and the deleted ones. */
+  readonly everyDocument = computed(() => [...(this.documents.value ?? []), ...this.deleted.value]);
 
   private readonly byKey = computed(
     () => new Map(this.people.value.people.map(({ person }) => [person.key, person])),
@@ -61,8 +65,19 @@ export class Dossier {
     return this.byKey.value.get(key) ?? { key };
   }
 
+  document(id: string): Document | undefined {
+    return this.everyDocument.value.find((document) => document.id === id);
+  }
+
   async readDocuments() {
-    this.documents.value = await this.ask("documents");
+    const [listed, deleted] = await Promise.all([
+      this.ask<Document[]>("documents"),
+      this.ask<Document[]>("filing"),
+    ]);
+    batch(() => {
+      this.documents.value = listed;
+      this.deleted.value = deleted;
+    });
   }
 
   private hear(update: Update) {

@@ -1,8 +1,9 @@
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import { Failure, type Fields, Form } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Thread } from "../peer/types";
+import { draftOf, keepDraft } from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
 
@@ -10,9 +11,11 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
   const threads = dossier.threads.value
     .filter((thread) => thread.document === document)
     .sort((one, other) => one.at - other.at);
-  const cards = (resolved: boolean) =>
+  // A thread that a colleague resolves stays in view while a reply to it is being written.
+  const isPutAway = ({ id, resolved }: Thread) => resolved && draftOf(id) === undefined;
+  const cards = (putAway: boolean) =>
     threads
-      .filter((thread) => thread.resolved === resolved)
+      .filter((thread) => isPutAway(thread) === putAway)
       .map((thread) => <Card key={thread.id} dossier={dossier} editor={editor} thread={thread} />);
   const [open, resolved, subject] = [cards(false), cards(true), editor.subject.value];
   return (
@@ -22,8 +25,9 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
           <blockquote dir="auto">{shorten(subject, 120)}</blockquote>
           <Remark
             label="Comment"
+            draft={document}
             say={({ text }) => editor.comment(text)}
-            cancel={() => editor.endComment()}
+            cancelled={() => editor.endComment()}
           />
         </div>
       ) : (
@@ -47,10 +51,9 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
 }
 
 function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
-  const [isReplying, setReplying] = useState(false);
   const { failure, run } = useAction();
   const reply = ({ text }: Fields) =>
-    dossier.ask("comments", { reply: { thread: thread.id, text } }).then(() => setReplying(false));
+    dossier.ask("comments", { reply: { thread: thread.id, text } });
   const toggle = () =>
     dossier.ask("comments", { resolve: { thread: thread.id, resolved: !thread.resolved } });
   return (
@@ -70,12 +73,12 @@ function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
         </div>
       ))}
       <Failure message={failure} />
-      {isReplying ? (
-        <Remark label="Reply" say={reply} cancel={() => setReplying(false)} />
+      {draftOf(thread.id) !== undefined ? (
+        <Remark label="Reply" draft={thread.id} say={reply} />
       ) : (
         dossier.canEdit.value && (
           <div class="buttons start">
-            <button class="quiet" onClick={() => setReplying(true)}>
+            <button class="quiet" onClick={() => keepDraft(thread.id, "")}>
               Reply
             </button>
             <button class="quiet" onClick={() => run(toggle)}>
@@ -88,22 +91,29 @@ function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
   );
 }
 
-function Remark({
-  label,
-  say,
-  cancel,
-}: {
+interface RemarkProps {
   label: string;
+  /** The id that its draft goes by. */
+  draft: string;
   say(fields: Fields): Promise<unknown>;
-  cancel(): void;
-}) {
+  cancelled?(): void;
+}
+
+function Remark({ label, draft, say, cancelled }: RemarkProps) {
   const box = useRef<HTMLTextAreaElement>(null);
   useEffect(() => box.current?.focus(), []);
+  const discard = () => keepDraft(draft, undefined);
+  function cancel() {
+    discard();
+    cancelled?.();
+  }
   return (
-    <Form action={label} submit={say} cancel={cancel}>
+    <Form action={label} submit={(fields) => say(fields).then(discard)} cancel={cancel}>
       <textarea
         ref={box}
         name="text"
+        defaultValue={draftOf(draft)}
+        onInput={({ currentTarget }) => keepDraft(draft, currentTarget.value)}
         rows={3}
         required
         dir="auto"

@@ -26,8 +26,8 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const [editor, setEditor] = useState<Editor | null>(null);
   const showsAuthors = !!editor?.showsAuthors.value;
   const [showsComments, setShowsComments] = useState(false);
-  const documents = dossier.documents.value;
-  const document = documents?.find((document) => document.id === id);
+  const document = dossier.document(id);
+  const isGone = dossier.documents.value?.every((listed) => listed.id !== id);
   const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
 
   useLayoutEffect(() => {
@@ -72,13 +72,13 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           {editor && document && <FileMenu dossier={dossier} editor={editor} document={document} />}
         </div>
       </header>
-      {documents && !document && <Gone dossier={dossier} document={id} />}
+      {isGone && <Gone dossier={dossier} document={id} />}
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       <div class="desk-body">
         <div ref={sheet} class="sheet" />
         {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
       </div>
-      {editor && (document || !documents) && <Truth dossier={dossier} editor={editor} />}
+      {editor && (document || !isGone) && <Truth dossier={dossier} editor={editor} />}
     </div>
   );
 }

@@ -96,19 +96,20 @@ export function deleteDocument(dossier: Dossier, { id, name }: Document) {
     "Delete the document",
     <Form action="Delete" isGrave submit={remove} cancel={closeDialog}>
       <p>
-        “<bdi>{name}</bdi>” will leave everyone’s list. Its text stays in the dossier’s history, on
-        every member’s computer.
+        “<bdi>{name}</bdi>” will leave everyone’s list. Its text stays on every member’s computer,
+        and any editor can bring it back.
       </p>
     </Form>,
   );
 }
 
-/** In place of a document that is not on the list. */
+/** Above a document that is not on the list. */
 export function Gone({ dossier, document }: { dossier: Dossier; document: string }) {
+  const isDeleted = !!dossier.document(document);
   return (
     <div class="banner">
-      <p>This document has been deleted, or all of it is excluded.</p>
-      {dossier.canEdit.value && (
+      <p>{isDeleted ? "This document has been deleted." : "All of this document is excluded."}</p>
+      {isDeleted && dossier.canEdit.value && (
         <Form action="Undelete" submit={() => file(dossier, { recover: { document } })} />
       )}
     </div>

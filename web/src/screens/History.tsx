@@ -42,7 +42,7 @@ export function History({ dossier, document }: Of) {
 function Versions({ dossier, document, latest }: Of & { latest: number }) {
   const [version, setVersion] = useState(latest);
   const [earlier, setEarlier] = useState<number | null>(null);
-  const name = dossier.documents.value?.find(({ id }) => id === document)?.name;
+  const name = dossier.document(document)?.name;
   return (
     <div class="desk">
       <header class="toolbar">

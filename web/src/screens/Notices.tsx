@@ -107,7 +107,7 @@ async function ownWork(dossier: Dossier): Promise<string> {
     "Excluded comments",
     others.flatMap(({ author, text }) => (author.key === dossier.me && text ? [text] : [])),
   ]);
-  for (const { id, name } of dossier.documents.value ?? []) {
+  for (const { id, name } of dossier.everyDocument.value) {
     sections.push([`Typed in ${name} and not saved`, Outbox.unsavedIn(id)]);
     sections.push([`Still in ${name}`, await dossier.ask(`own-work/${id}`)]);
   }

@@ -33,9 +33,7 @@ export function Search({ dossier }: Within) {
       .filter(({ text }) => words && text.toLowerCase().includes(words.toLowerCase()))
       .map((remark) => ({ ...thread, ...remark })),
   );
-  const nameOf = (document: string) => (
-    <bdi>{dossier.documents.value?.find(({ id }) => id === document)?.name}</bdi>
-  );
+  const nameOf = (document: string) => <bdi>{dossier.document(document)?.name}</bdi>;
   const total =
     hits.length < MOST_HITS
       ? count(hits.length + remarks.length, "result")

@@ -3,6 +3,7 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { Dossier } from "../peer/dossier";
+import type { Document } from "../peer/types";
 import { go, type Page, route } from "../route";
 import { Outbox } from "../text/outbox";
 import { rescueUnsaved } from "../text/rescue";
@@ -64,30 +65,34 @@ function Title({ dossier }: Within) {
   );
 }
 
-function Documents({ dossier }: Within) {
+function Links({ dossier, documents, label }: Within & { documents: Document[]; label: string }) {
   const { page, document: current } = route.value;
   return (
+    <ul aria-label={label}>
+      {documents.map(({ id, name }) => (
+        <li key={id}>
+          <a
+            href={dossier.link("write", { document: id })}
+            aria-current={id === current && (page === "write" || page === "history") && "page"}
+          >
+            <bdi>{name}</bdi>
+            {id !== current && Outbox.isLeftIn(id) && (
+              <small class="badge warning" title="Kept in this browser until Tideline can save it">
+                unsaved
+              </small>
+            )}
+          </a>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+function Documents({ dossier }: Within) {
+  const deleted = dossier.deleted.value;
+  return (
     <div class="nav-group documents">
-      <ul aria-label="Documents">
-        {dossier.documents.value?.map(({ id, name }) => (
-          <li key={id}>
-            <a
-              href={dossier.link("write", { document: id })}
-              aria-current={id === current && (page === "write" || page === "history") && "page"}
-            >
-              <bdi>{name}</bdi>
-              {id !== current && Outbox.isLeftIn(id) && (
-                <small
-                  class="badge warning"
-                  title="Kept in this browser until Tideline can save it"
-                >
-                  unsaved
-                </small>
-              )}
-            </a>
-          </li>
-        ))}
-      </ul>
+      <Links dossier={dossier} documents={dossier.documents.value ?? []} label="Documents" />
       {dossier.canEdit.value && (
         <div class="nav-actions">
           <button class="quiet" onClick={() => newDocument(dossier)}>
@@ -97,6 +102,12 @@ function Documents({ dossier }: Within) {
             Import
           </button>
         </div>
+      )}
+      {deleted.length > 0 && (
+        <details class="deleted">
+          <summary>{deleted.length} deleted</summary>
+          <Links dossier={dossier} documents={deleted} label="Deleted documents" />
+        </details>
       )}
     </div>
   );

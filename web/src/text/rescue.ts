@@ -15,6 +15,6 @@ export function rescueUnsaved(dossier: Dossier): () => void {
   }
   return effect(() => {
     if (!dossier.isReachable.value || !dossier.canEdit.value) return;
-    for (const { id } of dossier.documents.value ?? []) rescue(id).catch(reportError);
+    for (const { id } of dossier.everyDocument.value) rescue(id).catch(reportError);
   });
 }

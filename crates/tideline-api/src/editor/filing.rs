@@ -9,7 +9,7 @@ use tideline_core::{Anchor, Op, Role, Setting, View};
 use utoipa::ToSchema;
 
 use super::find_document;
-use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk};
+use crate::{Answer, Document, Kind, Problem, Service, Signed, lookup, service::Desk};
 
 /// A change to the list of documents, which are given by id.
 #[derive(Deserialize, ToSchema)]
@@ -32,6 +32,25 @@ pub(super) enum Filing {
     Recover {
         document: String,
     },
+}
+
+/// The documents that have been deleted, and can be recovered.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/filing",
+    responses((status = OK, body = Vec<Document>)))]
+pub(super) async fn deleted(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Vec<Document>> {
+    let list = |desk: &mut Desk| {
+        let dossier = desk.dossier();
+        let documents = dossier.now().deleted_documents().into_iter().map(|it| Document {
+            id: it.id.to_string(),
+            name: it.name,
+            length: dossier.length(it.root),
+        });
+        Ok(Json(documents.collect()))
+    };
+    service.with(&dossier, list).await
 }
 
 /// Changes the list of documents.

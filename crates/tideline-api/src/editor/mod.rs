@@ -33,7 +33,7 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(live::live))
         .layer(Extension(session::Writers::default()))
-        .routes(routes!(filing::file))
+        .routes(routes!(filing::deleted, filing::file))
         .routes(routes!(comments::threads, comments::remark))
         .routes(routes!(search::search))
         .routes(routes!(history::version))
@@ -45,10 +45,12 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(stints::last_excluded))
 }
 
-/// Finds a document by its id, which survives a renaming as its name does not.
+/// Finds a document by its id, which survives a renaming as its name does not. It may be deleted:
+/// someone can have been in the middle of a sentence.
 fn find_document(view: &View, id: &str) -> Result<tideline_core::Document, Problem> {
     let missing = || Kind::NotFound.because("that document is gone", "choose another");
-    view.documents().into_iter().find(|it| it.id.to_string() == id).ok_or_else(missing)
+    let mut documents = view.documents().into_iter().chain(view.deleted_documents());
+    documents.find(|it| it.id.to_string() == id).ok_or_else(missing)
 }
 
 /// The dossier as it was when this peer held only its first `operations`.

@@ -52,12 +52,21 @@ pub struct Thread<'a> {
 impl<'a> View<'a> {
     /// The documents, by name. One whose creation is excluded is here as long as it shows text.
     pub fn documents(&self) -> Vec<Document> {
+        self.list_documents(false)
+    }
+
+    /// Those that would be among the [documents](View::documents) if they had not been deleted.
+    pub fn deleted_documents(&self) -> Vec<Document> {
+        self.list_documents(true)
+    }
+
+    fn list_documents(&self, deleted: bool) -> Vec<Document> {
         let graph = self.graph();
         let mut documents = Vec::new();
         for &op in self.dossier.catalogue.documents.iter().filter(|&&op| self.holds(op)) {
             let root = graph.chars_of(op).start;
             let is_wanted = self.counts(op) || self.shown_chars(root).next().is_some();
-            if is_wanted && !self.flag(Subject::DocumentDeleted(op)) {
+            if is_wanted && self.flag(Subject::DocumentDeleted(op)) == deleted {
                 let name = self.document_name(root).to_owned();
                 documents.push(Document { op, id: graph.id(op), root, name });
             }

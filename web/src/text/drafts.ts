@@ -1,0 +1,18 @@
+// Comments and replies that are still being written. They outlive their box, and a reload.
+
+import { signal } from "@preact/signals";
+
+const STORED_AS = "drafts";
+const all = signal<Record<string, string | undefined>>(
+  JSON.parse(sessionStorage.getItem(STORED_AS) ?? "{}"),
+);
+
+/** A comment's draft goes by the id of its document, and a reply's by that of its thread. */
+export function draftOf(id: string): string | undefined {
+  return all.value[id];
+}
+
+export function keepDraft(id: string, text: string | undefined) {
+  all.value = { ...all.peek(), [id]: text };
+  sessionStorage.setItem(STORED_AS, JSON.stringify(all.peek()));
+}
