@@ -31,8 +31,9 @@ pub const CONNECTIONS_PER_PEER: usize = 2;
 pub const STALL: Duration = Duration::from_secs(60);
 /// How long a removal waits for the members at hand to bring their work.
 pub const REFRESH: Duration = Duration::from_secs(2);
-/// How many streams a sync may try.
-pub const SYNC_ATTEMPTS: u32 = 6;
+/// How many streams a sync may try. Together they outlast [`CROSSING`], for during that the other
+/// side may prefer a stream of its own that died with this peer's last process.
+pub const SYNC_ATTEMPTS: u32 = 13;
 /// How much longer it waits before each.
 pub const SYNC_RETRY: Duration = Duration::from_millis(20);
 

@@ -130,3 +130,21 @@ fn a_full_disk_is_explained_and_loses_nothing() -> Result<()> {
     assert_eq!(ann.run("cat d notes")?, "[after][before]The tide");
     Ok(())
 }
+
+#[test]
+fn a_peer_killed_just_after_it_was_called_can_call_back_at_once() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut laptops = [Laptop::new(&sandbox, "Ann")?, Laptop::new(&sandbox, "Ben")?];
+    // Of two streams that seem to have crossed, that of the lower key is kept: here, the dead one.
+    laptops.sort_by(|one, other| one.key.cmp(&other.key));
+    let [lower, higher] = &mut laptops;
+    lower.up()?;
+    higher.up()?;
+    higher.run("new harbour")?;
+    higher.invite("harbour", lower, "editor")?;
+
+    drop(higher.take_process());
+    higher.up()?;
+    assert_eq!(higher.sync("harbour", lower)?, lower.field("status harbour", "digest")?);
+    Ok(())
+}
