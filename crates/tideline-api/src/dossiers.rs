@@ -159,7 +159,9 @@ impl NewDossier {
     fn charter(&self, me: Key) -> Result<Charter, Problem> {
         let add = |mut keys: Vec<Key>, typed: &String| {
             let key = lookup::key(typed)?;
-            keys.extend((!keys.contains(&key)).then_some(key));
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
             Ok::<_, Problem>(keys)
         };
         let admins = self.admins.iter().chain(&self.trustees).try_fold(vec![me], add)?;

@@ -7,50 +7,54 @@
 //!
 //! Wherever a path has `{dossier}`, that is an id, a unique start of one, or a name. The API
 //! describes itself at `/openapi.json`.
+//!
+//! | Modules | Are |
+//! |---|---|
+//! | `server`, `guard`, `metrics` | The routes, who may use them, and how they are doing |
+//! | `dossiers`, `content`, `permissions`, `history`, `network`, `status` | The subjects |
+//! | `editor` | What only the editor in `web/` needs |
+//! | `service`, `lookup`, `terms`, `problem` | What every handler works with |
 
-mod acts;
-mod alerts;
-pub mod bundle;
-mod changes;
-mod consequences;
-mod dismissal;
-mod documents;
+mod content;
 mod dossiers;
 mod editor;
-mod excluded;
 mod guard;
-mod log;
+mod history;
 mod lookup;
 mod metrics;
 mod network;
-mod people;
+mod permissions;
 mod problem;
 mod server;
 mod service;
 mod status;
 mod terms;
-mod transfer;
-mod verify;
-mod why;
 
-pub use acts::{Grant, Granted, Intention, Revoke, Revoked, Subject};
-pub use alerts::{Alert, Concern};
-pub use consequences::{Change, Consequences, LastSeen, Work};
-pub use dismissal::{Dismissal, Prospect};
-pub use documents::{Character, Document, Edit, Import, Imported};
+pub use content::{
+    documents::{Character, Document, Edit, Import, Imported},
+    excluded::{Excluded, Passage, Restore, Restored},
+};
 pub use dossiers::{Created, Identity, NewDossier, Summary};
-pub use excluded::{Excluded, Passage, Restore, Restored};
 pub use guard::Access;
+pub use history::{
+    bundle,
+    transfer::BundleRead,
+    verify::{Contribution, Verified},
+    why::{Explanation, Ground},
+};
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
-pub use people::{Members, Naming, People, Profile};
+pub use permissions::{
+    acts::{Grant, Granted, Intention, Revoke, Revoked, Subject},
+    alerts::{Alert, Concern},
+    consequences::{Change, Consequences, LastSeen, Work},
+    dismissal::{Dismissal, Prospect},
+    people::{Members, Naming, People, Profile},
+};
 pub use problem::{Kind, Problem};
 pub use server::{Server, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Status, SyncState};
 pub use terms::{Person, Removal, Role, Standing, count, excerpt};
-pub use transfer::BundleRead;
-pub use verify::{Contribution, Verified};
-pub use why::{Explanation, Ground};
 
 /// What a handler returns.
 type Answer<T> = Result<axum::Json<T>, Problem>;

@@ -21,9 +21,13 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    Access, Kind, Problem, Service, acts, changes, dismissal, documents, dossiers, editor,
-    excluded, guard, log, metrics, network, people, problem, service, status, transfer, verify,
-    why,
+    Access, Kind, Problem, Service,
+    content::{changes, documents, excluded},
+    dossiers, editor, guard,
+    history::{log, transfer, verify, why},
+    metrics, network,
+    permissions::{acts, dismissal, people},
+    problem, service, status,
 };
 
 /// Room for a bundle of the largest dossier, many times over.

@@ -9,7 +9,9 @@ use tideline_core::View;
 use tideline_node::{Access, Progress};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Alert, Answer, Concern, Person, Service, Standing, alerts, service::Desk};
+use crate::{
+    Alert, Answer, Concern, Person, Service, Standing, permissions::alerts, service::Desk,
+};
 
 /// How one dossier stands on this peer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -9,7 +9,7 @@ use tideline_core::{Action, Reason, View, rule::Entry};
 use utoipa::ToSchema;
 
 use super::claimed_at_s;
-use crate::{Answer, Person, Role, Service, service::Desk, why};
+use crate::{Answer, Person, Role, Service, history::why, service::Desk};
 
 /// An attacker can sign any number. The log has the rest.
 const LISTED: usize = 1000;

@@ -32,9 +32,9 @@ impl<'a> Bundle<'a> {
                 rest.split_at_checked(u32::from_le_bytes(length) as usize)
             });
             let cut_short = || Kind::Invalid.because("the bundle is cut short", "copy it again");
-            let pack;
-            (pack, rest) = framed.ok_or_else(cut_short)?;
+            let (pack, after) = framed.ok_or_else(cut_short)?;
             packs.push(pack);
+            rest = after;
         }
         Ok(Self { dossier: OpId(id), packs })
     }

@@ -157,7 +157,8 @@ impl Character {
     /// The position `at` characters on from this one; if it is hidden, the place where it was.
     fn position(&self, dossier: &Dossier, root: Char, at: u32) -> Result<u32, Problem> {
         let graph = dossier.graph();
-        let char = (graph.locate(&lookup::name(&self.name)?))
+        let char = graph
+            .locate(&lookup::name(&self.name)?)
             .and_then(|op| graph.chars_of(op).nth(self.offset as usize))
             .filter(|&char| char != root && dossier.root_of(char) == root);
         let char = char.ok_or_else(|| {

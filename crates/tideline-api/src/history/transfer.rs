@@ -12,13 +12,14 @@ use tideline_core::graph::{Cut, Name};
 use tideline_node::{Error, OpenDossier};
 use utoipa::ToSchema;
 
-use crate::{
-    Answer, Kind, Problem, Service,
+use super::{
     bundle::{self, Bundle},
-    lookup,
+    verify::unsound,
+};
+use crate::{
+    Answer, Kind, Problem, Service, lookup,
     service::{self, Desk},
     status::Detail,
-    verify::unsound,
 };
 
 /// What came of reading a bundle.

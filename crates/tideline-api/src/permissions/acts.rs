@@ -8,10 +8,8 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Act, Op, Preview, Refusal, Setting, rule::Standing};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{
-    Answer, Kind, Problem, Removal, Role, Service, Signed, consequences::Consequences, lookup,
-    service::Desk,
-};
+use super::consequences::Consequences;
+use crate::{Answer, Kind, Problem, Removal, Role, Service, Signed, lookup, service::Desk};
 
 /// Gives someone exactly this role. To lower a role is to revoke, then grant.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

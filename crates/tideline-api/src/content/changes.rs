@@ -91,7 +91,10 @@ async fn tell(mut socket: WebSocket, mut events: Receiver<Event>, first: Notice)
                 Event::Sync => has_stirred = true,
                 Event::Presence { .. } => {}
             },
-            _ = pace.tick(), if has_stirred => (next, has_stirred) = (Some(Notice::Sync), false),
+            _ = pace.tick(), if has_stirred => {
+                next = Some(Notice::Sync);
+                has_stirred = false;
+            }
             message = socket.recv() => drop(message?.ok()?),
         }
     }

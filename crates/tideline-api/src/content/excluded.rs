@@ -11,9 +11,10 @@ use tideline_core::{self as core, Dossier, Edit, Key, Op, Role, graph::Effect};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Answer, Kind, Person, Problem, Service, lookup,
+    Answer, Kind, Person, Problem, Service,
+    history::why::{self, Explanation, Ground},
+    lookup,
     service::Desk,
-    why::{self, Explanation, Ground},
 };
 
 const CONTEXT_CHARS: u32 = 40;

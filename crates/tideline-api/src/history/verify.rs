@@ -11,11 +11,8 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, Pack, Refusal, graph::Cut};
 use utoipa::ToSchema;
 
-use crate::{
-    Answer, Kind, Person, Problem, Service, Standing,
-    bundle::{self, Bundle},
-    service::Desk,
-};
+use super::bundle::{self, Bundle};
+use crate::{Answer, Kind, Person, Problem, Service, Standing, service::Desk};
 
 /// A history in which every hash and signature is good.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -1,0 +1,5 @@
+//! The text of a dossier: what is shown, what is excluded, and each change as it comes.
+
+pub(crate) mod changes;
+pub(crate) mod documents;
+pub(crate) mod excluded;
