@@ -1,6 +1,7 @@
 //! Real `tideline up` processes: starting them, talking to them, and making sure that they end.
 
 mod api;
+pub(crate) mod remote;
 mod sandbox;
 
 use std::{

@@ -9,10 +9,8 @@ use serde_json::{Value, json};
 use tideline_api::{Excluded, Signed, Status, bundle::Bundle, spell};
 use tideline_core::{Key, OpId, codec::Reader, graph::Name};
 
-use crate::{
-    process::{Api, Refused},
-    world::DOCUMENT,
-};
+use super::{Api, Refused};
+use crate::world::DOCUMENT;
 
 const NOT_FOUND: u16 = 404;
 

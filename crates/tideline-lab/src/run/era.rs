@@ -10,11 +10,17 @@ use std::{
 use anyhow::{Context, Result};
 
 use super::{
-    Run, clock::Timers, lease::Lease, machine::Machine, remote::Remote, scales::Scales,
-    stage::Stage, typists::Typists, wiring::Wiring,
+    Run,
+    judging::clock::Timers,
+    lease::Lease,
+    network::wiring::Wiring,
+    peers::{machine::Machine, scales::Scales},
+    people::typists::Typists,
+    stage::Stage,
 };
 use crate::{
     attack::Siege,
+    process::remote::Remote,
     script::{Fault, Traffic},
 };
 

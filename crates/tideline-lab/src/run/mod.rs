@@ -7,35 +7,20 @@
 //! | Modules | What they do |
 //! |---|---|
 //! | `stage`, `era` | The state: what a baseline saves, and what a rewind ends |
-//! | `acts`, `marks`, `traffic`, `typists` | What people do |
-//! | `sharing`, `scatter`, `homes` | Moving operations between the world and real peers, untimed |
-//! | `fleet`, `machine`, `remote`, `scales` | Processes, their faults, their API and their weight |
-//! | `meeting`, `wiring`, `siege` | Connections, and attacks |
-//! | `clock`, `honesty`, `checks`, `examine` | Timing and judging |
+//! | `people` | What people do |
+//! | `peers` | Homes, processes and faults; moving operations to and from the world, untimed |
+//! | `network` | Connections, and attacks |
+//! | `judging` | Timing and checking |
+//! | `lease`, `parallel` | Threads |
 
-mod acts;
-mod checks;
-mod clock;
 mod era;
-mod examine;
-mod fleet;
-mod homes;
-mod honesty;
+mod judging;
 mod lease;
-mod machine;
-mod marks;
-mod meeting;
+mod network;
 mod parallel;
-pub(crate) mod remote;
-mod scales;
-mod scatter;
-mod sharing;
-mod siege;
+mod peers;
+mod people;
 mod stage;
-mod token;
-mod traffic;
-mod typists;
-mod wiring;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,13 +34,10 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use self::{
-    checks::Outcome,
     era::{Baseline, Era},
-    examine::Screen,
-    homes::Bases,
-    machine::Machine,
+    judging::{checks::Outcome, examine::Screen},
     parallel::in_parallel,
-    scales::Weight,
+    peers::{homes::Bases, machine::Machine, scales::Weight},
     stage::Stage,
 };
 use crate::{

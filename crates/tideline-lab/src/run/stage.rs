@@ -11,7 +11,7 @@ use tideline_core::{
 use tideline_emulator::Link;
 use tideline_store::Seed;
 
-use super::{honesty::Honesty, scatter::Scatter};
+use super::{judging::honesty::Honesty, peers::scatter::Scatter};
 use crate::{
     script::Names,
     world::{self, World},

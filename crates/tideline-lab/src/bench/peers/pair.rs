@@ -18,8 +18,7 @@ use tideline_store::Seed;
 use crate::{
     attack::{Attack, Attacker, Plan, Siege, Target},
     bench::measure::{joined, on_cores},
-    process::{self, Api, Process, Sandbox},
-    run::remote::Remote,
+    process::{self, Api, Process, Sandbox, remote::Remote},
     world::{self, World},
 };
 

@@ -13,7 +13,7 @@ use tideline_core::{OpId, graph::Name};
 use super::pair::{HERE, Pair, THERE, on_both};
 use crate::{
     bench::measure::joined,
-    run::remote::Remote,
+    process::remote::Remote,
     world::{DOCUMENT, Prose},
 };
 

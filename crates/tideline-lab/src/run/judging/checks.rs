@@ -8,8 +8,12 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 
-use super::{Run, clock::Timing, parallel::in_parallel};
-use crate::{output::print_line, script::Check};
+use super::clock::Timing;
+use crate::{
+    output::print_line,
+    run::{Run, parallel::in_parallel},
+    script::Check,
+};
 
 /// How long the peers have to become identical once traffic has paused.
 const SETTLING: Duration = Duration::from_secs(10);
@@ -50,7 +54,7 @@ struct Trial<'a> {
 
 impl Run<'_> {
     /// Judges consecutive checks, each with the number of its line.
-    pub(super) fn check(&mut self, checks: &[(usize, &Check)]) -> Result<()> {
+    pub fn check(&mut self, checks: &[(usize, &Check)]) -> Result<()> {
         let mut untimed = checks.to_vec();
         untimed.retain(|(line, _)| !self.era.timers.contains_key(line));
         self.start_timers(&[], &untimed)?;
@@ -69,7 +73,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn report(&mut self, outcome: &Outcome) -> Result<()> {
+    pub fn report(&mut self, outcome: &Outcome) -> Result<()> {
         self.failures += usize::from(!outcome.ok);
         print_line(outcome)
     }

@@ -19,14 +19,16 @@ use tideline_core::{
 };
 use tideline_emulator::{Host, Network};
 
-use super::{
-    Run,
-    era::Era,
-    lease::{Lease, Tenure},
-    parallel::in_parallel,
-    remote::Remote,
+use crate::{
+    process::remote::Remote,
+    run::{
+        Run,
+        era::Era,
+        lease::{Lease, Tenure},
+        parallel::in_parallel,
+    },
+    script::{Check, Line, Step},
 };
-use crate::script::{Check, Line, Step};
 
 /// The deadline of a check that gives none.
 const LONGEST: Duration = Duration::from_secs(600);
@@ -92,7 +94,7 @@ impl Meter {
 
 impl Run<'_> {
     /// Makes `connecting` real, and starts the clock of every check up to the next connection.
-    pub(super) fn start_clock(&mut self, connecting: &[String]) -> Result<()> {
+    pub fn start_clock(&mut self, connecting: &[String]) -> Result<()> {
         let restarts =
             |step: &Step| matches!(step, Step::Sync { .. } | Step::Online { .. } | Step::Rewind {});
         let ahead = self.script.lines()[self.position + 1..].iter();
@@ -106,11 +108,7 @@ impl Run<'_> {
         self.start_timers(connecting, &checks)
     }
 
-    pub(super) fn start_timers(
-        &mut self,
-        others: &[String],
-        checks: &[(usize, &Check)],
-    ) -> Result<()> {
+    pub fn start_timers(&mut self, others: &[String], checks: &[(usize, &Check)]) -> Result<()> {
         let listed = checks.iter().flat_map(|(_, check)| check.peers.iter());
         self.make_real(&Vec::from_iter(others.iter().chain(listed).cloned()))?;
         let meters = Vec::from_iter(checks.iter().map(|(_, check)| self.meter(check)));
@@ -166,7 +164,7 @@ impl Run<'_> {
     }
 
     /// Asks the peers of a check what they hold. It fetches nothing, which would take the clock's time.
-    pub(super) fn survey(&self, check: &Check) -> Result<Survey> {
+    pub fn survey(&self, check: &Check) -> Result<Survey> {
         let case = self.stage.case(&check.dossier);
         let (id, graph) = (case.id(), case.world.graph());
         let asked = self.secretive(&check.dossier, &check.peers).filter(Remote::is_up);
@@ -187,11 +185,7 @@ impl Run<'_> {
     }
 
     /// Sorts the peers of a check by what the rule makes of `held`.
-    pub(super) fn members_and_outsiders(
-        &self,
-        check: &Check,
-        held: &Cut,
-    ) -> (Vec<String>, Vec<String>) {
+    pub fn members_and_outsiders(&self, check: &Check, held: &Cut) -> (Vec<String>, Vec<String>) {
         let seen = self.stage.case(&check.dossier).world.seen(held);
         check
             .peers

@@ -4,14 +4,13 @@
 use anyhow::{Result, ensure};
 use tideline_core::{OpId, Role, graph::Cut};
 
-use super::{
-    Run,
-    checks::some_of,
-    parallel::in_parallel,
-    remote::{Members, Remote},
-    token::Tokens,
+use super::checks::some_of;
+use crate::{
+    attack,
+    process::remote::{Members, Remote},
+    run::{Run, parallel::in_parallel, people::token::Tokens},
+    script::Check,
 };
-use crate::{attack, script::Check};
 
 /// What one real peer shows its user.
 #[derive(Debug)]
@@ -38,7 +37,7 @@ impl Screen {
 
 impl Run<'_> {
     /// Fails with what is wrong, or returns what is worth remarking on.
-    pub(super) fn examine(&mut self, check: &Check) -> Result<String> {
+    pub fn examine(&mut self, check: &Check) -> Result<String> {
         let (id, listed) = (self.stage.case(&check.dossier).id(), self.era.running(&check.peers));
         let holdings = in_parallel(&listed, |remote| remote.holdings(id, true))?;
         for (remote, holdings) in listed.iter().zip(&holdings) {

@@ -4,13 +4,16 @@ use std::{slice, time::Duration};
 
 use anyhow::Result;
 
-use super::{Run, lease::Lease, parallel::in_parallel, remote::Remote};
-use crate::script::{self, Names};
+use crate::{
+    process::remote::Remote,
+    run::{Run, lease::Lease, parallel::in_parallel},
+    script::{self, Names},
+};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
 
 impl Run<'_> {
-    pub(super) fn sync(&mut self, a: &str, b: &str) -> Result<()> {
+    pub fn sync(&mut self, a: &str, b: &str) -> Result<()> {
         let pair = [a.to_owned(), b.to_owned()];
         self.start_clock(&pair)?;
         self.era.wiring.syncing.push(pair.clone());
@@ -19,7 +22,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn go_online(&mut self, names: &[String]) -> Result<()> {
+    pub fn go_online(&mut self, names: &[String]) -> Result<()> {
         self.make_real(names)?;
         let (present, online) = (self.era.running(&self.era.online()), &self.era.wiring.online);
         let newcomers = Vec::from_iter(names.iter().filter(|it| !online.contains(*it)).cloned());
@@ -36,14 +39,14 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn partition(&mut self, sides: &[Names]) {
+    pub fn partition(&mut self, sides: &[Names]) {
         self.stage.sides = sides.into();
         self.era.wiring.apply(&self.stage);
         self.era.dialling = Lease::default();
         self.era.wiring.syncing.iter().for_each(|pair| self.dial(pair));
     }
 
-    pub(super) fn set_link(&mut self, step: &script::Link) -> Result<()> {
+    pub fn set_link(&mut self, step: &script::Link) -> Result<()> {
         for name in step.peers.iter() {
             let link = &mut self.stage.person_mut(name)?.link;
             let round_trip = step.rtt_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
@@ -57,7 +60,7 @@ impl Run<'_> {
     }
 
     /// Hangs up every `sync`. Peers that are online stay so.
-    pub(super) fn end_syncs(&mut self) -> Result<()> {
+    pub fn end_syncs(&mut self) -> Result<()> {
         self.era.dialling = Lease::default();
         let mut names = std::mem::take(&mut self.era.wiring.syncing).concat();
         names.retain(|name| !self.era.wiring.online.contains(name));
@@ -67,7 +70,7 @@ impl Run<'_> {
 
     /// Puts back on the open network those of `names` that were there before a fault. Nobody else is
     /// told that they are back.
-    pub(super) fn come_back(&mut self, names: &[String]) -> Result<()> {
+    pub fn come_back(&mut self, names: &[String]) -> Result<()> {
         let (mut online, everyone) = (self.era.online(), self.era.remotes(&self.era.online()));
         online.retain(|name| names.contains(name));
         in_parallel(self.era.running(&online), |it| {

@@ -7,9 +7,9 @@ use anyhow::Result;
 use tideline_core::Signer;
 use tideline_net::Config;
 
-use super::{Run, parallel::in_parallel};
 use crate::{
     attack::{Attack, Attacker, Base, Plan, Siege, Target},
+    run::{Run, parallel::in_parallel},
     script::{self, AttackKind},
 };
 
@@ -17,7 +17,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(120);
 
 impl Run<'_> {
-    pub(super) fn attack(&mut self, step: &script::Attack) -> Result<()> {
+    pub fn attack(&mut self, step: &script::Attack) -> Result<()> {
         self.make_real(&step.targets)?;
         self.pull(&step.dossier, &step.by)?;
         for target in step.targets.iter() {
@@ -33,7 +33,7 @@ impl Run<'_> {
         in_parallel(brief, |siege| siege.finish(PATIENCE)).map(drop)
     }
 
-    pub(super) fn end_attacks(&mut self) -> Result<()> {
+    pub fn end_attacks(&mut self) -> Result<()> {
         for tally in in_parallel(std::mem::take(&mut self.era.attacks), Siege::stop)? {
             eprintln!("an attack ended: {tally:?}");
         }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use tideline_emulator::{Host, Network};
 
-use super::stage::Stage;
+use crate::run::stage::Stage;
 
 pub struct Wiring {
     pub network: Arc<Network>,

@@ -21,8 +21,7 @@ use tideline_core::{
 };
 use tideline_store::{Home, Seed};
 
-use super::stage::Case;
-use crate::process;
+use crate::{process, run::stage::Case};
 
 /// Fewer operations than this are quicker to append than to share.
 const WORTH_A_BASE_OPS: usize = 100_000;

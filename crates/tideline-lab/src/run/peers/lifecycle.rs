@@ -14,12 +14,13 @@ use rand_chacha::ChaCha8Rng;
 use tideline_core::graph::Cut;
 
 use super::{
-    Run,
     homes::{self, Recipe},
     machine::Machine,
-    parallel::in_parallel,
 };
-use crate::script::{Fault, Step};
+use crate::{
+    run::{Run, parallel::in_parallel},
+    script::{Fault, Step},
+};
 
 /// By dossier, what a new home holds and how that is written.
 type Contents = BTreeMap<String, (Cut, Recipe)>;
@@ -27,7 +28,7 @@ type Contents = BTreeMap<String, (Cut, Recipe)>;
 impl Run<'_> {
     /// Gives each of these peers that has none a home and a process. A peer that has been running
     /// has the dossier on its screen loaded, so that is done here, before any clock starts.
-    pub(super) fn make_real(&mut self, names: &[String]) -> Result<()> {
+    pub fn make_real(&mut self, names: &[String]) -> Result<()> {
         let names =
             BTreeSet::from_iter(names.iter().filter(|it| !self.era.machines.contains_key(*it)));
         let names = Vec::from_iter(names.into_iter().cloned());
@@ -107,7 +108,7 @@ impl Run<'_> {
         in_parallel(screens, |(remote, dossier)| remote.open(dossier)).map(drop)
     }
 
-    pub(super) fn open(&mut self, peer: &String, dossier: &str) -> Result<()> {
+    pub fn open(&mut self, peer: &String, dossier: &str) -> Result<()> {
         let began = Instant::now();
         self.stage.person_mut(peer)?.looking_at = Some(dossier.into());
         self.load_screens(slice::from_ref(peer))?;
@@ -117,7 +118,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn crash(&mut self, names: &[String], fault: Fault, after: Duration) -> Result<()> {
+    pub fn crash(&mut self, names: &[String], fault: Fault, after: Duration) -> Result<()> {
         self.make_real(names)?;
         thread::sleep(after);
         let victims = self.era.machines.iter_mut().filter(|(name, _)| names.contains(name));
@@ -125,7 +126,7 @@ impl Run<'_> {
         self.end_syncs()
     }
 
-    pub(super) fn restart(&mut self, names: &[String], after: Duration) -> Result<()> {
+    pub fn restart(&mut self, names: &[String], after: Duration) -> Result<()> {
         self.make_real(names)?;
         thread::sleep(after);
         let began = Instant::now();
@@ -137,7 +138,7 @@ impl Run<'_> {
         self.settle_in(names)
     }
 
-    pub(super) fn backup(&mut self, name: &String) -> Result<()> {
+    pub fn backup(&mut self, name: &String) -> Result<()> {
         self.make_real(slice::from_ref(name))?;
         let backup = tempfile::tempdir_in(self.sandbox.path())?;
         self.era.machines[name].copy_home(backup.path())?;
@@ -145,12 +146,12 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn restore(&mut self, name: &String) -> Result<()> {
+    pub fn restore(&mut self, name: &String) -> Result<()> {
         let backup = self.stage.people[name].backup.clone().context("there is no backup")?;
         self.tamper(name, |machine| Ok(machine.disk.restore(backup.path())?))
     }
 
-    pub(super) fn damage(&mut self, name: &String, bytes: usize, seed: u64) -> Result<()> {
+    pub fn damage(&mut self, name: &String, bytes: usize, seed: u64) -> Result<()> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         self.tamper(name, |it| {
             Ok(tideline_faults::flip_bytes(&it.home, bytes, &mut random).map(drop)?)
@@ -158,7 +159,7 @@ impl Run<'_> {
     }
 
     /// Leaves a peer nothing but its key.
-    pub(super) fn wipe(&mut self, name: &String) -> Result<()> {
+    pub fn wipe(&mut self, name: &String) -> Result<()> {
         let secret = self.stage.people[name].secret;
         self.tamper(name, |machine| {
             fs::remove_dir_all(&machine.home)?;

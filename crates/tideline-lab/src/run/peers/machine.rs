@@ -13,9 +13,8 @@ use tideline_emulator::{Host, Network};
 use tideline_faults::{Disk, copy_home};
 use tideline_store::Home;
 
-use super::remote::Remote;
 use crate::{
-    process::{self, Process, Sandbox},
+    process::{self, Process, Sandbox, remote::Remote},
     script::Fault,
 };
 

@@ -5,8 +5,7 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Op, graph::Cut};
 
-use super::Run;
-use crate::world::World;
+use crate::{run::Run, world::World};
 
 /// What one receiver is to be handed.
 #[derive(Clone)]
@@ -18,7 +17,7 @@ pub struct Scatter {
 }
 
 impl Run<'_> {
-    pub(super) fn scatter(
+    pub fn scatter(
         &mut self,
         dossier: &str,
         sources: &[String],

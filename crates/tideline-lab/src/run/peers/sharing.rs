@@ -10,16 +10,15 @@ use tideline_core::{
 };
 use tideline_store::Home;
 
-use super::{Run, homes, parallel::in_parallel, remote::Remote};
-use crate::script::Fault;
+use super::homes;
+use crate::{
+    process::remote::Remote,
+    run::{Run, parallel::in_parallel},
+    script::Fault,
+};
 
 impl Run<'_> {
-    pub(super) fn deliver(
-        &mut self,
-        dossier: &str,
-        sources: &[String],
-        to: &[String],
-    ) -> Result<()> {
+    pub fn deliver(&mut self, dossier: &str, sources: &[String], to: &[String]) -> Result<()> {
         self.pull(dossier, sources)?;
         let (sources, receivers) = (self.stage.keys(sources), self.stage.keys(to));
         let world = &mut self.stage.case_for(dossier, &[])?.world;
@@ -27,7 +26,7 @@ impl Run<'_> {
         self.push(to)
     }
 
-    pub(super) fn pin(&mut self, dossier: &str, peer: &String, name: &str) -> Result<()> {
+    pub fn pin(&mut self, dossier: &str, peer: &String, name: &str) -> Result<()> {
         self.pull(dossier, std::slice::from_ref(peer))?;
         let key = self.stage.key(peer);
         let case = self.stage.case_for(dossier, &[])?;
@@ -36,7 +35,7 @@ impl Run<'_> {
     }
 
     /// Brings the views of these peers up to what they really hold.
-    pub(super) fn pull(&mut self, dossier: &str, names: &[String]) -> Result<()> {
+    pub fn pull(&mut self, dossier: &str, names: &[String]) -> Result<()> {
         self.catch_up_with_traffic(dossier, names)?;
         let id = self.stage.case(dossier).id();
         let (up, down): (Vec<_>, _) = self.secretive(dossier, names).partition(Remote::is_up);
@@ -58,11 +57,7 @@ impl Run<'_> {
     }
 
     /// Those of `names` whose homes may hold more of a dossier than the world knows.
-    pub(super) fn secretive(
-        &self,
-        dossier: &str,
-        names: &[String],
-    ) -> impl Iterator<Item = Remote> {
+    pub fn secretive(&self, dossier: &str, names: &[String]) -> impl Iterator<Item = Remote> {
         let case = self.stage.case(dossier);
         let machines = names.iter().filter_map(|name| self.era.machines.get(name));
         machines
@@ -72,7 +67,7 @@ impl Run<'_> {
     }
 
     /// Records that a real peer holds these tips, and fetches from it any that are new to the world.
-    pub(super) fn learn(&mut self, dossier: &str, remote: &Remote, tips: &[Name]) -> Result<()> {
+    pub fn learn(&mut self, dossier: &str, remote: &Remote, tips: &[Name]) -> Result<()> {
         let case = self.stage.case_for(dossier, &[])?;
         let (mut known, is_all) = case.locate(tips);
         if !is_all {
@@ -89,7 +84,7 @@ impl Run<'_> {
 
     /// Gives the real peers among `names` whatever their views hold and their homes do not. One that
     /// is paused, or has no room, gets it at its restart.
-    pub(super) fn push(&mut self, names: &[String]) -> Result<()> {
+    pub fn push(&mut self, names: &[String]) -> Result<()> {
         let mut owed = Vec::new();
         for machine in names.iter().filter_map(|name| self.era.machines.get(name)) {
             let is_frozen = machine.process_id().is_some() && !machine.remote.is_up();
@@ -139,7 +134,7 @@ impl Run<'_> {
         kept.into_iter().try_for_each(|(remote, dossier, tips)| self.learn(dossier, remote, &tips))
     }
 
-    pub(super) fn stored_mut(&mut self, name: &str, dossier: &str) -> Result<&mut Cut> {
+    pub fn stored_mut(&mut self, name: &str, dossier: &str) -> Result<&mut Cut> {
         Ok(self.era.machine_mut(name)?.stored.entry(dossier.into()).or_default())
     }
 }

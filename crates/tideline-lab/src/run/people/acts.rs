@@ -13,9 +13,9 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tideline_core::{Act, ActError, Charter, Deed, Key, Log, Op, Role, Setting, View};
 
-use super::{Run, stage::Case};
 use crate::{
     process::Refused,
+    run::{Run, stage::Case},
     script::{self, Create, Line},
     world::{self, World},
 };
@@ -24,7 +24,7 @@ use crate::{
 const PASTE_CHARS: usize = 400;
 
 impl Run<'_> {
-    pub(super) fn create(
+    pub fn create(
         &mut self,
         Create { dossier, by, admins, trustees, quorum }: &Create,
     ) -> Result<()> {
@@ -41,7 +41,7 @@ impl Run<'_> {
         self.push(slice::from_ref(by))
     }
 
-    pub(super) fn grant(
+    pub fn grant(
         &mut self,
         dossier: &str,
         by: &String,
@@ -57,7 +57,7 @@ impl Run<'_> {
         })
     }
 
-    pub(super) fn revoke(&mut self, dossier: &str, by: &String, whom: &[String]) -> Result<()> {
+    pub fn revoke(&mut self, dossier: &str, by: &String, whom: &[String]) -> Result<()> {
         let remover = self.stage.key(by);
         self.stage.keys(whom).into_iter().try_for_each(|who| {
             let request = ("revoke", json!({"who": who.to_string()}));
@@ -72,7 +72,7 @@ impl Run<'_> {
         })
     }
 
-    pub(super) fn confirm(&mut self, dossier: &str, by: &String, whom: &[String]) -> Result<()> {
+    pub fn confirm(&mut self, dossier: &str, by: &String, whom: &[String]) -> Result<()> {
         let confirmer = self.stage.key(by);
         self.stage.keys(whom).into_iter().try_for_each(|who| {
             let request = ("confirm", json!({"who": who.to_string()}));
@@ -91,7 +91,7 @@ impl Run<'_> {
         })
     }
 
-    pub(super) fn bulk(&mut self, step: &script::Bulk) -> Result<()> {
+    pub fn bulk(&mut self, step: &script::Bulk) -> Result<()> {
         let usual = world::Bulk::default();
         let bulk = world::Bulk {
             ops: step.ops,
@@ -144,7 +144,7 @@ impl Run<'_> {
     }
 
     /// Sends a request to the running peer of `by`, if there is one and it is willing.
-    pub(super) fn act_as_user(
+    pub fn act_as_user(
         &mut self,
         dossier: &str,
         by: &String,
@@ -170,7 +170,7 @@ impl Run<'_> {
     }
 
     /// A dossier in which `actors` are about to sign, by their own clocks.
-    pub(super) fn desk(&mut self, dossier: &str, actors: &[String]) -> Result<&mut Case> {
+    pub fn desk(&mut self, dossier: &str, actors: &[String]) -> Result<&mut Case> {
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
         let claimed_s = now_s.saturating_add_signed(self.line().clock_skew_s);
         let case = self.stage.case_for(dossier, actors)?;

@@ -5,16 +5,15 @@ use std::{ops::Range, slice};
 use anyhow::{Result, ensure};
 use tideline_core::{Char, Edit, Key, Op, graph::Cut};
 
-use super::{
-    Run,
-    remote::{self, Landmark},
-    stage::Case,
-    token::token,
+use super::token::token;
+use crate::{
+    process::remote::{self, Landmark},
+    run::{Run, stage::Case},
+    script::Type,
 };
-use crate::script::Type;
 
 impl Run<'_> {
-    pub(super) fn type_token(&mut self, step: &Type) -> Result<()> {
+    pub fn type_token(&mut self, step: &Type) -> Result<()> {
         let Type { dossier, by, mark, base, .. } = step;
         let (author, key, text) = (slice::from_ref(by), self.stage.key(by), token(mark));
         self.pull(dossier, author)?;
@@ -40,7 +39,7 @@ impl Run<'_> {
         self.push(author)
     }
 
-    pub(super) fn delete_token(&mut self, dossier: &str, by: &String, mark: &str) -> Result<()> {
+    pub fn delete_token(&mut self, dossier: &str, by: &String, mark: &str) -> Result<()> {
         let (author, key) = (slice::from_ref(by), self.stage.key(by));
         self.pull(dossier, author)?;
         let case = self.stage.case(dossier);

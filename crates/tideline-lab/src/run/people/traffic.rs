@@ -12,14 +12,14 @@ use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Char, Key};
 
-use super::{
-    Run,
-    lease::{Lease, Tenure},
-    remote::Landmark,
-    stage::Case,
-    typists::{Typist, Typists},
-};
+use super::typists::{Typist, Typists};
 use crate::{
+    process::remote::Landmark,
+    run::{
+        Run,
+        lease::{Lease, Tenure},
+        stage::Case,
+    },
     script::Traffic,
     world::{self, Prose, zipf},
 };
@@ -45,7 +45,7 @@ struct Generator {
 }
 
 impl Run<'_> {
-    pub(super) fn start_traffic(&mut self, step: &Traffic) -> Result<()> {
+    pub fn start_traffic(&mut self, step: &Traffic) -> Result<()> {
         self.era.traffic = None;
         let mut random = ChaCha8Rng::seed_from_u64(self.seed_or_default(step.seed));
         let mut rooms = Vec::new();
@@ -77,7 +77,7 @@ impl Run<'_> {
     }
 
     /// Signs in the world what those of `names` who have no process have typed meanwhile.
-    pub(super) fn catch_up_with_traffic(&mut self, dossier: &str, names: &[String]) -> Result<()> {
+    pub fn catch_up_with_traffic(&mut self, dossier: &str, names: &[String]) -> Result<()> {
         let owed = self.era.typists.take_unsigned(dossier, names);
         let mut by_count = BTreeMap::<usize, Vec<String>>::new();
         for (name, count) in

@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use tideline_core::{OpId, graph::Name};
 
-use super::remote::{self, Landmark, Remote};
+use crate::process::remote::{self, Landmark, Remote};
 
 /// How long a keystroke is watched for. One that has not arrived by then is reported as this late.
 const WATCHED_FOR: Duration = Duration::from_secs(10);
