@@ -1,14 +1,17 @@
 //! Who is heard, and who may read what: "Removed peers" in `docs/PROTOCOL.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Dossier, Key, Role,
+    Action, Dossier, Key, Role,
     graph::Cut,
     rule::{Entry, Ledger, Roster, Seat},
 };
 
 use crate::{Notice, limits};
+
+/// More than a hello takes besides its credentials.
+const REST_OF_HELLO_BYTES: usize = 128;
 
 /// How a peer is treated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,14 +31,16 @@ impl Lineage {
         let founders = ledger.charter().map_or(&[][..], |charter| &charter.admins);
         let mut named =
             BTreeMap::from_iter(founders.iter().map(|&founder| (founder, Entry::CREATE)));
-        let mut admins = std::collections::BTreeSet::from_iter(founders.iter().copied());
+        let mut admins = BTreeSet::from_iter(founders.iter().copied());
         for entry in ledger.entries() {
             let permission = ledger.get(entry);
-            if let tideline_core::Action::Grant { who, role } = permission.action
+            if let Action::Grant { who, role } = permission.action
                 && (admins.contains(&permission.author) || roster.passed(entry))
             {
                 named.entry(who).or_insert(entry);
-                admins.extend((role == Role::Admin).then_some(who));
+                if role == Role::Admin {
+                    admins.insert(who);
+                }
             }
         }
         Self(named)
@@ -76,7 +81,7 @@ pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
     let mut chain = Vec::from_iter(chain.take(limits::CREDENTIALS + 1));
     chain.reverse();
     let size: usize = chain.iter().map(Notice::size_bytes).sum();
-    if chain.len() <= limits::CREDENTIALS && size < limits::HELLO_BYTES - 128 {
+    if chain.len() <= limits::CREDENTIALS && size + REST_OF_HELLO_BYTES < limits::HELLO_BYTES {
         chain
     } else {
         Vec::new()

@@ -12,6 +12,23 @@ use crate::{Notice, limits};
 /// Below this, compression costs more than it saves.
 const COMPRESS_FROM_BYTES: usize = 1024;
 
+/// The first byte of a frame.
+mod tag {
+    pub const HELLO: u8 = 0;
+    pub const TIPS: u8 = 1;
+    pub const PROBE: u8 = 2;
+    pub const HOLDS: u8 = 3;
+    pub const GOT: u8 = 4;
+    pub const PULL: u8 = 5;
+    pub const PACK: u8 = 6;
+    pub const DECLINED: u8 = 7;
+    pub const NOTICES: u8 = 8;
+    pub const FLUSHED: u8 = 9;
+    pub const STORED: u8 = 10;
+    pub const DIGEST: u8 = 11;
+    pub const PRESENCE: u8 = 12;
+}
+
 /// The first frame each way.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
@@ -122,41 +139,41 @@ impl Message {
         let out = &mut frame;
         match self {
             Self::Hello(hello) => {
-                out.put_byte(0);
+                out.put_byte(tag::HELLO);
                 out.put(&hello.dossier.0);
                 out.put_option(hello.digest, |digest, out| out.put(&digest.0));
                 out.put_byte(hello.dormant.into());
                 out.put_list(&hello.credentials, Notice::encode);
             }
             Self::Tips(tips) => {
-                out.put(&[1, tips.careful.into(), tips.pull.into()]);
+                out.put(&[tag::TIPS, tips.careful.into(), tips.pull.into()]);
                 out.put_number(tips.epoch);
                 out.put_option(tips.names.as_ref(), Query::encode);
             }
-            Self::Probe(query) => query.encode(tagged(2, out)),
+            Self::Probe(query) => query.encode(tagged(tag::PROBE, out)),
             Self::Holds(number, bits) => {
-                tagged(3, out).put_number(*number);
+                tagged(tag::HOLDS, out).put_number(*number);
                 out.put_bytes(bits);
             }
-            Self::Got(names) => tagged(4, out).put_list(names, Name::encode),
-            Self::Pull(names) => tagged(5, out).put_list(names, Name::encode),
+            Self::Got(names) => tagged(tag::GOT, out).put_list(names, Name::encode),
+            Self::Pull(names) => tagged(tag::PULL, out).put_list(names, Name::encode),
             Self::Pack { epoch, spare, bytes } => {
-                tagged(6, out).put_number(*epoch);
+                tagged(tag::PACK, out).put_number(*epoch);
                 out.put_option(*spare, |key, out| out.put(&key.0));
                 put_compressed(bytes, out);
             }
             Self::Declined { spare, why } => {
-                tagged(7, out).put_option(*spare, |key, out| out.put(&key.0));
+                tagged(tag::DECLINED, out).put_option(*spare, |key, out| out.put(&key.0));
                 why.encode(out);
             }
-            Self::Notices(notices) => tagged(8, out).put_list(notices, Notice::encode),
+            Self::Notices(notices) => tagged(tag::NOTICES, out).put_list(notices, Notice::encode),
             Self::Flushed { epoch, in_full } => {
-                tagged(9, out).put_number(*epoch);
+                tagged(tag::FLUSHED, out).put_number(*epoch);
                 out.put_byte((*in_full).into());
             }
-            Self::Stored(epoch) => tagged(10, out).put_number(*epoch),
-            Self::Digest(digest) => tagged(11, out).put(&digest.0),
-            Self::Presence(bytes) => tagged(12, out).put_bytes(bytes),
+            Self::Stored(epoch) => tagged(tag::STORED, out).put_number(*epoch),
+            Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
+            Self::Presence(bytes) => tagged(tag::PRESENCE, out).put_bytes(bytes),
         }
         frame
     }
@@ -164,7 +181,7 @@ impl Message {
     /// Whether a peer that has found the digests equal may leave its dossier closed despite this
     /// frame: the tips that followed the hello before its answer could arrive, or a cursor.
     pub fn can_be_ignored_while_dormant(frame: &[u8]) -> bool {
-        matches!(frame.first(), Some(1 | 12))
+        matches!(frame.first(), Some(&(tag::TIPS | tag::PRESENCE)))
             && matches!(
                 Self::decode(frame),
                 Ok(Self::Tips(Tips { epoch: 0, .. }) | Self::Presence(_))
@@ -176,33 +193,37 @@ impl Message {
         let mut reader = Reader::new(frame);
         let from = &mut reader;
         let message = match from.byte()? {
-            0 => return Hello::decode(frame).map(Self::Hello),
-            1 => Self::Tips(Tips {
+            tag::HELLO => return Hello::decode(frame).map(Self::Hello),
+            tag::TIPS => Self::Tips(Tips {
                 careful: from.flag()?,
                 pull: from.flag()?,
                 epoch: from.number()?,
                 names: from.option(Query::decode)?,
             }),
-            2 => Self::Probe(Query::decode(from)?),
-            3 => Self::Holds(from.number()?, from.bytes(limits::NAMES / 8, "an answer")?.into()),
-            4 => Self::Got(names(from)?),
-            5 => Self::Pull(names(from)?),
-            6 => Self::Pack {
+            tag::PROBE => Self::Probe(Query::decode(from)?),
+            tag::HOLDS => {
+                Self::Holds(from.number()?, from.bytes(limits::NAMES / 8, "an answer")?.into())
+            }
+            tag::GOT => Self::Got(names(from)?),
+            tag::PULL => Self::Pull(names(from)?),
+            tag::PACK => Self::Pack {
                 epoch: from.number()?,
                 spare: from.option(Key::decode)?,
                 bytes: decompress(from)?,
             },
-            7 => Self::Declined { spare: from.option(Key::decode)?, why: Decline::decode(from)? },
-            8 if frame.len() > 2 * limits::NOTICES.1 => {
+            tag::DECLINED => {
+                Self::Declined { spare: from.option(Key::decode)?, why: Decline::decode(from)? }
+            }
+            tag::NOTICES if frame.len() > 2 * limits::NOTICES.1 => {
                 return Err(Malformed::TooLarge("a list of notices"));
             }
-            8 => {
+            tag::NOTICES => {
                 Self::Notices(from.list(limits::NOTICES.0, "a list of notices", Notice::decode)?)
             }
-            9 => Self::Flushed { epoch: from.number()?, in_full: from.flag()? },
-            10 => Self::Stored(from.number()?),
-            11 => Self::Digest(Digest::decode(from)?),
-            12 => {
+            tag::FLUSHED => Self::Flushed { epoch: from.number()?, in_full: from.flag()? },
+            tag::STORED => Self::Stored(from.number()?),
+            tag::DIGEST => Self::Digest(Digest::decode(from)?),
+            tag::PRESENCE => {
                 Self::Presence(from.bytes(limits::PRESENCE_BYTES, "a message of presence")?.into())
             }
             _ => return Err(Malformed::Unknown("kind of message")),
@@ -218,7 +239,7 @@ impl Hello {
         let mut from = Reader::new(frame);
         if frame.len() > limits::HELLO_BYTES {
             return Err(Malformed::TooLarge("a hello"));
-        } else if from.byte()? != 0 {
+        } else if from.byte()? != tag::HELLO {
             return Err(Malformed::Invalid("a stream must begin with a hello"));
         }
         let hello = Self {
@@ -280,12 +301,15 @@ fn names(from: &mut Reader) -> Result<Vec<Name>, Malformed> {
 
 /// Appends the plain length, then the bytes: compressed if that is shorter, and otherwise plain.
 fn put_compressed(plain: &[u8], out: &mut Vec<u8>) {
-    let compressed =
-        (plain.len() >= COMPRESS_FROM_BYTES).then(|| zstd::bulk::compress(plain, 1).ok());
     out.put_count(plain.len());
-    out.put_bytes(
-        compressed.flatten().as_deref().filter(|bytes| bytes.len() < plain.len()).unwrap_or(plain),
-    );
+    if plain.len() >= COMPRESS_FROM_BYTES
+        && let Ok(compressed) = zstd::bulk::compress(plain, 1)
+        && compressed.len() < plain.len()
+    {
+        out.put_bytes(&compressed);
+    } else {
+        out.put_bytes(plain);
+    }
 }
 
 fn decompress(from: &mut Reader) -> Result<Vec<u8>, Malformed> {

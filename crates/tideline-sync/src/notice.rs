@@ -64,7 +64,9 @@ impl Notice {
             if !admins.contains(&permission.author) {
                 return false;
             }
-            admins.extend((role == Role::Admin).then_some(holder));
+            if role == Role::Admin {
+                admins.insert(holder);
+            }
             is_named |= holder == who;
         }
         is_named && create.permission.id(dossier) == dossier && Self::verify_all(dossier, chain)

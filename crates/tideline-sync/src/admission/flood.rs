@@ -26,7 +26,8 @@ pub(crate) fn flood_by(
     author: Key,
     end: Op,
 ) -> Option<Flood> {
-    let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(author, log));
+    let edits = graph.branches_of(author, Log::Edits);
+    let logs = [edits, graph.branches_of(author, Log::Permissions)];
     if logs.iter().all(|branches| branches.len() <= 1) {
         return None;
     }
@@ -40,15 +41,16 @@ pub(crate) fn flood_by(
     let forks =
         Vec::from_iter(logs.iter().flat_map(|branches| branches.iter().skip(1)).filter(is_recent));
 
+    // A few forks can be a flood too, if they are large.
     let held = graph.before(end);
-    let longest = logs[0].iter().max_by_key(|&&id| held.end(id));
+    let longest = edits.iter().max_by_key(|&&id| held.end(id));
     let trunk = graph.cut_of(longest.and_then(|&id| held.last(graph, id)));
     let off_trunk = |&id: &BranchId| {
         let [all, on_trunk] = [&held, &trunk].map(|cut| cut.seqs(graph, id).len() as u64);
         load_of(id).counted / all.max(1) * (all - on_trunk)
     };
     let is_heavy =
-        !forks.is_empty() && logs[0].iter().map(off_trunk).sum::<u64>() > limits::FLOOD_WEIGHT;
+        !forks.is_empty() && edits.iter().map(off_trunk).sum::<u64>() > limits::FLOOD_WEIGHT;
     (forks.len() >= limits::FLOOD_FORKS || is_heavy).then(|| Flood {
         author,
         tips: logs.concat().into_iter().map(|id| graph.branch(id).tip()).collect(),

@@ -31,6 +31,33 @@ pub(crate) struct Account {
     pub served: Bucket,
 }
 
+/// What a batch costs of each of an account's rates.
+struct Charges {
+    own: u64,
+    relayed: u64,
+    permissions: u64,
+}
+
+impl Account {
+    /// Pays all of the charges, or none if one falls on a budget that is spent.
+    fn charge(&mut self, charges: Charges, now: Millis) -> Result<(), Decline> {
+        let bills = [
+            (&mut self.own, limits::OWN_WEIGHT, charges.own),
+            (&mut self.relayed, limits::RELAYED_WEIGHT, charges.relayed),
+            (&mut self.permissions, limits::OWN_PERMISSIONS, charges.permissions),
+        ];
+        for (bucket, rate, amount) in &bills {
+            if *amount > 0 && bucket.empty_until(*rate, now).is_some() {
+                return Err(Decline::Rate);
+            }
+        }
+        for (bucket, rate, amount) in bills {
+            bucket.spend(rate, amount, now);
+        }
+        Ok(())
+    }
+}
+
 /// A batch, and who is offering it.
 pub(crate) struct Offer<'a> {
     pub batch: &'a Batch<'a>,
@@ -94,31 +121,20 @@ impl Offer<'_> {
                             growth.operations as u64 + weight / limits::PERMISSION_UNIT_WEIGHT
                     }
                 }
-            } else if excesses
-                .get_or_insert_with(|| self.excesses())
-                .get(&self.sponsor(author))
-                .is_some_and(|excess| !excess.is_allowed(log))
-            {
+            } else {
+                let excess =
+                    excesses.get_or_insert_with(|| self.excesses()).get(&self.sponsor(author));
+                if excess.is_none_or(|excess| excess.is_allowed(log)) {
+                    continue;
+                }
+                // Beyond the allowance, a relay pays for what it says is needed.
                 if !(is_relayed && self.needed) {
                     return Err(Decline::Allowance(author));
                 }
                 own += weight;
             }
         }
-
-        let mut charges = [
-            (&mut account.own, limits::OWN_WEIGHT, own),
-            (&mut account.relayed, limits::RELAYED_WEIGHT, relayed),
-            (&mut account.permissions, limits::OWN_PERMISSIONS, permissions),
-        ];
-        if charges
-            .iter()
-            .any(|(bucket, rate, amount)| *amount > 0 && bucket.empty_until(*rate, now).is_some())
-        {
-            return Err(Decline::Rate);
-        }
-        charges.iter_mut().for_each(|(bucket, rate, amount)| bucket.spend(*rate, *amount, now));
-        Ok(())
+        account.charge(Charges { own, relayed, permissions }, now)
     }
 
     fn may_write(&self, author: Key, log: Log) -> bool {
