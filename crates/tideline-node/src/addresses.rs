@@ -10,7 +10,6 @@ use tideline_core::{
     Key, Malformed, Signature, Signer,
     codec::{Put, Reader},
 };
-
 use tokio::sync::watch;
 
 use crate::limits;
@@ -72,14 +71,12 @@ pub(crate) struct AddressBook {
 }
 
 impl AddressBook {
+    /// Where to try a peer, the likeliest first.
     pub fn of(&self, key: Key) -> Vec<SocketAddr> {
         let recorded = self.record(key).map(|record| &record.addresses);
         let mut addresses = Vec::new();
-        for &address in [self.hints.get(&key), recorded, self.neighbours.get(&key)]
-            .into_iter()
-            .flatten()
-            .flatten()
-        {
+        let sources = [self.hints.get(&key), recorded, self.neighbours.get(&key)];
+        for &address in sources.into_iter().flatten().flatten() {
             if !addresses.contains(&address) {
                 addresses.push(address);
             }

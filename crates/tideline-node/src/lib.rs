@@ -6,8 +6,7 @@
 //! use std::time::Duration;
 //!
 //! use tideline_core::{Anchor, Charter, Deed, Role};
-//! use tideline_node::{Network, Peer};
-//! use tideline_store::Home;
+//! use tideline_node::{Home, Network, Peer};
 //!
 //! # let homes = tempfile::tempdir()?;
 //! let open = |name| Peer::open(Home::open(homes.path().join(name))?.lock(Duration::ZERO)?);
@@ -39,9 +38,47 @@
 //! # }
 //! ```
 //!
+//! # Following changes
+//!
+//! An editor keeps its text up to date by [watching](OpenDossier::watch). Its own edits, a
+//! colleague's, and text that vanishes when its author is removed all come the same way.
+//!
+//! ```
+//! # #[tokio::main]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # use tideline_core::{Anchor, Charter};
+//! # use tideline_node::{Event, Home, Peer};
+//! # let home = tempfile::tempdir()?;
+//! # let ann = Peer::open(Home::open(home.path())?.lock(Default::default())?)?;
+//! # let id = ann.create(Charter::sole(ann.key(), rand::random())).await?;
+//! let mut events = ann.with(id, |open| open.watch()).await?;
+//! ann.with(id, |open| {
+//!     open.sign(|author| {
+//!         let notes = author.new_document("notes")?;
+//!         author.insert(Anchor::after(notes), "The tide is in")
+//!     })
+//! })
+//! .await??;
+//!
+//! let update = loop {
+//!     if let Event::Updated(update) = events.recv().await? {
+//!         break update;
+//!     }
+//! };
+//! let change = &update.text[0];
+//! assert_eq!((change.at, change.delete, &*change.insert), (0, 0, "The tide is in"));
+//! # ann.shut_down().await;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! # Threads
+//!
 //! Each open dossier has a thread, which owns its [replica](tideline_sync::Replica) and its log and
 //! needs no lock. Each stream has a task, which checks signatures and compresses, so that the thread
 //! does neither. A closed dossier has only a [`Summary`].
+//!
+//! A closure given to [`Peer::with`] runs on that thread, and holds up the dossier until it returns.
 
 mod addresses;
 mod disk;
@@ -66,4 +103,5 @@ pub use peer::Peer;
 pub use summary::Summary;
 pub use ticket::{BadTicket, Ticket};
 pub use tideline_net::Traffic;
+pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{Access, Decline, Flood, Progress};

@@ -45,13 +45,19 @@ pub const ENOUGH_STREAMS: usize = 16;
 pub const DIALS: usize = 32;
 /// A dial that has taken this long is probably to a closed laptop, so another is begun beside it.
 pub const DIAL_HOPE: Duration = Duration::from_millis(400);
-/// The shortest and longest wait before a peer that failed is tried again.
-pub const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
-/// The longest, once a peer has failed this many times in a row, or for a former member.
-pub const LONG_ABSENCE: (u32, Duration) = (16, Duration::from_secs(60));
-/// How often one partner is replaced, for an open dossier and a closed one. This is what heals a
-/// split, and what ends a siege by partners that withhold.
-pub const ROTATION: (Duration, Duration) = (Duration::from_secs(8), Duration::from_secs(120));
+/// The wait before a peer that failed is tried again. Each failure in a row doubles it.
+pub const RETRY_SHORTEST: Duration = Duration::from_millis(250);
+/// The most that it grows to, for a member who was seen lately.
+pub const RETRY_LONGEST: Duration = Duration::from_secs(4);
+/// The most for a former member, or one who is long absent.
+pub const RETRY_ABSENT: Duration = Duration::from_secs(60);
+/// A peer is long absent after this many failures in a row.
+pub const ABSENT_FAILURES: u32 = 16;
+/// How often one of an open dossier's partners is replaced. This is what heals a split, and what
+/// ends a siege by partners that withhold.
+pub const ROTATION_OPEN: Duration = Duration::from_secs(8);
+/// The same for a closed dossier.
+pub const ROTATION_CLOSED: Duration = Duration::from_secs(120);
 /// A connection with no stream for this long is closed.
 pub const UNUSED_CONNECTION: Duration = Duration::from_secs(5);
 

@@ -16,13 +16,15 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Peer, Summary, limits,
-    network::Contact,
+    network::{Contact, Link},
     peer::{Slot, State},
-    stream,
+    stream::{self, Stream},
 };
 
-/// How long the choice stands if nothing happens, when partners are lacking and when not.
-const REVIEW: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+/// How long the choice stands if nothing happens.
+const REVIEW: Duration = Duration::from_secs(2);
+/// The same while partners are lacking.
+const REVIEW_SEARCHING: Duration = Duration::from_millis(200);
 /// The least time between reviews, so that a storm of events does not become one of work.
 const PAUSE: Duration = Duration::from_millis(20);
 /// How often our own addresses are checked.
@@ -59,11 +61,8 @@ pub(crate) async fn keep_company(peer: Peer) {
             tokio::spawn(visit(peer.clone(), key));
         }
         sleep(PAUSE).await;
-        _ = timeout(
-            if company.is_searching { REVIEW.0 } else { REVIEW.1 },
-            peer.0.partners_changed.notified(),
-        )
-        .await;
+        let patience = if company.is_searching { REVIEW_SEARCHING } else { REVIEW };
+        _ = timeout(patience, peer.0.partners_changed.notified()).await;
     }
 }
 
@@ -97,6 +96,7 @@ impl Company {
         (unloaded, chosen)
     }
 
+    /// Whom to visit for one dossier, besides those already `chosen` for others.
     fn choose(
         &mut self,
         state: &State,
@@ -105,24 +105,12 @@ impl Company {
         chosen: &BTreeSet<Key>,
         me: Key,
     ) -> Vec<Key> {
-        let ours = || {
-            slot.streams.iter().filter(|(key, stream)| stream.is_ours && summary.is_member(**key))
-        };
-        // A partner is dropped only once its replacement has had time to prove itself.
-        let settled = Vec::from_iter(
-            ours()
-                .map(|(_, stream)| stream)
-                .filter(|stream| stream.since.elapsed() > limits::ROTATION.0),
-        );
-        if settled.len() > limits::PARTNERS && slot.open_worker().is_some() {
-            settled.iter().min_by_key(|stream| stream.since).inspect(|oldest| oldest.close());
-        }
-
+        retire_a_partner(slot, summary);
         let is_promising = |key: &&Key| {
             let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
             chosen.contains(key) || since.is_some_and(|since| since.elapsed() < limits::DIAL_HOPE)
         };
-        let missing = limits::PARTNERS.saturating_sub(ours().count());
+        let missing = limits::PARTNERS.saturating_sub(chosen_streams(slot, summary).count());
         let rotates = self.is_time_to_rotate(summary.id, slot.open_worker().is_some());
         if (missing == 0 || slot.streams.len() >= limits::ENOUGH_STREAMS) && !rotates {
             return Vec::new();
@@ -155,7 +143,7 @@ impl Company {
     }
 
     fn is_time_to_rotate(&mut self, id: OpId, is_open: bool) -> bool {
-        let period = if is_open { limits::ROTATION.0 } else { limits::ROTATION.1 };
+        let period = if is_open { limits::ROTATION_OPEN } else { limits::ROTATION_CLOSED };
         // Peers that started together must not rotate together.
         let next = || Instant::now() + period.mul_f64(rand::rng().random_range(0.5..1.5));
         let due = self.rotations.entry(id).or_insert_with(next);
@@ -167,21 +155,39 @@ impl Company {
     }
 }
 
+/// The streams that we opened to members.
+fn chosen_streams<'a>(slot: &'a Slot, summary: &Summary) -> impl Iterator<Item = &'a Stream> {
+    let is_chosen = |(key, stream): &(&Key, &Stream)| stream.is_ours && summary.is_member(**key);
+    slot.streams.iter().filter(is_chosen).map(|(_, stream)| stream)
+}
+
+/// Drops the oldest partner, but only once its replacement has had time to prove itself.
+fn retire_a_partner(slot: &Slot, summary: &Summary) {
+    let is_settled = |stream: &&Stream| stream.since.elapsed() > limits::ROTATION_OPEN;
+    let settled = Vec::from_iter(chosen_streams(slot, summary).filter(is_settled));
+    if settled.len() > limits::PARTNERS
+        && slot.open_worker().is_some()
+        && let Some(oldest) = settled.iter().min_by_key(|stream| stream.since)
+    {
+        oldest.close();
+    }
+}
+
 fn is_long_absent(contact: Option<&Contact>) -> bool {
     contact
         .and_then(|contact| contact.failures)
-        .is_some_and(|(count, _)| count >= limits::LONG_ABSENCE.0)
+        .is_some_and(|(count, _)| count >= limits::ABSENT_FAILURES)
 }
 
 fn is_due(contact: Option<&Contact>, is_member: bool) -> bool {
     let Some(Contact { dialling_since, failures, .. }) = contact else { return true };
     let longest = if is_member && !is_long_absent(contact) {
-        limits::RETRY.1
+        limits::RETRY_LONGEST
     } else {
-        limits::LONG_ABSENCE.1
+        limits::RETRY_ABSENT
     };
     let has_waited = |(count, last): (u32, Instant)| {
-        last.elapsed() >= longest.min(limits::RETRY.0 * (1 << count.min(10)))
+        last.elapsed() >= longest.min(limits::RETRY_SHORTEST * (1 << count.min(10)))
     };
     dialling_since.is_none() && failures.is_none_or(has_waited)
 }
@@ -215,7 +221,7 @@ async fn visit(peer: Peer, key: Key) {
 
 impl Peer {
     /// Opens a stream for each dossier that is shared with a connected peer and has none to it yet.
-    pub(crate) fn open_shared_streams(&self, link: &crate::network::Link, key: Key) {
+    pub(crate) fn open_shared_streams(&self, link: &Link, key: Key) {
         let state = self.state();
         let mut slots = Vec::from_iter(
             state.dossiers.iter().filter(|(_, slot)| !slot.streams.contains_key(&key)),
@@ -226,13 +232,7 @@ impl Peer {
             tokio::spawn(async move {
                 let is_shared = match summary {
                     Some(summary) => summary.names(key),
-                    None => {
-                        peer.background_worker(id).await.is_ok()
-                            && peer
-                                .with(id, move |open| open.summary().names(key))
-                                .await
-                                .unwrap_or(false)
-                    }
+                    None => peer.names_once_loaded(id, key).await,
                 };
                 if is_shared {
                     stream::open(peer.clone(), link, id, Opening::Chosen).await;
@@ -241,5 +241,11 @@ impl Peer {
                 }
             });
         }
+    }
+
+    /// Whether a dossier that has no summary names `key`.
+    async fn names_once_loaded(&self, id: OpId, key: Key) -> bool {
+        self.background_worker(id).await.is_ok()
+            && self.with(id, move |open| open.summary().names(key)).await.unwrap_or(false)
     }
 }

@@ -189,6 +189,24 @@ impl Peer {
 
     /// Runs `check` now and after everything that happens to a dossier, until it gives an answer or
     /// this future is dropped.
+    ///
+    /// ```
+    /// # #[tokio::main]
+    /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # use tideline_core::Charter;
+    /// # use tideline_node::{Home, Peer};
+    /// # let home = tempfile::tempdir()?;
+    /// # let peer = Peer::open(Home::open(home.path())?.lock(Default::default())?)?;
+    /// # let id = peer.create(Charter::sole(peer.key(), rand::random())).await?;
+    /// let (notes, made) = tokio::join!(
+    ///     peer.until(id, |open| open.dossier().now().document("notes")),
+    ///     peer.with(id, |open| open.sign(|author| author.new_document("notes"))),
+    /// );
+    /// assert_eq!(notes?.root, made??);
+    /// # peer.shut_down().await;
+    /// # Ok(())
+    /// # }
+    /// ```
     pub async fn until<T: Send + 'static>(
         &self,
         id: OpId,

@@ -77,7 +77,7 @@ impl Summary {
         let bytes = home.dossier_records(&id.0).get(RECORD).ok()??;
         let from = &mut Reader::new(&bytes);
         let is_current = from.bytes(usize::MAX, "a stamp").ok()? == stamp(&home.log_path(&id.0));
-        is_current.then(|| Self::decode(id, from).ok())?
+        if is_current { Self::decode(id, from).ok() } else { None }
     }
 
     fn decode(id: OpId, from: &mut Reader) -> Result<Self, Malformed> {
