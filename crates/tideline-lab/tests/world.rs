@@ -68,7 +68,9 @@ fn an_edit_has_in_its_past_exactly_what_its_author_had_pooled_or_written() -> Re
     let graph = world.graph();
     for op in (start..graph.end().0).map(Op) {
         let mut known = graph.before(Op(op.0 - (op.0 - start) % 20));
-        graph.prev(op).inspect(|&prev| known.insert(graph, prev));
+        if let Some(prev) = graph.prev(op) {
+            known.insert(graph, prev);
+        }
         assert!(known.covers(&graph.past(op)) && graph.past(op).covers(&known), "{op:?}");
     }
     Ok(())

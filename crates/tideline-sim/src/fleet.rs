@@ -245,7 +245,10 @@ impl Fleet {
             pipe.deaf_until = until;
             return Ok(());
         }
-        self.stirred.extend((!pipe.has_room()).then_some(from).into_iter().chain([to]));
+        if !pipe.has_room() {
+            self.stirred.insert(from);
+        }
+        self.stirred.insert(to);
         let frame = pipe.pop().context("a pipe has no frame")?;
         if let Some((attacker, _)) = self.attackers.get_mut(&to) {
             attacker.handle_frame(from, &frame, self.now);

@@ -84,10 +84,12 @@ fn every_value_has_one_encoding() -> Result<()> {
         for op in (0..graph.end().0).map(Op) {
             let mut encodings = [Vec::new(), Vec::new(), Vec::new()];
             graph.name(op).encode(&mut encodings[0]);
-            graph.proof(op).inspect(|proof| proof.encode(&mut encodings[1]));
-            graph
-                .entry_of(op)
-                .inspect(|&entry| graph.ledger().get(entry).encode(&mut encodings[2]));
+            if let Some(proof) = graph.proof(op) {
+                proof.encode(&mut encodings[1]);
+            }
+            if let Some(entry) = graph.entry_of(op) {
+                graph.ledger().get(entry).encode(&mut encodings[2]);
+            }
             for honest in encodings.iter().cycle().take(300) {
                 check_canonical(&mutant(honest, 0, &mut dice))?;
             }

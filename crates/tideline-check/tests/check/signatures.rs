@@ -95,7 +95,9 @@ fn single_and_batch_verification_agree_on_every_published_edge_case() -> Result<
         let alone = verify(item.0, item.1, &signature);
         assert_eq!(verify_all([item]), alone, "case {number}");
         assert_eq!(verify_all([company, item, item]), alone, "case {number}");
-        wrong.extend((alone != case.is_valid).then_some(number));
+        if alone != case.is_valid {
+            wrong.push(number);
+        }
         valid.extend(alone.then_some(item));
     }
     assert_eq!(wrong, [0usize; 0], "these verdicts are not those of ZIP-215");
