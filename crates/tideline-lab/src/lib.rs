@@ -6,12 +6,14 @@
 pub mod attack;
 pub mod bench;
 pub mod demo;
+pub mod fleet;
 pub mod histories;
 pub mod intruder;
 pub mod judge;
 pub mod laptop;
 pub mod output;
 pub mod process;
+pub mod report;
 pub mod run;
 pub mod script;
 pub mod sim;

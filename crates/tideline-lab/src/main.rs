@@ -22,6 +22,10 @@ enum Command {
     Demo(tideline_lab::demo::Arguments),
     /// Plays a script of people, networks, faults and attacks on real peers
     Run(tideline_lab::run::Arguments),
+    /// Runs one machine's share of a whole cooperative, and records what happens
+    Fleet(tideline_lab::fleet::Arguments),
+    /// Merges a fleet's records, checks them against the promises, and draws the plots
+    Report(tideline_lab::report::Arguments),
     /// Prints random histories in the scenario form
     Histories(tideline_lab::histories::Arguments),
 }
@@ -35,6 +39,8 @@ fn main() -> ExitCode {
         Command::Trace(arguments) => tideline_lab::trace::run(&arguments),
         Command::Demo(arguments) => tideline_lab::demo::run(&arguments),
         Command::Run(arguments) => tideline_lab::run::run(&arguments),
+        Command::Fleet(arguments) => tideline_lab::fleet::run(&arguments),
+        Command::Report(arguments) => tideline_lab::report::run(&arguments),
         Command::Histories(arguments) => tideline_lab::histories::run(&arguments),
     };
     match outcome {

@@ -37,9 +37,14 @@ pub fn program() -> Result<PathBuf> {
 
 /// The command that runs a peer on `home`, on loopback only. The caller may add flags.
 pub fn up(home: &Path) -> Result<Command> {
+    up_on(home, SocketAddr::from(([127, 0, 0, 1], 0)))
+}
+
+/// The same, for a peer that listens for others on this socket.
+pub fn up_on(home: &Path, listen: SocketAddr) -> Result<Command> {
     let mut command = Command::new(program()?);
     command.arg("--home").arg(home).args(["--json", "up", "--no-open", "--no-discovery"]);
-    command.args(["--listen", "127.0.0.1:0", "--api", "127.0.0.1:0"]);
+    command.args(["--listen", &listen.to_string(), "--api", "127.0.0.1:0"]);
     Ok(command)
 }
 

@@ -1,0 +1,124 @@
+//! What a machine writes down, a line of JSON at a time, so that a power cut costs at most one.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    sync::{Mutex, PoisonError},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{Histogram, Person, Phase, Time, Workload};
+
+/// One thing that was done or seen. Dossiers, edits and removals go by their numbers in the plan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields mean the same in every record")]
+pub enum Record {
+    /// A machine began, or began again after losing power.
+    Began { workload: Workload, machine: usize, machines: usize },
+    /// A peer acknowledged an edit, this long after it was due to be typed.
+    Saved { dossier: usize, edit: usize, name: String, delay: Time },
+    /// Something failed that should not have.
+    Trouble { person: Person, at: Time, cause: String },
+    /// Edits that were typed in this second were shown to collaborators who were online.
+    Arrivals { second: Time, delays: Histogram },
+    /// One such arrival of a traced edit.
+    Arrival { dossier: usize, edit: usize, delay: Time },
+    /// A peer that was online no longer lists the removed person as a member.
+    Enforced { removal: usize, delay: Time },
+    /// A replica on a laptop that was opened `at` shows all that was typed before then.
+    CaughtUp { person: Person, at: Time, delay: Time },
+    /// What a replica's present partners have sent it.
+    Copies { phase: Phase, new: u64, duplicates: u64 },
+    /// A replica at the end of a quiet phase.
+    Settled(Settled),
+    /// At the end, how many of a peer's acknowledged edits it does not hold, and how many it does
+    /// not show though their author was never removed.
+    Audited { acknowledged: usize, lost: usize, hidden: usize },
+    /// What one of the yardstick's peers has used since it started.
+    Cost { person: Person, at: Time, processor_ms: u64, resident_bytes: u64, sent_bytes: u64 },
+    /// An adversary has finished.
+    Attacked { items: u64, sent_bytes: u64 },
+    /// The shares of a machine's processors and memory that are in use.
+    Gauge { at: Time, processors: f64, memory: f64 },
+    /// Round trips to the other machines in a phase, and the median of how far their clocks differ.
+    Echoes { phase: Phase, sent: u64, round_trips: Histogram, clock_gap: Time },
+    /// When a machine last found the split healed.
+    Rejoined { at: Time },
+    /// A machine finished.
+    Ended { machine: usize },
+}
+
+/// A replica at the end of a quiet phase.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settled {
+    /// Which phase.
+    pub phase: Phase,
+    /// Of which dossier.
+    pub dossier: usize,
+    /// Whose.
+    pub person: Person,
+    /// The start of its digest, unless it says that its person is no member.
+    pub digest: Option<String>,
+    /// How many operations it holds.
+    pub operations: u64,
+    /// When it last changed.
+    pub changed_at: Time,
+}
+
+/// One machine's file of records.
+pub struct Recorder {
+    path: PathBuf,
+    file: File,
+    /// Each acknowledged edit with its name, by dossier, including those from before a power cut.
+    saved: Mutex<BTreeMap<usize, Vec<(usize, String)>>>,
+}
+
+impl Recorder {
+    /// Opens it to be added to.
+    pub fn open(directory: &Path, machine: usize) -> Result<Self> {
+        fs::create_dir_all(directory)?;
+        let path = directory.join(format!("{machine}.jsonl"));
+        let mut file = File::options().create(true).append(true).open(&path)?;
+        // The last line may have been cut short.
+        writeln!(file)?;
+        let recorder = Self { path, file, saved: Mutex::default() };
+        read(&recorder.path)?.iter().for_each(|record| recorder.remember(record));
+        Ok(recorder)
+    }
+
+    /// Adds a record. If that fails, the report finds the machine's account incomplete.
+    pub fn write(&self, record: &Record) {
+        self.remember(record);
+        let line = serde_json::to_string(record).unwrap_or_default() + "\n";
+        if let Err(error) = (&self.file).write_all(line.as_bytes()) {
+            eprintln!("cannot write to {}: {error}", self.path.display());
+        }
+    }
+
+    /// The edits of a dossier that this machine's peers have acknowledged, with their names.
+    pub fn saved_in(&self, dossier: usize) -> Vec<(usize, String)> {
+        let saved = self.saved.lock().unwrap_or_else(PoisonError::into_inner);
+        saved.get(&dossier).cloned().unwrap_or_default()
+    }
+
+    fn remember(&self, record: &Record) {
+        if let Record::Saved { dossier, edit, name, .. } = record {
+            let mut saved = self.saved.lock().unwrap_or_else(PoisonError::into_inner);
+            saved.entry(*dossier).or_default().push((*edit, name.clone()));
+        }
+    }
+}
+
+/// The records in a file, without any that were cut short.
+pub fn read(path: &Path) -> Result<Vec<Record>> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let parsed = text.lines().map(serde_json::from_str::<Record>);
+    let whole = parsed.filter(|line| !line.as_ref().is_err_and(serde_json::Error::is_eof));
+    whole.collect::<Result<_, _>>().with_context(|| format!("{} is not of records", path.display()))
+}

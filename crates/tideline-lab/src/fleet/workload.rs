@@ -1,0 +1,146 @@
+//! The declared workload: how many people and dossiers there are, and who is in which.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use rand::{Rng, seq::SliceRandom};
+use serde::{Deserialize, Serialize};
+use tideline_store::Seed;
+
+use crate::world;
+
+/// A person, and their one laptop, by number.
+pub type Person = usize;
+
+/// Beyond the full dossiers, collaborators and operations fall off with these powers of the rank.
+const SKEWS: (f64, f64) = (0.7, 1.5);
+const FEWEST_COLLABORATORS: usize = 6;
+const FEWEST_OPERATIONS: usize = 200;
+/// One person in this many is an adversary.
+const PEOPLE_PER_ADVERSARY: usize = 100;
+/// One in this many is in that many dossiers.
+const BUSY: (usize, usize) = (200, 22);
+/// The operations of the yardstick.
+const YARDSTICK_OPERATIONS: usize = 20_000;
+
+/// What every machine must be told alike. The defaults are the whole cooperative.
+#[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Workload {
+    /// Decides everything that is drawn
+    #[arg(long)]
+    pub seed: u64,
+    /// The people, each with one peer
+    #[arg(long, default_value_t = 40_000)]
+    pub people: usize,
+    /// The dossiers, of Zipf sizes and traffic
+    #[arg(long, default_value_t = 3000)]
+    pub dossiers: usize,
+    /// How many of them are of the full size
+    #[arg(long, default_value_t = 20)]
+    pub full: usize,
+    /// The collaborators of a full dossier
+    #[arg(long, default_value_t = 300)]
+    pub collaborators: usize,
+    /// The operations of a full dossier
+    #[arg(long, default_value_t = 2_000_000)]
+    pub operations: usize,
+    /// The people of the yardstick: one more dossier, the same in every fleet, and their only one
+    #[arg(long, default_value_t = 30)]
+    pub yardstick: usize,
+    /// The ordinary traffic, in edits a minute. The peak is ten times that
+    #[arg(long, default_value_t = 8000)]
+    pub rate: u32,
+    /// The multiples of the peak to try at the end, in search of the limit
+    #[arg(long, value_delimiter = ',')]
+    pub ramp: Vec<u32>,
+    /// Multiplies the length of every phase
+    #[arg(long, default_value_t = 1.0)]
+    pub pace: f64,
+}
+
+/// A dossier as it is when the morning begins.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// The busiest first. The first of all is the founder.
+    pub members: Vec<Person>,
+    /// The edits in its history.
+    pub operations: usize,
+}
+
+/// Who is in which dossier.
+#[derive(Clone, Debug)]
+pub struct Cast {
+    /// The largest and busiest first, and the yardstick last.
+    pub dossiers: Vec<Shape>,
+    /// Each person's dossiers, in that order.
+    pub dossiers_of: Vec<Vec<usize>>,
+    /// Editors with valid keys and hostile programs.
+    pub adversaries: BTreeSet<Person>,
+}
+
+impl Workload {
+    /// The secret of a person's key.
+    pub fn secret(&self, person: Person) -> Seed {
+        world::secret(self.seed, &format!("person {person}"))
+    }
+
+    /// Seats everyone in at least one dossier, if there are seats enough.
+    pub fn cast(&self, random: &mut impl Rng) -> Result<Cast> {
+        self.check()?;
+        let mut people = Vec::from_iter(self.yardstick..self.people);
+        people.shuffle(random);
+        let adversaries = BTreeSet::from_iter(people.iter().step_by(PEOPLE_PER_ADVERSARY).copied());
+        let mut seated = vec![BTreeSet::new(); self.dossiers];
+        let seats_of = |rank| std::iter::repeat_n(rank, self.size(rank).0);
+        let mut seats = Vec::from_iter((0..self.dossiers).flat_map(seats_of));
+        seats.shuffle(random);
+        for &busy in people.iter().skip(1).step_by(BUSY.0) {
+            let mut taken = 0;
+            seats.retain(|&rank| {
+                let takes = taken < BUSY.1 && seated[rank].insert(busy);
+                taken += usize::from(takes);
+                !takes
+            });
+        }
+        for (index, &rank) in seats.iter().enumerate() {
+            let mut candidate = people.get(index).copied();
+            while !candidate.is_some_and(|person| seated[rank].insert(person)) {
+                candidate = Some(random.random_range(self.yardstick..self.people));
+            }
+        }
+        let mut dossiers = Vec::from_iter(seated.into_iter().enumerate().map(|(rank, members)| {
+            let mut members = Vec::from_iter(members);
+            members.shuffle(random);
+            members.sort_by_key(|member| adversaries.contains(member));
+            Shape { members, operations: self.size(rank).1 }
+        }));
+        let operations = YARDSTICK_OPERATIONS.min(self.operations);
+        dossiers.push(Shape { members: (0..self.yardstick).collect(), operations });
+        let mut dossiers_of = vec![Vec::new(); self.people];
+        for (rank, shape) in dossiers.iter().enumerate() {
+            shape.members.iter().for_each(|&member| dossiers_of[member].push(rank));
+        }
+        Ok(Cast { dossiers, dossiers_of, adversaries })
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!((1..=self.dossiers).contains(&self.full), "--full must be from 1 to --dossiers");
+        ensure!(self.yardstick > 0, "--yardstick must be at least 1");
+        ensure!(self.pace > 0.0, "--pace must be above 0");
+        ensure!(
+            self.collaborators.max(FEWEST_COLLABORATORS) + self.yardstick <= self.people,
+            "--people must be at least --collaborators and --yardstick together"
+        );
+        Ok(())
+    }
+
+    /// The collaborators and the operations of the dossier with this rank.
+    fn size(&self, rank: usize) -> (usize, usize) {
+        let share = (self.full as f64 / (rank + 1) as f64).min(1.0);
+        let scale = |most: usize, skew| (most as f64 * share.powf(skew)) as usize;
+        (
+            scale(self.collaborators, SKEWS.0).max(FEWEST_COLLABORATORS),
+            scale(self.operations, SKEWS.1).max(FEWEST_OPERATIONS),
+        )
+    }
+}

@@ -1,0 +1,156 @@
+//! All the machines' records, and the delays that follow from them.
+
+use std::{collections::BTreeMap, ops::Range, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::fleet::{
+    Histogram, Phase, Plan, Record, SECOND, Time,
+    record::{self, Settled},
+};
+
+/// The records that match a pattern, each turned into a value.
+macro_rules! matching {
+    ($evidence:expr, $pattern:pat $(if $guard:expr)? => $value:expr) => {
+        $evidence.records.iter().filter_map(|record| match record {
+            $pattern $(if $guard)? => Some($value),
+            _ => None,
+        })
+    };
+}
+pub(super) use matching;
+
+/// When each of some things began, and how long it took at its slowest.
+pub struct Delays(Vec<(Time, Time)>);
+
+impl Delays {
+    /// Takes the slowest for each thing, which is given with its beginning.
+    fn slowest<Thing: Ord>(seen: impl Iterator<Item = ((Time, Thing), Time)>) -> Self {
+        let mut slowest = BTreeMap::new();
+        for (thing, delay) in seen {
+            slowest.entry(thing).and_modify(|it| *it = delay.max(*it)).or_insert(delay);
+        }
+        Self(slowest.into_iter().map(|((at, _), delay)| (at, delay)).collect())
+    }
+
+    /// Those that began in a span.
+    pub fn during(&self, span: &Range<Time>) -> Histogram {
+        self.0.iter().filter(|(at, _)| span.contains(at)).map(|&(_, delay)| delay).collect()
+    }
+}
+
+pub struct Evidence {
+    pub plan: Plan,
+    /// Without the arrivals.
+    pub records: Vec<Record>,
+    /// Every arrival, by the second in which the edit was typed.
+    arrivals: BTreeMap<Time, Histogram>,
+    /// Until an edit was acknowledged.
+    pub saves: Delays,
+    /// Until a traced edit had reached every collaborator who was online.
+    pub spreads: Delays,
+    /// Until they all enforced a revocation.
+    pub removals: Delays,
+    /// Until a laptop had caught up in all its dossiers.
+    pub catch_ups: Delays,
+}
+
+impl Evidence {
+    pub fn read(files: &[PathBuf]) -> Result<Self> {
+        let mut records = Vec::new();
+        for file in files {
+            records.extend(record::read(file)?);
+        }
+        Self::new(records)
+    }
+
+    fn new(records: Vec<Record>) -> Result<Self> {
+        let mut beginnings = records.iter().filter_map(|record| match record {
+            Record::Began { workload, machines, .. } => Some((workload, *machines)),
+            _ => None,
+        });
+        let (workload, machines) = beginnings.next().context("no machine began")?;
+        ensure!(beginnings.all(|it| it == (workload, machines)), "these are of several fleets");
+        let plan = Plan::new(workload.clone(), machines)?;
+        let typed = |dossier: usize, edit: usize| {
+            let keystroke = plan.keystrokes.get(dossier).and_then(|edits| edits.get(edit));
+            Ok::<_, anyhow::Error>((keystroke.context(OTHER_PLAN)?.at, (dossier, edit)))
+        };
+        let (mut saves, mut spreads, mut removals, mut catch_ups) =
+            (vec![], vec![], vec![], vec![]);
+        let (mut arrivals, mut others) = (BTreeMap::<_, Histogram>::new(), Vec::new());
+        for record in records {
+            match record {
+                Record::Arrivals { second, delays } => {
+                    arrivals.entry(second).or_default().merge(&delays);
+                }
+                Record::Arrival { dossier, edit, delay } => {
+                    spreads.push((typed(dossier, edit)?, delay));
+                }
+                Record::Saved { dossier, edit, delay, .. } => {
+                    saves.push((typed(dossier, edit)?, delay));
+                }
+                Record::Enforced { removal, delay } => {
+                    let at = plan.removals.get(removal).context(OTHER_PLAN)?.at;
+                    removals.push(((at, removal), delay));
+                }
+                Record::CaughtUp { person, at, delay } => catch_ups.push(((at, person), delay)),
+                other => others.push(other),
+            }
+        }
+        Ok(Self {
+            plan,
+            records: others,
+            arrivals,
+            saves: Delays::slowest(saves.into_iter()),
+            spreads: Delays::slowest(spreads.into_iter()),
+            removals: Delays::slowest(removals.into_iter()),
+            catch_ups: Delays::slowest(catch_ups.into_iter()),
+        })
+    }
+
+    /// Every arrival of the edits that were typed in a span.
+    pub fn arrivals(&self, span: &Range<Time>) -> Histogram {
+        let (seconds, mut all) = (span.start / SECOND..span.end / SECOND, Histogram::default());
+        self.arrivals.range(seconds).for_each(|(_, delays)| all.merge(delays));
+        all
+    }
+
+    /// The replicas at the end of a quiet phase.
+    pub fn settled(&self, phase: Phase) -> Vec<&Settled> {
+        matching!(self, Record::Settled(it) if it.phase == phase => it).collect()
+    }
+
+    /// The dossiers whose members did not all have one digest then.
+    pub fn forked(&self, phase: Phase) -> Vec<usize> {
+        let mut digests = BTreeMap::<_, Vec<_>>::new();
+        for replica in self.settled(phase) {
+            digests.entry(replica.dossier).or_default().extend(&replica.digest);
+        }
+        digests.retain(|_, digests| digests.iter().any(|digest| *digest != digests[0]));
+        digests.into_keys().collect()
+    }
+
+    /// When the first machine found the split healed, if there was one.
+    pub fn healed_at(&self) -> Option<Time> {
+        matching!(self, Record::Rejoined { at } => *at).min()
+    }
+
+    /// How many times a peer received each operation, on average.
+    pub fn copies(&self, during: Phase) -> Option<f64> {
+        let counts = matching!(self,
+            Record::Copies { phase, new, duplicates } if *phase == during => (new, duplicates));
+        let (new, duplicates) = counts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
+        (new > 0).then(|| (new + duplicates) as f64 / new as f64)
+    }
+
+    /// The percentages of processors and of memory that machines were using during a span.
+    pub fn load(&self, span: &Range<Time>) -> (Histogram, Histogram) {
+        let gauges = Vec::from_iter(matching!(self,
+            Record::Gauge { at, processors, memory } if span.contains(at) => [processors, memory]));
+        let percent = |which: usize| gauges.iter().map(|it| (it[which] * 100.0) as u32).collect();
+        (percent(0), percent(1))
+    }
+}
+
+const OTHER_PLAN: &str = "the records were made by a version of the lab with another plan";

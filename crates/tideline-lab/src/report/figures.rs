@@ -1,0 +1,85 @@
+//! What was run, and what was measured in each phase.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use super::evidence::{Evidence, matching};
+use crate::fleet::{Histogram, Phase, Record, SECOND};
+
+/// The size of the fleet, as it was counted at the end.
+pub fn of_fleet(evidence: &Evidence) -> Value {
+    let (plan, replicas) = (&evidence.plan, evidence.settled(Phase::Drain));
+    let distinct = BTreeMap::from_iter(replicas.iter().map(|it| (it.dossier, it.operations)));
+    let attacks = Vec::from_iter(matching!(evidence, Record::Attacked { items, .. } => *items));
+    let beginnings = matching!(evidence, Record::Began { .. } => ()).count();
+    json!({
+        "fleet": plan.workload,
+        "machines": plan.machines,
+        "machines_restarted": beginnings.saturating_sub(plan.machines),
+        "machines_rejoined": matching!(evidence, Record::Rejoined { .. } => ()).count(),
+        "replicas": replicas.len(),
+        "operations": distinct.values().sum::<u64>(),
+        "operations_in_all_replicas": replicas.iter().map(|it| it.operations).sum::<u64>(),
+        "most_dossiers_of_a_person": plan.cast.dossiers_of.iter().map(Vec::len).max(),
+        "revocations": plan.removals.len(),
+        "adversaries": attacks.len(),
+        "hostile_items": attacks.iter().sum::<u64>(),
+        "yardstick": yardstick(evidence),
+    })
+}
+
+/// Delays are in milliseconds, and loads in percent of a machine.
+pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
+    let span = evidence.plan.timetable.span(phase);
+    let (saves, (processors, memory)) = (evidence.saves.during(&span), evidence.load(&span));
+    json!({
+        "phase": phase.to_string(),
+        "edits_a_minute": saves.total() * u64::from(60 * SECOND) / span.len() as u64,
+        "saved": spread(&saves),
+        "reached_one": spread(&evidence.arrivals(&span)),
+        "reached_all": spread(&evidence.spreads.during(&span)),
+        "enforced_by_all": spread(&evidence.removals.during(&span)),
+        "caught_up": spread(&evidence.catch_ups.during(&span)),
+        "copies": evidence.copies(phase),
+        "processors": spread(&processors),
+        "memory": spread(&memory),
+        "network": network(evidence, phase),
+    })
+}
+
+fn spread(values: &Histogram) -> Option<Value> {
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| values.quantile(share));
+    Some(json!({"count": values.total(), "p50": p50?, "p99": p99, "max": max}))
+}
+
+fn network(evidence: &Evidence, during: Phase) -> Value {
+    let (mut calls, mut answers, mut worst_gap) = (0, Histogram::default(), 0);
+    for record in &evidence.records {
+        if let Record::Echoes { phase, sent, round_trips, clock_gap } = record
+            && *phase == during
+        {
+            answers.merge(round_trips);
+            (calls, worst_gap) = (calls + sent, worst_gap.max(*clock_gap));
+        }
+    }
+    json!({"calls": calls, "round_trip": spread(&answers), "worst_clock_gap": worst_gap})
+}
+
+/// What one of the yardstick's peers used during the bustle, on average.
+fn yardstick(evidence: &Evidence) -> Value {
+    let mut readings = BTreeMap::<_, Vec<_>>::new();
+    for record in &evidence.records {
+        if let &Record::Cost { person, at, processor_ms, resident_bytes, sent_bytes } = record {
+            let reading = [at.into(), processor_ms, sent_bytes, resident_bytes];
+            readings.entry(person).or_default().push(reading.map(|value| value as f64));
+        }
+    }
+    let costs = Vec::from_iter(readings.values().filter_map(|readings| {
+        let [first, last] = readings[..] else { return None };
+        let rate = |which: usize| (last[which] - first[which]) / (last[0] - first[0]);
+        Some([100.0 * rate(1), rate(2), last[3] / 1e6])
+    }));
+    let mean = |which: usize| costs.iter().map(|it| it[which]).sum::<f64>() / costs.len() as f64;
+    json!({"percent_of_a_core": mean(0), "sent_kb_a_second": mean(1), "resident_mb": mean(2)})
+}
