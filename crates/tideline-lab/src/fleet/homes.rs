@@ -4,17 +4,21 @@ use std::{
     collections::BTreeSet,
     fs::File,
     path::Path,
+    process::Command,
     sync::{Mutex, PoisonError},
     thread,
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tideline_core::{Block, Charter, Role, graph::Cut};
 use tideline_store::Home;
 
 use super::{Person, Phase, Plan, all};
-use crate::world::{self, Bulk, World};
+use crate::{
+    process,
+    world::{self, Bulk, World},
+};
 
 /// A file that exists once all the homes do.
 const PREPARED: &str = "prepared";
@@ -58,13 +62,26 @@ pub fn prepare(plan: &Plan, people: &[Person], homes: &Path) -> Result<()> {
         Home::open(homes.join(person.to_string()))?.seed_or(plan.workload.secret(person))?;
     }
     let dossiers = people.iter().flat_map(|&person| &plan.cast.dossiers_of[person]);
-    let queue = Mutex::new(BTreeSet::from_iter(dossiers.copied()));
-    let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).pop_first();
-    all(0..thread::available_parallelism()?.get(), |_| {
-        std::iter::from_fn(next).try_for_each(|dossier| furnish(plan, dossier, people, homes))
+    share_out(dossiers.copied().collect(), |dossier| furnish(plan, dossier, people, homes))?;
+    share_out(people.iter().copied().collect(), |person| {
+        use_once(&homes.join(person.to_string()))
     })?;
     File::create(homes.join(PREPARED))?.sync_all()?;
     Ok(File::open(homes)?.sync_all()?)
+}
+
+/// Does `work` on each number, lowest first, on every core.
+fn share_out(numbers: BTreeSet<usize>, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
+    let queue = Mutex::new(numbers);
+    let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).pop_first();
+    all(0..thread::available_parallelism()?.get(), |_| std::iter::from_fn(next).try_for_each(&work))
+}
+
+/// Leaves in a home what a peer would have on an earlier day: summaries and snapshots.
+fn use_once(home: &Path) -> Result<()> {
+    let output = Command::new(process::program()?).arg("--home").arg(home).arg("list").output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
 }
 
 /// Gives a dossier to those of these people who are its members.
