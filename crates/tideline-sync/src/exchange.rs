@@ -1,6 +1,6 @@
 //! A replica's side of its streams. Inputs are `handle_*`, outputs are `poll_*`, time is an argument.
 
-use tideline_core::{Key, Op, Refusal, VerifiedPack};
+use tideline_core::{Key, Op, Refusal, VerifiedPack, graph::Name};
 
 use crate::{
     Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
@@ -135,7 +135,9 @@ impl<D: Disk> Replica<D> {
         let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
         let (dossier, essentials, digest, is_complete) =
             (&self.dossier, &self.essentials, self.digest, self.is_complete);
-        let outgoing = Outgoing { dossier, essentials, digest, is_complete, may_serve };
+        let partners = self.sessions.len();
+        let outgoing =
+            Outgoing { dossier, essentials, digest, is_complete, may_serve, partners, now };
         let session = self.sessions.get_mut(&peer)?;
         let (next, walked) = (session.next_message(&outgoing), std::mem::take(&mut session.walked));
         let whole = u64::from(dossier.graph().end().0).max(limits::SERVED_LEAST_OPERATIONS);
@@ -351,19 +353,26 @@ impl<D: Disk> Replica<D> {
             // Only asking for everything can complete a copy.
             return next.restart(self.dossier.graph(), false, now);
         }
-        for peer in Vec::from_iter(self.peers()) {
-            let others = Vec::from_iter(
-                self.sessions.values().filter(|other| other.peer != peer && other.is_dependable()),
-            );
-            let on_offer = self.sessions[&peer].on_offer();
-            let names = Vec::from_iter(
-                on_offer
-                    .filter(|name| !others.iter().any(|other| other.is_fetching(name)))
-                    .copied(),
-            );
-            if !names.is_empty() {
-                self.sessions.entry(peer).and_modify(|session| session.pull(names, now));
-            }
+        while let Some((peer, names)) = self.next_pull() {
+            let graph = self.dossier.graph();
+            self.sessions.entry(peer).and_modify(|session| session.pull(graph, names, now));
         }
+    }
+
+    /// A pull brings the past of what it names, so two at once would bring much of it twice.
+    /// Partners take turns instead, and what is offered meanwhile comes in one pack.
+    fn next_pull(&self) -> Option<(Key, Vec<Name>)> {
+        let sessions = || self.sessions.values();
+        let ready = sessions().filter(|it| !sessions().any(|other| it.must_wait_for(other)));
+        let offers = ready.map(|session| {
+            let is_coming = |name: &Name| {
+                let mut others = sessions().filter(|other| other.peer != session.peer);
+                others.any(|other| other.is_dependable() && other.is_fetching(name))
+            };
+            (session, Vec::from_iter(session.on_offer().filter(|name| !is_coming(name)).copied()))
+        });
+        let offers = offers.filter(|(_, names)| !names.is_empty());
+        let (session, names) = offers.min_by_key(|(session, _)| session.place_in_line())?;
+        Some((session.peer, names))
     }
 }

@@ -73,7 +73,18 @@ pub(crate) const RETRY_SOON: Millis = 1000;
 pub(crate) const RETRY_LATER: Millis = 30_000;
 /// How long a peer has to answer a pull, besides two round trips, before another is asked.
 pub(crate) const PULL_PATIENCE: Millis = 150;
-/// The same for a whole catch-up, when several partners were dialled at once.
+/// An author pushes an edit only if at most this many older operations would have to go with it.
+pub(crate) const PUSHED_PAST: usize = 3;
+/// The longest that other partners' offers wait for the answer to a pull.
+pub(crate) const PULL_TURN: Millis = 250;
+/// Partners are pulled from in rotation, but each is put back by this many of its round trips.
+pub(crate) const DISTANCE_PENALTY: Millis = 4;
+/// In a busy dossier, news goes to one partner this often. Each announcement costs a packet and its
+/// acknowledgement, which is more than the edits in it do.
+pub(crate) const NEWS_PACE: Millis = 20;
+/// However many partners there are, each is given the news this often.
+pub(crate) const NEWS_PERIOD: Millis = 300;
+/// The patience for a whole catch-up, when several partners were dialled at once.
 pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
 /// So many operations are a bulk: whoever brings one earns that patience afresh, and nothing is
 /// pushed to a peer that lacks one and is fetching it elsewhere.

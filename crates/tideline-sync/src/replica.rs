@@ -360,6 +360,7 @@ impl<D: Disk> Replica<D> {
         self.essentials = self.dossier.now().essentials();
         self.digest =
             Digest::of_set(self.essentials.tips(graph).into_iter().map(|tip| graph.id(tip)));
+        let count = (update.added.end.0 - update.added.start.0) as usize;
         for (_, branch) in graph.branches().filter(|(_, branch)| branch.tip() >= update.added.start)
         {
             // Only the author pushes an edit, so nobody gets it twice. Everyone pushes a revocation.
@@ -367,7 +368,7 @@ impl<D: Disk> Replica<D> {
                 branch.log == Log::Permissions && self.essentials.contains(graph, branch.tip());
             for session in self.sessions.values_mut() {
                 session.grew(graph, branch, branch.end_before(update.added.start), now);
-                if is_own || is_urgent {
+                if is_urgent || (is_own && session.lacks_little_but(graph, count)) {
                     session.push(graph, branch.tip());
                 }
             }

@@ -112,6 +112,13 @@ impl Knowledge {
         !self.unanswered.is_empty()
     }
 
+    /// How many operations they neither hold nor have been sent.
+    pub fn unsent(&self, graph: &Graph) -> usize {
+        let mut theirs = self.confirmed.clone();
+        theirs.merge(&self.sent);
+        graph.whole().count_beyond(graph, &theirs)
+    }
+
     /// Whether they hold, or have been sent, all of `wanted`.
     pub fn covers(&self, wanted: &Cut) -> bool {
         wanted.branches().all(|id| wanted.end(id) <= self.confirmed.end(id).max(self.sent.end(id)))

@@ -3,11 +3,13 @@
 mod early;
 mod hear;
 mod knowledge;
+mod pace;
 mod send;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use knowledge::Knowledge;
+use pace::Pace;
 pub(crate) use send::Outgoing;
 use tideline_core::{
     Digest, Key, Op, Pack, Pen,
@@ -108,6 +110,7 @@ pub(crate) struct Session {
     pull_due: Option<Millis>,
     /// They let a pull fall due, so nobody waits for them again.
     is_slow: bool,
+    pace: Pace,
 
     their_digest: Option<Digest>,
     our_digest: Option<Digest>,
@@ -147,6 +150,7 @@ impl Session {
             paused_until: None,
             pull_due: None,
             is_slow: false,
+            pace: Pace::new(peer, now),
             their_digest: None,
             our_digest: None,
             repair_backoff: limits::STILLNESS,
@@ -186,6 +190,7 @@ impl Session {
     pub fn open_epoch(&mut self, graph: &Graph, pull: bool, now: Millis) {
         self.epoch.announced = graph.whole();
         self.epoch.we_pulled = pull;
+        self.pace.turn_ends = None;
         self.pull_due = pull.then_some(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
         self.last_active = now;
         self.rounds += 1;
@@ -269,6 +274,12 @@ impl Session {
         self.say(Message::Declined { spare, why });
     }
 
+    /// Whether the newest `count` operations could be pushed without much of their past, which in a
+    /// busy dossier is already on its way from elsewhere.
+    pub fn lacks_little_but(&self, graph: &Graph, count: usize) -> bool {
+        self.epoch.knowledge.unsent(graph) <= count + limits::PUSHED_PAST
+    }
+
     /// Sends an operation without waiting to be asked.
     pub fn push(&mut self, graph: &Graph, op: Op) {
         let is_far_behind = || {
@@ -314,7 +325,26 @@ impl Session {
             .map(|(name, _)| name)
     }
 
-    pub fn pull(&mut self, names: Vec<Name>, now: Millis) {
+    /// Whether this one may not be pulled from until another has answered. Nobody who answers
+    /// promptly waits for someone who does not.
+    pub fn must_wait_for(&self, other: &Self) -> bool {
+        other.turn_ends().is_some() && (self.is_slow || !other.is_slow)
+    }
+
+    /// Of those that have something on offer, the lowest is pulled from.
+    pub fn place_in_line(&self) -> Millis {
+        self.pace.pulled_at + limits::DISTANCE_PENALTY * self.round_trip
+    }
+
+    fn turn_ends(&self) -> Option<Millis> {
+        self.pull_due.and(self.pace.turn_ends)
+    }
+
+    pub fn pull(&mut self, graph: &Graph, names: Vec<Name>, now: Millis) {
+        // They must first hear what we hold, or they would send that too.
+        let news = self.epoch.has_their_tips.then(|| self.news(graph)).flatten();
+        self.say_all(news);
+        self.pace.pulled(now);
         names.iter().for_each(|name| _ = self.epoch.knowledge.unknown.insert(*name, true));
         self.pull_due.get_or_insert(now + limits::PULL_PATIENCE + 2 * self.round_trip);
         self.rounds += 1;
@@ -323,10 +353,13 @@ impl Session {
 
     /// When [`Session::tick`] next has something to do.
     pub fn next_tick(&self, essentials: Digest) -> Option<Millis> {
-        [self.paused_until, self.pull_due, self.digest_due(essentials)].into_iter().flatten().min()
+        let paced = [self.turn_ends(), self.pace.news_due];
+        let timers = [self.paused_until, self.pull_due, self.digest_due(essentials)];
+        timers.into_iter().chain(paced).flatten().min()
     }
 
     pub fn tick(&mut self, graph: &Graph, essentials: Digest, now: Millis) {
+        self.pace.tick(now);
         if self.pull_due.take_if(|due| *due <= now).is_some() {
             self.is_slow = true;
         }

@@ -7,7 +7,7 @@ use tideline_core::{
 
 use super::{Session, knowledge::Clarity};
 use crate::{
-    Access, Decline, Message, Notice, access::readable_by_former, limits, notice::fitting,
+    Access, Decline, Message, Millis, Notice, access::readable_by_former, limits, notice::fitting,
 };
 
 /// What a session needs of its replica in order to send.
@@ -18,6 +18,9 @@ pub(crate) struct Outgoing<'a> {
     pub is_complete: bool,
     /// Whether the peer's budget allows a pack now.
     pub may_serve: bool,
+    /// How many sessions it has.
+    pub partners: usize,
+    pub now: Millis,
 }
 
 impl Session {
@@ -36,7 +39,7 @@ impl Session {
         let pack = if owes && replica.may_serve { self.next_pack(replica) } else { None };
         let is_held_back = owes && !replica.may_serve;
         pack.or_else(|| {
-            Some((self.news(graph).or_else(|| self.flushed(replica, is_held_back))?, 0))
+            Some((self.paced_news(replica).or_else(|| self.flushed(replica, is_held_back))?, 0))
         })
     }
 
@@ -133,9 +136,21 @@ impl Session {
         Some((graph.next_lean_pack(held, &want, signed)?, spare))
     }
 
+    /// The news, unless there has just been some. The end of a catch-up never waits.
+    fn paced_news(&mut self, replica: &Outgoing) -> Option<Message> {
+        let graph = replica.dossier.graph();
+        if self.epoch.we_flushed && self.pace.is_hushed(replica.now) {
+            if self.pace.news_due.is_none() && !self.epoch.announced.covers(&graph.whole()) {
+                self.pace.defer_news();
+            }
+            return None;
+        }
+        self.news(graph).inspect(|_| self.pace.announced(replica.partners, replica.now))
+    }
+
     /// Tells a member what we have gained. For its sender that is the receipt, and for the others an
     /// offer, which they take up from whoever makes it first.
-    fn news(&mut self, graph: &Graph) -> Option<Message> {
+    pub(super) fn news(&mut self, graph: &Graph) -> Option<Message> {
         if self.access != Access::Member {
             return None;
         }

@@ -7,3 +7,4 @@ mod disks;
 mod frames;
 mod guests;
 mod office;
+mod spreading;

@@ -1,0 +1,43 @@
+//! A busy dossier among many partners.
+
+use anyhow::Result;
+use tideline_sync::{Message, Millis};
+
+use crate::office::Office;
+
+const PEERS: usize = 40;
+/// Each peer dials those who are this many places further on.
+const STRIDES: [usize; 4] = [1, 3, 8, 17];
+const EDITS: usize = 300;
+const GAP: Millis = 7;
+
+#[test]
+fn a_busy_dossier_costs_few_copies_and_few_messages_for_each_edit() -> Result<()> {
+    let names = Vec::from_iter((0..PEERS).map(|number| format!("editor {number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut office = Office::of_editors(&names)?;
+    for (from, stride) in (0..PEERS).flat_map(|from| STRIDES.map(|stride| (from, stride))) {
+        office.connect(names[from], names[(from + stride) % PEERS])?;
+    }
+    office.fleet.run(5000)?;
+    let record = office.record();
+    for edit in 0..EDITS {
+        office.write(names[edit * 13 % PEERS], "x")?;
+        office.fleet.run(GAP)?;
+    }
+    let settled = office.converge(&names, 1000)?;
+    assert!(settled.is_some());
+
+    let replicas = office.fleet.laptops().values().map(|laptop| &laptop.replica);
+    let sessions = replicas.flat_map(|it| it.peers().filter_map(|peer| it.progress(peer)));
+    let duplicates: u64 = sessions.map(|progress| progress.duplicates).sum();
+    let is_news = |(_, message): &&(_, Message)| matches!(message, Message::Got(_));
+    let (news, deliveries) = (record.borrow().iter().filter(is_news).count(), EDITS * (PEERS - 1));
+    eprintln!(
+        "XX settled {settled:?} dup {duplicates} news {news} all {} deliveries {deliveries}",
+        record.borrow().len()
+    );
+    assert!(duplicates < deliveries as u64 / 2, "{duplicates} duplicates in {deliveries}");
+    assert!(news < deliveries, "{news} announcements for {deliveries} deliveries");
+    Ok(())
+}
