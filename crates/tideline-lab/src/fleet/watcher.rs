@@ -151,7 +151,7 @@ impl<'a> Watcher<'a> {
         for number in std::mem::take(&mut self.unenforced) {
             let removal = machine.plan.removals[number];
             let key = machine.key_of(removal.who).to_string();
-            if now < removal.at || roster["removed"][&key].is_null() {
+            if roster["removed"][&key].is_null() {
                 self.unenforced.push(number);
             } else {
                 self.enforced(number, now);
@@ -184,7 +184,7 @@ impl<'a> Watcher<'a> {
     }
 
     fn enforced(&self, removal: usize, now: Time) {
-        let delay = now - self.machine.plan.removals[removal].at;
+        let delay = now.saturating_sub(self.machine.plan.removals[removal].at);
         self.machine.recorder.write(&Record::Enforced { removal, delay });
     }
 
