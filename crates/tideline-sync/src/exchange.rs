@@ -359,15 +359,20 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// A pull brings the past of what it names, so two at once would bring much of it twice.
+    /// A pull brings the past of what it names, so many at once would bring much of it many times.
     /// Partners take turns instead, and what is offered meanwhile comes in one pack.
     fn next_pull(&self) -> Option<(Key, Vec<Name>)> {
         let sessions = || self.sessions.values();
-        let ready = sessions().filter(|it| !sessions().any(|other| it.must_wait_for(other)));
+        let ready = sessions().filter(|session| {
+            let ahead = sessions().filter(|other| session.must_wait_for(other));
+            !session.must_wait_for(session) && ahead.count() < limits::PULLS_AT_ONCE
+        });
+        // Once in step, we must not stand still for each new partner: it may never answer.
+        let is_returning = !sessions().any(Session::has_brought_us_up_to_date);
         let offers = ready.map(|session| {
             let is_coming = |name: &Name| {
                 let mut others = sessions().filter(|other| other.peer != session.peer);
-                others.any(|other| other.is_dependable() && other.is_fetching(name))
+                others.any(|other| other.is_fetching(name) || is_returning && other.may_bring_all())
             };
             (session, Vec::from_iter(session.on_offer().filter(|name| !is_coming(name)).copied()))
         });

@@ -75,6 +75,8 @@ pub(crate) const RETRY_LATER: Millis = 30_000;
 pub(crate) const PULL_PATIENCE: Millis = 150;
 /// An author pushes an edit only if at most this many older operations would have to go with it.
 pub(crate) const PUSHED_PAST: usize = 3;
+/// How many partners are pulled from at once. With one, every hop waits; with all, edits come twice.
+pub(crate) const PULLS_AT_ONCE: usize = 2;
 /// The longest that other partners' offers wait for the answer to a pull.
 pub(crate) const PULL_TURN: Millis = 250;
 /// Partners are pulled from in rotation, but each is put back by this many of its round trips.

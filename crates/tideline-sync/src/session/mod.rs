@@ -302,9 +302,16 @@ impl Session {
 
     /// Whether others may leave it to this session to fetch `name`.
     pub fn is_fetching(&self, name: &Name) -> bool {
-        let is_bringing_all =
-            self.opening == Opening::Chosen && self.is_catching_up() && !self.epoch.has_their_tips;
-        is_bringing_all || self.epoch.knowledge.unknown.get(name) == Some(&true)
+        self.is_dependable() && self.epoch.knowledge.unknown.get(name) == Some(&true)
+    }
+
+    /// Whether we have asked for everything, and have yet to hear what that is.
+    pub fn may_bring_all(&self) -> bool {
+        self.opening == Opening::Chosen && self.is_catching_up() && !self.epoch.has_their_tips
+    }
+
+    pub fn has_brought_us_up_to_date(&self) -> bool {
+        self.epoch.they_flushed && self.has_brought_all()
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -325,8 +332,8 @@ impl Session {
             .map(|(name, _)| name)
     }
 
-    /// Whether this one may not be pulled from until another has answered. Nobody who answers
-    /// promptly waits for someone who does not.
+    /// Whether a pull from `other` is ahead of this one's. Nobody who answers promptly waits for
+    /// someone who does not.
     pub fn must_wait_for(&self, other: &Self) -> bool {
         other.turn_ends().is_some() && (self.is_slow || !other.is_slow)
     }

@@ -1,9 +1,10 @@
 //! A busy dossier among many partners.
 
 use anyhow::Result;
-use tideline_sync::{Message, Millis};
+use tideline_sim::Link;
+use tideline_sync::{Message, Millis, Opening};
 
-use crate::office::Office;
+use crate::office::{Office, ROUND_TRIP, key};
 
 const PEERS: usize = 40;
 /// Each peer dials those who are this many places further on.
@@ -25,19 +26,27 @@ fn a_busy_dossier_costs_few_copies_and_few_messages_for_each_edit() -> Result<()
         office.write(names[edit * 13 % PEERS], "x")?;
         office.fleet.run(GAP)?;
     }
-    let settled = office.converge(&names, 1000)?;
-    assert!(settled.is_some());
+    assert!(office.converge(&names, 1000)?.is_some());
 
     let replicas = office.fleet.laptops().values().map(|laptop| &laptop.replica);
     let sessions = replicas.flat_map(|it| it.peers().filter_map(|peer| it.progress(peer)));
     let duplicates: u64 = sessions.map(|progress| progress.duplicates).sum();
     let is_news = |(_, message): &&(_, Message)| matches!(message, Message::Got(_));
     let (news, deliveries) = (record.borrow().iter().filter(is_news).count(), EDITS * (PEERS - 1));
-    eprintln!(
-        "XX settled {settled:?} dup {duplicates} news {news} all {} deliveries {deliveries}",
-        record.borrow().len()
-    );
     assert!(duplicates < deliveries as u64 / 2, "{duplicates} duplicates in {deliveries}");
     assert!(news < deliveries, "{news} announcements for {deliveries} deliveries");
+    Ok(())
+}
+
+#[test]
+fn a_new_partner_that_never_answers_does_not_hold_up_edits_from_the_others() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "mal"])?;
+    office.connect("ann", "bob")?;
+    office.connect("bob", "cy")?;
+    office.fleet.run(5000)?;
+    let silent = Link { delay: 60_000, ..Link::OFFICE };
+    office.fleet.connect(key("cy"), key("mal"), Opening::Chosen, silent)?;
+    office.write("ann", "news")?;
+    assert!(office.converge(&["ann", "cy"], 3 * ROUND_TRIP)?.is_some());
     Ok(())
 }
