@@ -46,7 +46,8 @@ pub fn tally(
             Plan::Random => attack(!seed, &ousting.history, &ousting.removed),
             Plan::Revenge => revenge(&ousting.history, &ousting.removed),
         };
-        let (before, after) = (rule.judge(&ousting.history)?, rule.judge(&attacked)?);
+        let before = rule.judge(&ousting.history)?;
+        let after = rule.judge(&attacked)?;
         let (honest, steps) = attacked.operations.split_at(ousting.history.operations.len());
         let is_hostile =
             |name: &String| *name == ousting.removed || PUPPETS.contains(&name.as_str());

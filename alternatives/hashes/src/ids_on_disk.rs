@@ -39,7 +39,8 @@ impl Ids {
         if let Some(later) = index.checked_sub(self.stored) {
             return self.later[later];
         }
-        let (mut id, offset) = (OpId([0; 32]), index * size_of::<OpId>());
+        let mut id = OpId([0; 32]);
+        let offset = index * size_of::<OpId>();
         self.file.read_exact_at(&mut id.0, offset as u64).expect("an id cannot be read");
         id
     }

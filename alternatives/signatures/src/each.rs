@@ -36,7 +36,9 @@ struct Signed {
 
 /// Prints what it costs `replica` to take in these blocks under each scheme, and returns it.
 pub fn compare(what: &str, mut replica: Dossier, blocks: &[Block]) -> Result<Dossier> {
-    let (mut verifying, mut applying, mut signatures) = (Duration::ZERO, Duration::ZERO, 0);
+    let mut verifying = Duration::ZERO;
+    let mut applying = Duration::ZERO;
+    let mut signatures = 0;
     let mut ranges = Vec::new();
     for block in blocks {
         let pack = Pack::decode(&block.pack)?;

@@ -5,7 +5,8 @@ use tideline_core::{Anchor, Charter, Dossier, Links, Op, Signer};
 
 #[test]
 fn the_hashes_of_later_keystrokes_give_their_text_away() -> Result<()> {
-    let (ann, secret) = (Signer::from_seed([1; 32]), "The source is the harbour master.");
+    let ann = Signer::from_seed([1; 32]);
+    let secret = "The source is the harbour master.";
     let mut removed = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
     let mut author = removed.author(&ann, 0);
     let root = author.new_document("notes")?;

@@ -27,7 +27,9 @@ pub fn price(newsroom: &Newsroom, caught_up: &Dossier) -> Result<()> {
         for pack in room.world.packs(&shared, &typed)? {
             replica.receive(&pack)?;
         }
-        let (founder, removed, invited) = (room.founder(), room.authors[5], room.recruit("new"));
+        let founder = room.founder();
+        let removed = room.authors[5];
+        let invited = room.recruit("new");
         for deed in ["grant", "revocation"] {
             let (mut world, mut replica) = (room.world.clone(), replica.clone());
             match deed {
@@ -35,7 +37,8 @@ pub fn price(newsroom: &Newsroom, caught_up: &Dossier) -> Result<()> {
                 _ => world.revoke(founder, removed)?,
             };
             let block = world.blocks(&typed, &world.graph().whole())?.pop().context("no pack")?;
-            let (pack, mut verifying) = (Pack::decode(&block.pack)?, Duration::ZERO);
+            let pack = Pack::decode(&block.pack)?;
+            let mut verifying = Duration::ZERO;
             let pack = worked(&mut verifying, || pack.verify())?;
             ensure!(replica.stage(&pack)?.commit().permissions, "the {deed} was not taken");
             report! {

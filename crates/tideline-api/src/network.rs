@@ -112,7 +112,8 @@ impl Activity {
     }
 
     fn observer(&self) -> impl Fn(&tideline_node::Progress) + use<> {
-        let (transfer, mut transfers) = (Arc::<Mutex<Progress>>::default(), lock(&self.transfers));
+        let transfer = Arc::<Mutex<Progress>>::default();
+        let mut transfers = lock(&self.transfers);
         transfers.retain(|transfer| transfer.strong_count() > 0);
         transfers.push(Arc::downgrade(&transfer));
         move |&tideline_node::Progress { received, expected, .. }| {

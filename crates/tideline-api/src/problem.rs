@@ -82,7 +82,8 @@ impl IntoResponse for Problem {
 /// Puts the framework's own refusals, such as of bad JSON or an unknown path, in the same form.
 pub(crate) async fn explain_rejection(response: Response) -> Response {
     const REJECTION_BYTES: usize = 4096;
-    let (status, content_type) = (response.status(), response.headers().get(header::CONTENT_TYPE));
+    let status = response.status();
+    let content_type = response.headers().get(header::CONTENT_TYPE);
     if !status.is_client_error() || content_type.is_some_and(|it| it == "application/json") {
         return response;
     }

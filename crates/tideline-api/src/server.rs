@@ -152,8 +152,8 @@ impl Server {
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(describe));
         // In this order, it is the API that answers for an unknown path.
-        let guarded = (editor::pages().merge(api))
-            .layer(from_fn_with_state(access, guard::refuse_foreigners));
+        let guarded =
+            editor::pages().merge(api).layer(from_fn_with_state(access, guard::refuse_foreigners));
         // Without it an answer is merely slower.
         let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
         axum::serve(listener, guarded).await.map_err(Problem::unexpected)

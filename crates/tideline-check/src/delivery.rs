@@ -30,7 +30,9 @@ pub fn copy(source: &Dossier, version: &Cut) -> Result<Dossier> {
 pub fn random_packs(graph: &Graph, dice: &mut impl Rng) -> Vec<Vec<u8>> {
     let order = random_order(graph, dice);
     let usual_size = [1, 1, 2, 5, 20][dice.random_range(0..5)].max(order.len() / MOST_PACKS);
-    let (mut have, mut want, mut all) = (Cut::default(), Cut::default(), Vec::new());
+    let mut have = Cut::default();
+    let mut want = Cut::default();
+    let mut all = Vec::new();
     for op in order {
         want.insert(graph, op);
         if dice.random_range(0..usual_size) == 0 {

@@ -110,7 +110,8 @@ impl Enactment {
         let links = Vec::from_iter(BTreeSet::from_iter(linked.iter().map(|link| link.op)));
         let mut basis = heads(self.dossier.graph(), linked.iter().flat_map(|link| &link.basis));
         let deed = self.deed(&operation.act)?;
-        let (filler, mut after) = (self.cast.key(""), links.clone());
+        let filler = self.cast.key("");
+        let mut after = links.clone();
 
         let mut draft = self.dossier.draft();
         let op = loop {
@@ -154,7 +155,8 @@ impl Enactment {
                 Deed::Endorse(motion)
             }
             Act::Revoke { who, keep } => {
-                let (who, mut kept) = (self.cast.key(who), BTreeSet::new());
+                let who = self.cast.key(who);
+                let mut kept = BTreeSet::new();
                 for last in keep {
                     let logs = self.logs_of(last, who, "keep")?;
                     kept.extend(logs.edit.into_iter().chain(logs.permission));
@@ -207,7 +209,8 @@ fn add_edit(
     let grants = graph.ledger().seats_of(author).iter().map(|seat| graph.op_of(seat.grant));
     let saw = |basis: &[Op], grant| basis.iter().any(|&head| reaches(graph, head, grant));
     let is_new = |&grant: &Op| saw(basis, grant) && !saw(&logs.basis_of_edit, grant);
-    let (prev, mut claims) = (logs.edit, Vec::from_iter(grants.filter(is_new)));
+    let prev = logs.edit;
+    let mut claims = Vec::from_iter(grants.filter(is_new));
     claims.sort_unstable_by_key(|&grant| graph.id(grant));
     let after = draft.link_set(after.iter().copied().filter(|&op| Some(op) != prev).collect())?;
     Ok(draft.edit(Links { author, prev, after, claims: &claims }, edit)?)

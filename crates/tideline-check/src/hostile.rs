@@ -99,7 +99,8 @@ impl Target {
             Some(signer.prove(graph.id(op), 0))
         };
         let (_, signed) = draft.seal(prove).ok()?.blocks().next()?;
-        let ([header, _, body], [_, proofs, _]) = (sections(bytes)?, sections(&signed.pack)?);
+        let [header, _, body] = sections(bytes)?;
+        let [_, proofs, _] = sections(&signed.pack)?;
         Some([header, proofs, body].concat())
     }
 }

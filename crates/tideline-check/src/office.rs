@@ -97,7 +97,8 @@ impl Office {
 
     fn step(&mut self) -> Result<()> {
         let Self { laptops, backups, dice, clock } = self;
-        let (own, other) = (dice.random_range(0..PEOPLE.len()), dice.random_range(0..PEOPLE.len()));
+        let own = dice.random_range(0..PEOPLE.len());
+        let other = dice.random_range(0..PEOPLE.len());
         let now_s = clock(laptops[own].dossier.graph().end().0);
         match dice.random_range(0..100) {
             0..35 => laptops[own].write(dice, now_s),
@@ -189,7 +190,8 @@ impl Laptop {
         }
         let splice = self.dossier.splice(root, at, delete)?;
         self.sign(now_s, |author| author.replace(&splice, insert))?;
-        let (found, expected) = (self.dossier.now().text(root), String::from_iter(expected));
+        let found = self.dossier.now().text(root);
+        let expected = String::from_iter(expected);
         ensure!(found == expected, "editing at {at} gave {found:?}, and not {expected:?}");
         Ok(())
     }

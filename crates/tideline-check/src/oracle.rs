@@ -35,7 +35,8 @@ pub fn check_text(view: &View) -> Result<()> {
         operations(view).filter(|&op| view.counts(op)).map(|op| graph.id(op).0),
     );
     for (root, text) in texts(view)? {
-        let (found, expected) = (view.text(root), text.render(|id| counted.contains(id)));
+        let found = view.text(root);
+        let expected = text.render(|id| counted.contains(id));
         ensure!(found == expected, "the engine shows {found:?}, and the model {expected:?}");
     }
     Ok(())

@@ -99,7 +99,8 @@ async fn time_exchanges(
 fn time_datagrams(network: &Network) -> Result<()> {
     let link = Link { round_trip: Duration::from_millis(10), ..Link::UNLIMITED };
     let (from, to) = (network.add_host(link)?, network.add_host(link)?);
-    let (sender, receiver) = (UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?);
+    let sender = UdpSocket::bind("127.0.0.1:0")?;
+    let receiver = UdpSocket::bind("127.0.0.1:0")?;
     network.attach(from, sender.local_addr()?);
     network.attach(to, receiver.local_addr()?);
     let lateness = |_| {

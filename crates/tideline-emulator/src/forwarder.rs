@@ -131,7 +131,8 @@ impl Forwarder {
 
 /// When a packet sent at `now` reaches the receiver's downlink, if it ever does.
 fn cross(world: &World, packet: &Packet, now: Instant) -> Option<Instant> {
-    let (sender, receiver) = (world.station(packet.from), world.station(packet.to));
+    let sender = world.station(packet.from);
+    let receiver = world.station(packet.to);
     let mut flow = world.flow(packet.from, packet.to);
     let is_lost = flow.draws_loss(sender.link().loss.max(receiver.link().loss));
     if !world.reach.connects(packet.from, packet.to) {

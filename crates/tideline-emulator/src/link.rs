@@ -73,7 +73,8 @@ mod tests {
 
     #[test]
     fn a_burst_leaves_at_the_link_rate_and_its_tail_is_dropped() {
-        let (mut queue, now) = (Queue::default(), Instant::now());
+        let mut queue = Queue::default();
+        let now = Instant::now();
         let mut wait_ms = || {
             let left = queue.pass(now, 972, 800, Duration::from_millis(25));
             left.map(|left| (left - now).as_millis())

@@ -124,7 +124,8 @@ fn senders_share_a_downlink_whose_queue_overflows() -> Result<()> {
     network.set_link(cy.host, Link { down_kbit: 8, ..Link::UNLIMITED });
     ana.socket.send_to(&[0; 972], cy.host.public_address())?;
     ben.socket.send_to(&[0; 972], cy.host.public_address())?;
-    let (first, second) = (settled(&network, &ana, &cy, 1)?, settled(&network, &ben, &cy, 1)?);
+    let first = settled(&network, &ana, &cy, 1)?;
+    let second = settled(&network, &ben, &cy, 1)?;
     assert_eq!(first.delivered_bytes + second.delivered_bytes, 972);
     assert_eq!(first.overflowed_packets + second.overflowed_packets, 1);
     Ok(())

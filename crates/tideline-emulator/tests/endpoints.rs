@@ -14,7 +14,8 @@ use tokio::time::{sleep, timeout};
 
 async fn pair(near: Link, far: Link) -> Result<(Network, Peer, Peer, Connection)> {
     let network = Network::start(1)?;
-    let (ana, ben) = (Peer::join(&network, near).await?, Peer::join(&network, far).await?);
+    let ana = Peer::join(&network, near).await?;
+    let ben = Peer::join(&network, far).await?;
     let connection = ana.dial(&ben).await?;
     Ok((network, ana, ben, connection))
 }

@@ -143,7 +143,8 @@ impl Camp {
 
     async fn listen(&self, target: Key, mut receiver: FrameReceiver, heard: &Notify) {
         while let Ok(Some(frame)) = receiver.receive(limits::FRAME_BYTES).await {
-            let (mut attacker, now) = (self.attacker.lock().await, self.now());
+            let mut attacker = self.attacker.lock().await;
+            let now = self.now();
             attacker.handle_frame(target, &frame, now);
             let deaf_until = attacker.deaf_until(target, now);
             drop(attacker);

@@ -233,7 +233,8 @@ fn a_failed_step_fails_the_checks_up_to_the_next_rewind() -> Result<()> {
 #[test]
 fn kept_homes_can_be_read_by_the_real_program() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let (kept, steps) = (directory.path().join("kept"), [sync(), check("x", &json!({}))]);
+    let kept = directory.path().join("kept");
+    let steps = [sync(), check("x", &json!({}))];
     let report =
         Report::of(lab_after_prologue(directory.path(), &steps)?.arg("--keep").arg(&kept))?;
     assert!(report.succeeded && !kept.join("p2").exists(), "{}", report.transcript);

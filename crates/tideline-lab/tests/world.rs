@@ -20,8 +20,8 @@ fn newsroom() -> Result<(World, Vec<Key>)> {
 
 fn assert_a_real_peer_agrees(world: &mut World, who: Key) -> Result<()> {
     let view = world.view(who).clone();
-    let (mut verifying, mut loading) =
-        (Dossier::new(world.dossier().id()), Dossier::new(world.dossier().id()));
+    let mut verifying = Dossier::new(world.dossier().id());
+    let mut loading = Dossier::new(world.dossier().id());
     for block in world.blocks(&Cut::default(), &view)? {
         verifying.receive(&block.pack)?;
         loading.stage_stored(&block.pack, &block.ids)?.commit();

@@ -47,7 +47,8 @@ pub fn ousting(seed: u64, target: Target, confirmed: bool) -> Ousting {
         Target::Founder => 0,
     };
     let removers = if target == Target::Junior { 0..removed } else { removed + 1..ADMINS.len() };
-    let (remover, removed) = (ADMINS[draft.dice.random_range(removers)], ADMINS[removed]);
+    let remover = ADMINS[draft.dice.random_range(removers)];
+    let removed = ADMINS[removed];
     let mut staff = appoint_staff(&mut draft);
     let view = draft.everything();
     let revocation = draft.removal(removed, &view);

@@ -168,7 +168,8 @@ impl Peer {
 
     /// Keeps a connection whose other end is no stranger.
     pub(crate) fn adopt(&self, link: &Link) {
-        let (key, mut state) = (Key(link.connection.remote_key()), self.state());
+        let key = Key(link.connection.remote_key());
+        let mut state = self.state();
         if state.names(key) || state.book.knows(key) {
             state.book.hint(key, link.connection.remote_address().as_slice());
         }
@@ -201,7 +202,8 @@ impl Peer {
     /// Anyone who was ever an admin can mint keys that are heard, so nothing is kept of a caller whom
     /// no dossier here has come to name.
     fn part_with(&self, link: &Link) {
-        let (key, mut state) = (Key(link.connection.remote_key()), self.state());
+        let key = Key(link.connection.remote_key());
+        let mut state = self.state();
         let is_known = state.names(key) || state.book.knows(key);
         let Some(contact) = state.contacts.get_mut(&key) else { return };
         contact.close("ended", |known| known.since == link.since);

@@ -41,8 +41,9 @@ struct Company {
 
 /// Runs until the peer shuts down.
 pub(crate) async fn keep_company(peer: Peer) {
-    let (mut company, mut next_announcement, mut next_save) =
-        (Company::default(), Instant::now(), Instant::now());
+    let mut company = Company::default();
+    let mut next_announcement = Instant::now();
+    let mut next_save = Instant::now();
     while !peer.state().is_shutting_down {
         if Instant::now() >= next_announcement && !peer.state().is_manual {
             next_announcement = Instant::now() + ANNOUNCEMENT;

@@ -55,7 +55,8 @@ impl Peer {
         ticket: &Ticket,
         observe: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Result<OpId, Error> {
-        let (mut dials, observe) = (JoinSet::new(), Arc::new(observe));
+        let mut dials = JoinSet::new();
+        let observe = Arc::new(observe);
         for (key, addresses) in ticket.peers.iter().filter(|(key, _)| *key != self.key()).cloned() {
             self.redirect(key, &addresses);
             let peer = self.clone();
@@ -182,7 +183,8 @@ impl Peer {
     }
 
     async fn caught_up(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
-        let (moved, mut last) = (Arc::new(Notify::new()), None::<Progress>);
+        let moved = Arc::new(Notify::new());
+        let mut last = None::<Progress>;
         let has_moved = moved.clone();
         let check = move |open: &mut OpenDossier| {
             let progress = open.replica.progress(key)?;

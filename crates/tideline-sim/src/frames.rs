@@ -34,7 +34,8 @@ impl Target {
         ann.splice(0, 0, &"secret ".repeat(200), 0)?;
         let mut target = Self { homes: [ann.home(), old.clone()], dossier, frames: Vec::new() };
 
-        let (mut fleet, said) = (Fleet::new(ann), Rc::new(RefCell::new(Vec::new())));
+        let mut fleet = Fleet::new(ann);
+        let said = Rc::new(RefCell::new(Vec::new()));
         let record = said.clone();
         fleet.tap = Box::new(move |_, _, message| {
             record.borrow_mut().push(message.encode());

@@ -161,7 +161,8 @@ fn in_context(dossier: &Dossier, passage: &core::Passage) -> Passage {
         let chars = positions.map_while(|position| dossier.char_at(passage.root, position));
         chars.flat_map(|char| graph.chars(char..char + 1)).collect()
     };
-    let (at, text) = (dossier.position_of(passage.chars[0].start), dossier.text_of(passage));
+    let at = dossier.position_of(passage.chars[0].start);
+    let text = dossier.text_of(passage);
     let end = at + if passage.is_deletion { text.chars().count() as u32 } else { 0 };
     Passage {
         op: graph.id(passage.op).to_string(),

@@ -59,7 +59,8 @@ pub(crate) async fn log(
 }
 
 fn lines(view: &View, ops: Range<u32>) -> serde_json::Result<Vec<u8>> {
-    let (graph, mut out) = (view.graph(), Vec::new());
+    let graph = view.graph();
+    let mut out = Vec::new();
     let id = |op| graph.id(op).to_string();
     for op in ops.map(Op) {
         let line = LogLine {

@@ -131,7 +131,8 @@ pub(crate) async fn read_bundle(
 }
 
 fn take_in(open: &mut OpenDossier, bundle: &Bundle) -> Result<BundleRead, Problem> {
-    let (before, mut is_whole) = (open.dossier().graph().end(), !bundle.packs.is_empty());
+    let before = open.dossier().graph().end();
+    let mut is_whole = !bundle.packs.is_empty();
     for pack in &bundle.packs {
         is_whole &= open.import(pack).map_err(|error| match error {
             Error::Refused(refusal) => unsound(refusal),
@@ -153,7 +154,8 @@ pub(crate) async fn await_operations(
     Path(dossier): Path<String>,
     Json(Await { names, timeout_ms }): Json<Await>,
 ) -> Answer<Awaited> {
-    let (id, mut wanted) = (service.find_or_await(&dossier).await?, names.parse()?);
+    let id = service.find_or_await(&dossier).await?;
+    let mut wanted = names.parse()?;
     let mut has_all = move |open: &mut OpenDossier| {
         while wanted.pop_if(|name| open.dossier().graph().locate(name).is_some()).is_some() {}
         wanted.is_empty()

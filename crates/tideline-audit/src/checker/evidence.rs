@@ -35,7 +35,9 @@ pub struct State {
 
 impl<'a> Evidence<'a> {
     pub fn gather(entries: &'a [Entry]) -> Result<Self> {
-        let (mut listed, mut readings, mut honest) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut listed = Vec::new();
+        let mut readings = Vec::new();
+        let mut honest = BTreeSet::new();
         let (mut operations, mut quoted) = (HashMap::new(), HashMap::new());
         for entry in entries {
             match &entry.event {

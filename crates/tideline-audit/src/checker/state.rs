@@ -92,7 +92,8 @@ pub fn rule(evidence: &Evidence) -> Verdict {
 
 /// The log is one answer, so its verdicts can be checked even if the peer moved on meanwhile.
 fn difference(reading: &Reading, state: &State) -> Option<String> {
-    let (shown, expected) = (set(&reading.excluded), state.excluded.iter().collect());
+    let shown = set(&reading.excluded);
+    let expected = state.excluded.iter().collect();
     let status = &reading.status;
     if let Some(id) = shown.symmetric_difference(&expected).next() {
         Some(format!("the verdict on {id} is wrong"))

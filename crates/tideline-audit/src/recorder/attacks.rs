@@ -51,7 +51,8 @@ pub struct Hostile<'a> {
 
 impl<'a> Hostile<'a> {
     pub fn new(home: &Path, network: &'a Network, founder: &'a Laptop<'a>) -> Result<Self> {
-        let (key, host) = (tideline(home, &["id"], "key")?, network.add_host(Link::OFFICE)?);
+        let key = tideline(home, &["id"], "key")?;
+        let host = network.add_host(Link::OFFICE)?;
         Ok(Self { key, home: home.to_owned(), host, network, founder })
     }
 

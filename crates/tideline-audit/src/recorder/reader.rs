@@ -66,7 +66,8 @@ impl Laptop<'_> {
         let others = people.filter(|it| it.part == Part::Colleague && it.key != self.person().key);
         let others: Vec<_> = others.collect();
         let (Some(api), Some(other)) = (self.api(), others.choose(dice)) else { return Ok(()) };
-        let (from, with) = (now(), json!({"with": format!("{}@{}", other.key, other.address)}));
+        let from = now();
+        let with = json!({"with": format!("{}@{}", other.key, other.address)});
         match api.post_within::<Value>(SYNC_PATIENCE, "sync", &with) {
             Ok(_) => Ok(()),
             Err(failure) => self.failed(from, failure),

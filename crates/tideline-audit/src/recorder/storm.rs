@@ -82,7 +82,8 @@ impl Storm<'_> {
 
     /// Everyone who was invited fetches a first copy.
     fn gather(&mut self) -> Result<()> {
-        let (began, mut dice) = (Instant::now(), self.new_dice());
+        let began = Instant::now();
+        let mut dice = self.new_dice();
         let laptops = self.victims.iter().map(|victim| &victim.laptop);
         for laptop in laptops.filter(|laptop| laptop.person().part != Part::Stranger) {
             while !laptop.read()? {
@@ -111,7 +112,9 @@ impl Storm<'_> {
     }
 
     fn rage(&mut self, directory: &Path) -> Result<()> {
-        let (victims, network, founder) = (self.victims, self.network, &self.victims[0].laptop);
+        let victims = self.victims;
+        let network = self.network;
+        let founder = &self.victims[0].laptop;
         let mole = &Hostile::new(&directory.join("mole"), network, founder)?;
         let outsider = &Hostile::new(&directory.join("outsider"), network, founder)?;
         mole.infiltrate()?;

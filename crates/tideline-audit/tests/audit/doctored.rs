@@ -15,7 +15,8 @@ const SECOND: u64 = 1_000_000;
 /// The real record, with only a few of its readings so that it is quick to check: the first of
 /// each peer that has a copy, and those after healing.
 static BRIEF: LazyLock<Vec<Entry>> = LazyLock::new(|| {
-    let (healed, mut seen) = (healed(&RECORD), HashSet::new());
+    let healed = healed(&RECORD);
+    let mut seen = HashSet::new();
     let is_wanted = |entry: &&Entry| match &entry.event {
         Event::Read(it) => {
             entry.to > healed || (it.status.complete && seen.insert(entry.peer.clone()))
@@ -220,7 +221,8 @@ fn a_stranger_who_was_served_is_caught() {
 #[test]
 fn newer_text_on_a_removed_peer_is_caught() {
     let leak = |stage: &mut Stage| {
-        let ((grant, revocation), founder) = (stage.hire_and_fire("ann"), stage.create().by);
+        let (grant, revocation) = stage.hire_and_fire("ann");
+        let founder = stage.create().by;
         let edit = stage.invent("c", &founder, &revocation, Act::Edit);
         stage.show("ann", &[&grant, &revocation, &edit]);
         stage.leave_only_inventions();

@@ -44,7 +44,8 @@ fn mutant(honest: &[u8], start: usize, dice: &mut ChaCha8Rng) -> Vec<u8> {
 #[test]
 fn a_damaged_pack_is_refused_whole_or_says_what_the_honest_one_did() -> Result<()> {
     for seed in seeds(6) {
-        let (target, mut dice) = (Target::new(seed)?, ChaCha8Rng::seed_from_u64(seed));
+        let target = Target::new(seed)?;
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
         for round in 0..200 {
             let bytes = mutant(&target.pack, 0, &mut dice);
             let checked = target.send_forged(&bytes).and_then(|()| target.load(&bytes));
@@ -58,7 +59,8 @@ fn a_damaged_pack_is_refused_whole_or_says_what_the_honest_one_did() -> Result<(
 fn a_hostile_pack_with_good_signatures_cannot_make_replicas_differ() -> Result<()> {
     let mut accepted = 0;
     for seed in seeds(10) {
-        let (target, mut dice) = (Target::new(seed)?, ChaCha8Rng::seed_from_u64(seed));
+        let target = Target::new(seed)?;
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let [header, proofs, _] = sections(&target.pack).context("the honest pack is sound")?;
         for round in 0..600 {
             let bytes = mutant(&target.pack, header.len() + proofs.len(), &mut dice);

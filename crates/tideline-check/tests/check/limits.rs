@@ -113,7 +113,8 @@ fn deep_chains_and_crowds_of_siblings_need_no_stack() -> Result<()> {
 fn a_relayed_pack_is_not_too_heavy_because_its_links_were_paid_for_elsewhere() -> Result<()> {
     const SETS_PER_PACK: usize = 30;
     let [mut ann, mut bob] = Writer::pair([0; 32])?;
-    let (author, edit) = (bob.signer.key(), |name: &str| Edit::NewDocument { name: name.into() });
+    let author = bob.signer.key();
+    let edit = |name: &str| Edit::NewDocument { name: name.into() };
     let mut draft = bob.dossier.draft();
     let start = Links { author, prev: None, after: LinkSet::EMPTY, claims: &[Op(0)] };
     let last = draft.type_text(start, Anchor::after(ROOT), &"x".repeat(limits::LINKS))?;

@@ -58,10 +58,8 @@ fn cases(cctv: &Value, speccheck: &Value, wycheproof: &Value) -> Result<Vec<Case
     }
     for group in items(&wycheproof["testGroups"]) {
         for case in items(&group["tests"]) {
-            let (key, is_valid) = (
-                bytes(&group["publicKey"]["pk"])?,
-                case["result"] == "valid" || case["tcId"] == NON_CANONICAL_R,
-            );
+            let key = bytes(&group["publicKey"]["pk"])?;
+            let is_valid = case["result"] == "valid" || case["tcId"] == NON_CANONICAL_R;
             cases.push(Case {
                 key,
                 message: bytes(&case["msg"])?,

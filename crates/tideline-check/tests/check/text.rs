@@ -63,8 +63,8 @@ fn with_bursts(history: History, longest: usize, dice: &mut ChaCha8Rng) -> Histo
     for mut operation in history.operations {
         for index in 0..if operation.act == Act::Edit { dice.random_range(0..longest) } else { 0 } {
             let id = format!("{}.{index}", operation.id);
-            let (prev, after) =
-                (operation.prev.replace(id.clone()), std::mem::take(&mut operation.after));
+            let prev = operation.prev.replace(id.clone());
+            let after = std::mem::take(&mut operation.after);
             operations.push(Operation {
                 id,
                 by: operation.by.clone(),
@@ -89,7 +89,8 @@ fn wild_dossier(seed: u64, longest_burst: usize, dice: &mut ChaCha8Rng) -> Resul
 fn deliver_jumbled(source: &Dossier, dice: &mut ChaCha8Rng) -> Result<()> {
     let mut packs = random_packs(source.graph(), dice);
     jumble(&mut packs, dice);
-    let (mut replica, mut screen) = (Dossier::new(source.id()), Screen::default());
+    let mut replica = Dossier::new(source.id());
+    let mut screen = Screen::default();
     let mut followed = Ok(());
     deliver(&mut replica, &packs, |replica, update| {
         if followed.is_ok() {

@@ -27,7 +27,8 @@ impl Writer {
     ) -> Result<[Self; N]> {
         let signers = names.map(signer_named);
         let admins = signers[..admins].iter().map(Signer::key).collect();
-        let (charter, signer) = (Charter::sole(signers[0].key(), salt), signers[0].clone());
+        let charter = Charter::sole(signers[0].key(), salt);
+        let signer = signers[0].clone();
         let mut first =
             Self { dossier: Dossier::create(Charter { admins, ..charter }, &signer, 0)?, signer };
         first.sign(&Edit::NewDocument { name: "notes".into() })?;

@@ -44,8 +44,8 @@ impl Context {
     }
 
     pub async fn grant(&mut self, Grant { dossier, key, role, name, consent }: Grant) -> Outcome {
-        let (request, mut verb) =
-            (api::Grant { who: key, role: role.into(), name }, "grant".into());
+        let request = api::Grant { who: key, role: role.into(), name };
+        let mut verb = "grant".into();
         if !self.console.json {
             let consequences = self.preview(&dossier, &Intention::Grant(request.clone())).await?;
             self.console.say(describe(&consequences))?;
@@ -88,7 +88,8 @@ impl Context {
         }
         self.ask_to_sign(consent).await?;
         let request = api::Revoke { who: key, since: None };
-        let (mut done, mut failures) = (std::collections::BTreeMap::new(), Vec::new());
+        let mut done = std::collections::BTreeMap::new();
+        let mut failures = Vec::new();
         for Prospect { dossier, consequences, .. } in dossiers {
             let shown = consequences.filter(|_| !self.console.json);
             let verb = shown.map_or("revoke".into(), |shown| as_shown("revoke", &shown, consent));

@@ -43,7 +43,9 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
 
     let server = bind(up.api, USUAL_API, async |address| Server::bind(home, address).await).await?;
     let listen = bind(up.listen, USUAL_LISTEN, async |listen| {
-        let (advertise, relay, discovery) = (up.advertise, up.relay.clone(), !up.no_discovery);
+        let advertise = up.advertise;
+        let relay = up.relay.clone();
+        let discovery = !up.no_discovery;
         service.go_online(Network { listen, advertise, relay, discovery }).await
     });
     let (listen, access) = (listen.await?, server.access().clone());

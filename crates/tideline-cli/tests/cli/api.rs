@@ -13,7 +13,8 @@ use crate::founder;
 
 /// The status and body of a `GET` with exactly these headers.
 fn get(api: &Api, path: &str, headers: &[&str]) -> Result<(u16, String)> {
-    let (mut stream, mut response) = (TcpStream::connect(api.host())?, String::new());
+    let mut stream = TcpStream::connect(api.host())?;
+    let mut response = String::new();
     write!(stream, "GET {path} HTTP/1.0\r\n{}\r\n\r\n", headers.join("\r\n"))?;
     stream.read_to_string(&mut response)?;
     let body = response.split_once("\r\n\r\n").unwrap_or_default().1;

@@ -91,9 +91,11 @@ fn invalid_utf8_is_refused_in_an_argument_and_in_a_file() -> Result<()> {
 fn a_busy_port_or_home_is_named() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
-    let (udp, tcp) = (UdpSocket::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
+    let udp = UdpSocket::bind("127.0.0.1:0")?;
+    let tcp = TcpListener::bind("127.0.0.1:0")?;
     let up = |listen: &str, api: &str| format!("up --no-open --listen {listen} --api {api}");
-    let (udp, tcp) = (&udp.local_addr()?.to_string(), &tcp.local_addr()?.to_string());
+    let udp = &udp.local_addr()?.to_string();
+    let tcp = &tcp.local_addr()?.to_string();
     let free = "127.0.0.1:0";
     assert_refused(&ann, &[(&up(udp, free), udp), (&up(free, tcp), tcp)])?;
     assert_refused(&ann, &[(&up(free, "0.0.0.0:0"), "open to other machines")])?;
@@ -104,7 +106,8 @@ fn a_busy_port_or_home_is_named() -> Result<()> {
 #[test]
 fn a_ticket_is_useless_to_someone_who_was_not_invited() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (mut ann, mal) = (founder(&sandbox)?, Laptop::new(&sandbox, "Mal")?);
+    let mut ann = founder(&sandbox)?;
+    let mal = Laptop::new(&sandbox, "Mal")?;
     ann.up()?;
     let ticket = ann.field("ticket d", "ticket")?;
     for ticket in [&ticket, &ticket[..ticket.len() - 3]] {

@@ -64,7 +64,8 @@ fn every_peer_writes_the_same_line_for_an_operation() -> Result<()> {
 fn the_model_agrees_with_the_log_of_random_quarrels() -> Result<()> {
     let mut excluded = 0;
     for seed in 0..4 {
-        let (sandbox, mut random) = (Sandbox::new()?, ChaCha8Rng::seed_from_u64(seed));
+        let sandbox = Sandbox::new()?;
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut laptops = vec![founder(&sandbox)?];
         for (name, role) in [("Ben", "admin"), ("Cat", "admin"), ("Dee", "editor")] {
             laptops.push(colleague(&sandbox, &laptops[0], name, role)?);

@@ -231,7 +231,8 @@ fn nothing_is_signed_that_would_change_other_things_than_were_shown() -> Result<
     let since = ben.field("edit d notes --at 0 --insert No", "op")?;
     ann.receive("d", &ben)?;
     ann.up()?;
-    let (api, request) = (ann.process()?.api(), json!({ "who": "Ben", "since": since }));
+    let api = ann.process()?.api();
+    let request = json!({ "who": "Ben", "since": since });
     let preview = || {
         let shown: Value = api.post("/dossiers/d/preview", &json!({ "revoke": request }))?;
         anyhow::Ok(shown["outline"].as_str().unwrap_or_default().to_owned())

@@ -9,7 +9,8 @@ use crate::{founder, refusal};
 #[test]
 fn someone_with_no_running_peer_joins_works_offline_and_syncs() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let mut ann = founder(&sandbox)?;
+    let dee = Laptop::new(&sandbox, "Dee")?;
     ann.up()?;
     ann.invite("d", &dee, "editor")?;
     dee.run("edit d notes --at 8 --insert ' is out 🌊.'")?;
@@ -26,7 +27,8 @@ fn someone_with_no_running_peer_joins_works_offline_and_syncs() -> Result<()> {
 #[test]
 fn a_ticket_made_offline_leads_to_where_the_peer_last_ran() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (mut ann, mut dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let mut ann = founder(&sandbox)?;
+    let mut dee = Laptop::new(&sandbox, "Dee")?;
     ann.up()?;
     ann.invite("d", &dee, "editor")?;
     dee.up_with(|command| command)?;
@@ -43,7 +45,8 @@ fn a_ticket_made_offline_leads_to_where_the_peer_last_ran() -> Result<()> {
 #[test]
 fn status_says_which_peers_hold_what_is_saved() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (mut ann, mut dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let mut ann = founder(&sandbox)?;
+    let mut dee = Laptop::new(&sandbox, "Dee")?;
     assert!(ann.run("status d")?.contains("you are offline"));
     ann.up()?;
     dee.up()?;
@@ -57,7 +60,8 @@ fn status_says_which_peers_hold_what_is_saved() -> Result<()> {
 #[test]
 fn a_removed_peer_learns_why_and_reads_nothing_new() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let mut ann = founder(&sandbox)?;
+    let dee = Laptop::new(&sandbox, "Dee")?;
     ann.up()?;
     ann.invite("d", &dee, "editor")?;
     ann.run("revoke d Dee --yes")?;
@@ -75,10 +79,12 @@ fn a_removed_peer_learns_why_and_reads_nothing_new() -> Result<()> {
 #[test]
 fn a_ticket_from_a_peer_that_was_never_up_says_what_to_do_instead() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let (mut ann, mut dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let mut ann = founder(&sandbox)?;
+    let mut dee = Laptop::new(&sandbox, "Dee")?;
     let granted = ann.command(&format!("grant d {} --role editor", dee.key))?.output()?;
     assert!(String::from_utf8(granted.stderr)?.contains("this ticket has no address"));
-    let (ticket, id) = (ann.field("ticket d", "ticket")?, ann.field("status d", "dossier")?);
+    let ticket = ann.field("ticket d", "ticket")?;
+    let id = ann.field("status d", "dossier")?;
     ann.up()?;
     dee.up()?;
     assert!(refusal(&dee, &format!("join {ticket}"))?.contains(&format!("tideline sync {id}")));

@@ -85,7 +85,8 @@ impl<'a> Batch<'a> {
 
     /// What to store, with the operations in each block.
     pub fn blocks(&self) -> impl Iterator<Item = (Range<Op>, Block)> {
-        let (graph, mut start) = (self.graph(), self.0.start.end);
+        let graph = self.graph();
+        let mut start = self.0.start.end;
         graph.seams[self.0.start.seams..].iter().filter_map(move |&end| {
             let ops = std::mem::replace(&mut start, end)..end;
             Some((ops.clone(), graph.block(ops)?))

@@ -92,7 +92,8 @@ impl<'a> Coverage<'a> {
 
     /// The first seq on a branch whose author held `seat`.
     pub fn held_from(&self, seat: &Seat, branch: BranchId) -> Option<u32> {
-        let (grant, branch) = (self.graph.op_of(seat.grant), self.graph.branch(branch));
+        let grant = self.graph.op_of(seat.grant);
+        let branch = self.graph.branch(branch);
         let &(_, from) = branch.claims.iter().find(|&&(claimed, _)| claimed == grant)?;
         Some(from.max(branch.seqs.start))
     }

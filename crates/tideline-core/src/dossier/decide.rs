@@ -103,7 +103,8 @@ impl Dossier {
         let mut coverage = Coverage::new(graph, roster, &mut verdicts.pasts);
         for author in affected {
             for &branch in graph.branches_of(author, Log::Edits) {
-                let (old, new) = (&mut verdicts.windows[branch.index()], coverage.windows(branch));
+                let old = &mut verdicts.windows[branch.index()];
+                let new = coverage.windows(branch);
                 let end = graph.branch(branch).end_before(update.added.start);
                 for (seqs, counts) in Windows::changes(old, &new, end) {
                     let tally = if counts { &mut update.restored } else { &mut update.excluded };

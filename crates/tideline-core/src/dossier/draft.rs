@@ -159,7 +159,8 @@ impl<'a> Draft<'a> {
             let op = self.edit_with_id(links, &edit, ids.map(|ids| OpId(ids[index])))?;
             if op == end {
                 // What follows a new keystroke is new too, and as well formed.
-                let (graph, rest) = (&mut self.dossier.graph, &text[start + char.len_utf8()..]);
+                let graph = &mut self.dossier.graph;
+                let rest = &text[start + char.len_utf8()..];
                 let ids = match ids {
                     Some(ids) => &ids[index + 1..],
                     None => &graph.typing_ids(links.author, rest, &mut self.scratch),

@@ -29,7 +29,8 @@ pub struct Passage {
 impl<'a> View<'a> {
     /// The edits of one author that do not count.
     pub fn excluded_edits(&self, author: Key) -> Vec<Piece<'a>> {
-        let (graph, mut pieces) = (self.graph(), Vec::new());
+        let graph = self.graph();
+        let mut pieces = Vec::new();
         for &branch in graph.branches_of(author, Log::Edits) {
             let Range { mut start, end } = self.seqs(branch);
             for counted in self.counted(branch).chain(std::iter::once(end..end)) {
@@ -111,7 +112,8 @@ impl Dossier {
 
     /// The characters that would appear or vanish if these edits counted.
     fn would_change(&self, pieces: &[Piece]) -> Bits {
-        let (mut visibility, mut changed) = (self.text.visibility.clone(), Bits::default());
+        let mut visibility = self.text.visibility.clone();
+        let mut changed = Bits::default();
         pieces.iter().for_each(|piece| visibility.set(&piece.effect(), true));
         for word in visibility.take_touched() {
             *changed.word_mut(word) = visibility.word(word) ^ self.text.shown().word(word);

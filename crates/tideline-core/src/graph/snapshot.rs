@@ -105,7 +105,8 @@ impl Graph {
 
     /// Writes the tag of a run of edits, and what places it in the graph.
     fn write_links(&self, kind: u8, run: &Run, out: &mut Vec<u8>) {
-        let (claims, branch) = (self.claims.get(&run.first), self.branch(run.branch));
+        let claims = self.claims.get(&run.first);
+        let branch = self.branch(run.branch);
         out.put_byte(
             kind | run.after.map_or(0, |_| tag::HAS_AFTER) | claims.map_or(0, |_| tag::HAS_CLAIMS),
         );
@@ -183,7 +184,8 @@ impl Regrowth {
         }
         let branch = BranchId(from.number()?);
         if branch.index() == graph.branches.len() {
-            let (author, prev) = (Key::decode(from)?, from.option(Reader::number)?.map(Op));
+            let author = Key::decode(from)?;
+            let prev = from.option(Reader::number)?.map(Op);
             graph.start_branch(author, Log::Edits, prev);
         }
         let after = (tag & tag::HAS_AFTER != 0).then(|| from.number()).transpose()?;

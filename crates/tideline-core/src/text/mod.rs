@@ -135,7 +135,8 @@ impl Text {
     /// Shows and hides whatever [`Text::visibility`] now says to, listing the changes if asked.
     pub fn refresh(&mut self, graph: &Graph, mut changes: Option<&mut Vec<TextChange>>) {
         for word in self.visibility.take_touched() {
-            let (old, new) = (self.order.shown().word(word), self.visibility.word(word));
+            let old = self.order.shown().word(word);
+            let new = self.visibility.word(word);
             self.order.fetch(stretches(old ^ new, word * 64).flatten());
             for (bits, show) in [(old & !new, false), (new & !old, true)] {
                 for mut chars in stretches(bits, word * 64) {

@@ -77,7 +77,8 @@ impl Visibility {
     }
 
     fn delete(&mut self, chars: &Range<Char>, counts: bool) {
-        let (mut start, end) = (chars.start.div_ceil(64), chars.end / 64);
+        let mut start = chars.start.div_ceil(64);
+        let end = chars.end / 64;
         // The whole words go into blocks, and what is left at each end into bits.
         let middle_start = (start * 64).min(chars.end);
         let middle = middle_start..(end * 64).max(middle_start);

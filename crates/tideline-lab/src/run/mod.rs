@@ -215,7 +215,8 @@ impl<'a> Run<'a> {
         let network = &self.era.wiring.network;
         in_parallel(self.era.machines.values_mut(), |machine| machine.shut_down(network))?;
         for name in &self.ever_started {
-            let (home, kept) = (Machine::home_in(self.sandbox.path(), name), directory.join(name));
+            let home = Machine::home_in(self.sandbox.path(), name);
+            let kept = directory.join(name);
             let is_free = !kept.exists() || kept.join("dossiers").is_dir();
             ensure!(is_free, "{} is in the way, and is not a home", kept.display());
             // Renaming fails across file systems, and onto an earlier run's home.

@@ -32,7 +32,9 @@ impl World {
     /// The same packs as blocks: full ones, as in a log that has been compacted.
     pub fn blocks(&mut self, have: &Cut, want: &Cut) -> Result<Vec<Block>> {
         self.prove(want)?;
-        let (graph, mut have, mut blocks) = (self.graph(), have.clone(), Vec::new());
+        let graph = self.graph();
+        let mut have = have.clone();
+        let mut blocks = Vec::new();
         while !have.covers(want) {
             let had = have.clone();
             let pack = graph.next_pack(&mut have, want).context("a view cannot be proven")?;

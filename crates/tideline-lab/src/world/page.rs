@@ -91,7 +91,8 @@ impl Page {
         let chunk = &mut self.chunks[number];
         let stretches = Rc::make_mut(&mut chunk.stretches);
         let old = stretches[index];
-        let (before, after) = (Stretch { length: offset, ..old }, old.skip(offset + removed));
+        let before = Stretch { length: offset, ..old };
+        let after = old.skip(offset + removed);
         let parts = [before, new, after].into_iter().filter(|part| part.length > 0);
         stretches.splice(index..=index, parts);
         if stretches.is_empty() {

@@ -23,7 +23,8 @@ impl Sheet {
         if world.is_everything(view) {
             return (Self::Present, Self::present_page(world, latest));
         }
-        let (seen, touched) = (world.seen(view), latest.and_then(|op| last_touched(world, op)));
+        let seen = world.seen(view);
+        let touched = latest.and_then(|op| last_touched(world, op));
         let (mut shown, mut cursor) = (Vec::new(), None);
         for char in seen.all_chars(world.root).flatten() {
             shown.extend(seen.shows(char).then_some(char));

@@ -13,7 +13,8 @@ const MOMENT: Duration = Duration::from_millis(500);
 
 /// The endpoints are returned only to keep them alive.
 async fn pair() -> Result<(Connection, Connection, [Endpoint; 2])> {
-    let (ana, ben) = (Endpoint::bind(loopback(1)).await?, Endpoint::bind(loopback(2)).await?);
+    let ana = Endpoint::bind(loopback(1)).await?;
+    let ben = Endpoint::bind(loopback(2)).await?;
     let (to_ben, to_ana) = connect(&ana, &ben).await?;
     Ok((to_ben, to_ana, [ana, ben]))
 }
@@ -92,8 +93,8 @@ async fn a_stream_that_nobody_reads_does_not_stop_the_others() -> Result<()> {
 #[tokio::test]
 async fn a_stream_of_higher_priority_overtakes() -> Result<()> {
     let (to_ben, to_ana, _endpoints) = pair().await?;
-    let ((mut bulk, _), (mut urgent, _)) =
-        (to_ana.open_stream().await?, to_ana.open_stream().await?);
+    let (mut bulk, _) = to_ana.open_stream().await?;
+    let (mut urgent, _) = to_ana.open_stream().await?;
     carries_a_frame(&to_ben, &to_ana).await?;
     urgent.set_priority(1);
     bulk.send(vec![0; MIB]).await?;

@@ -100,7 +100,8 @@ impl Armoury {
 
     /// The variants differ in which needless permission operations they also link.
     fn revoke(&mut self, who: Key, grind: u32) -> Result<()> {
-        let (graph, mut dice) = (self.dossier.graph(), self.dice(&who.0));
+        let graph = self.dossier.graph();
+        let mut dice = self.dice(&who.0);
         let act = self.dossier.at(self.base.clone()).plan_removal(self.signer.key(), who, None);
         let deed =
             act.ok().and_then(|mut act| act.deeds.pop()).unwrap_or(Deed::Revoke(who, Vec::new()));
@@ -113,7 +114,8 @@ impl Armoury {
         let mut author = self.dossier.author_on(self.footing.clone(), &self.signer, 0);
         let plain = author.deed(&deed)?;
         let after = author.graph().piece(plain).after().to_vec();
-        let (mut lowest_id, mut lowest) = (author.graph().id(plain), self.footing.clone());
+        let mut lowest_id = author.graph().id(plain);
+        let mut lowest = self.footing.clone();
         drop(author);
         for _ in 1..grind {
             let (mut footing, mut draft) = (self.footing.clone(), self.dossier.draft());

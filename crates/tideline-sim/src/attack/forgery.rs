@@ -104,7 +104,8 @@ impl Forge<'_> {
 
     /// Edits by a key of no account, which are left out of the packs.
     fn phantoms(&mut self, count: u32) -> Result<Vec<Op>> {
-        let (author, mut phantoms) = (Key(self.me.0.map(|byte| !byte)), Vec::new());
+        let author = Key(self.me.0.map(|byte| !byte));
+        let mut phantoms = Vec::new();
         let mut prev = self
             .draft
             .graph()
@@ -164,7 +165,8 @@ impl Forge<'_> {
 
     fn finish(mut self) -> Result<Vec<Vec<u8>>> {
         let batch = self.draft.seal(prover(&self.signers, self.me, self.dice.random()))?;
-        let (graph, mut want) = (batch.graph(), self.have.clone());
+        let graph = batch.graph();
+        let mut want = self.have.clone();
         graph.pieces(batch.added()).for_each(|piece| want.insert(graph, piece.last()));
         Ok(std::iter::from_fn(|| graph.next_pack(&mut self.have, &want)).collect())
     }

@@ -254,7 +254,8 @@ impl Talk {
     /// Advertises the base and the next edit of every author, and after the first time releases one
     /// operation that needs nothing else.
     fn drip(&mut self, armoury: &Armoury) {
-        let (graph, mut dice) = (armoury.dossier.graph(), armoury.dice(&self.items.to_le_bytes()));
+        let graph = armoury.dossier.graph();
+        let mut dice = armoury.dice(&self.items.to_le_bytes());
         let tips = self.asked.iter().map(|&op| graph.name(op));
         let made_up = self.overheard.iter().filter(|name| name.log == Log::Edits).map(|name| {
             let mut author = Key([0; 32]);

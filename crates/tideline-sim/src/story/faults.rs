@@ -27,7 +27,8 @@ impl Story {
     }
 
     pub(super) fn break_down(&mut self, who: &'static str) -> Result<String> {
-        let (roll, block) = (self.dice.random_range(0..16), self.dice.random::<u16>());
+        let roll = self.dice.random_range(0..16);
+        let block = self.dice.random::<u16>();
         let replica = &mut self.laptop(who)?.replica;
         let disk = replica.disk().clone();
         let what = match roll {

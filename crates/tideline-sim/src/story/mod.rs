@@ -189,10 +189,10 @@ impl Story {
     }
 
     fn write(&mut self, who: &str) -> Result<String> {
-        let (at, delete) =
-            (self.dice.random_range(0..30), self.dice.random_range(0..8_u32).saturating_sub(4));
-        let (strokes, length) =
-            (self.dice.random_range(1..4), [1, 1, 1, 9][self.dice.random_range(0..4)]);
+        let at = self.dice.random_range(0..30);
+        let delete = self.dice.random_range(0..8_u32).saturating_sub(4);
+        let strokes = self.dice.random_range(1..4);
+        let length = [1, 1, 1, 9][self.dice.random_range(0..4)];
         let mut fate = "";
         for stroke in 0..strokes {
             let text = prose(&mut self.dice, length);
@@ -203,7 +203,8 @@ impl Story {
 
     fn administer(&mut self, who: &str) -> Result<String> {
         let name = if self.dice.random_ratio(1, 6) { "mal" } else { self.anyone() };
-        let (other, role) = (self.key(name), Role::ALL[self.dice.random_range(0..3)]);
+        let other = self.key(name);
+        let role = Role::ALL[self.dice.random_range(0..3)];
         let verb = ["grants", "grants", "removes", "removes", "confirms", "contests"]
             [self.dice.random_range(0..6)];
         let fate = self.save(who, |laptop, now| {

@@ -17,7 +17,8 @@ pub(crate) fn tells_outsiders_nothing_new(
     to: Key,
     message: &Message,
 ) -> Result<()> {
-    let (graph, roster) = (replica.dossier().graph(), replica.dossier().roster());
+    let graph = replica.dossier().graph();
+    let roster = replica.dossier().roster();
     let is_trusted = replica
         .progress(to)
         .is_some_and(|progress| progress.access == tideline_sync::Access::Member);

@@ -35,8 +35,8 @@ impl Story {
         );
         let plan = Plan { attack, count, seed: self.dice.random() };
         let attacker = Attacker::new(self.signers[name].clone(), dossier, holds, plan)?;
-        let (targets, link) =
-            (Vec::from_iter(targets.iter().map(|name| self.key(name))), self.link());
+        let targets = Vec::from_iter(targets.iter().map(|name| self.key(name)));
+        let link = self.link();
         self.fleet.unleash(attacker, &targets, link);
         Ok(told)
     }

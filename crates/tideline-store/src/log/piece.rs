@@ -55,7 +55,8 @@ impl Header {
         if bytes > MAX_BLOCK_BYTES {
             return Err(Error::BlockTooLarge(bytes));
         }
-        let (ids_bytes, pack_bytes) = (block.ids.len() as u32, block.pack.len() as u32);
+        let ids_bytes = block.ids.len() as u32;
+        let pack_bytes = block.pack.len() as u32;
         let unsealed = Self { span, ids_bytes, pack_bytes, checksum: [0; 32] };
         Ok(Self { checksum: unsealed.hash(dossier, &[block.ids, block.pack]), ..unsealed })
     }

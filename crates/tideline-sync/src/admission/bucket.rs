@@ -37,7 +37,8 @@ mod tests {
 
     #[test]
     fn an_overdraft_is_paid_off_at_the_rate() {
-        let (rate, mut bucket) = (Rate { burst: 100, per_second: 10 }, Bucket::default());
+        let rate = Rate { burst: 100, per_second: 10 };
+        let mut bucket = Bucket::default();
         bucket.spend(rate, 100, 50_000);
         assert_eq!(bucket.empty_until(rate, 50_000), None);
         bucket.spend(rate, 30, 50_000);

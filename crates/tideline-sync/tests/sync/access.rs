@@ -143,7 +143,8 @@ fn a_stranger_is_sent_nothing_and_stores_nothing() -> Result<()> {
     for home in [Home::default(), office.peer("ann").home()] {
         office.start("zed", home);
         office.write("zed", "graffiti").ok();
-        let (record, before) = (office.record(), office.peer("ann").replica.disk().size_bytes());
+        let record = office.record();
+        let before = office.peer("ann").replica.disk().size_bytes();
         office.sync("zed", "ann")?;
         assert!(record.borrow().iter().all(|(to, _)| *to != key("zed")));
         assert_eq!(office.peer("ann").replica.disk().size_bytes(), before);

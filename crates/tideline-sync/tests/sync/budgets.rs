@@ -34,13 +34,14 @@ fn besieged() -> Result<Office> {
 fn withstand(by: &str, attack: Attack, span: Millis) -> Result<(Office, u64)> {
     let mut office = besieged()?;
     let old_branches = office.peer("ann").dossier().graph().branches().len();
-    let (weight, disk) = (office.weight("ann"), office.peer("ann").replica.disk().size_bytes());
+    let weight = office.weight("ann");
+    let disk = office.peer("ann").replica.disk().size_bytes();
     office.attack(by, &office.copy("ann"), &["ann"], attack.clone(), MILLION)?;
     office.fleet.run(span)?;
     let grown = office.weight("ann") - weight;
     let stored = office.peer("ann").replica.disk().size_bytes() - disk;
-    let (branches, held) =
-        (office.peer("ann").dossier().graph().branches().len(), office.peer("ann").replica.held());
+    let branches = office.peer("ann").dossier().graph().branches().len();
+    let held = office.peer("ann").replica.held();
 
     catch_up_while_the_flood_is_passed_on(&mut office)?;
     office.type_keys("bob", 'b', 20_000)?;
@@ -293,8 +294,8 @@ fn an_admins_plain_grants_are_slowed_and_block_nobody_elses_revocation() -> Resu
     let mut office = Office::with(&[("bob", Role::Editor), ("mal", Role::Admin)])?;
     office.connect("mal", "bob")?;
     for batch in 0..12 {
-        let (mut puppets, now) =
-            ((0..500).map(|nth| key(&format!("{batch} {nth}"))), office.fleet.now);
+        let mut puppets = (0..500).map(|nth| key(&format!("{batch} {nth}")));
+        let now = office.fleet.now;
         office.fleet.laptop(key("mal"))?.sign(now, |author| {
             puppets.try_for_each(|who| author.deed(&Deed::Grant(who, Role::Admin)).map(drop))
         })?;

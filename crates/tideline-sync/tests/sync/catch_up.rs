@@ -48,7 +48,8 @@ fn a_difference_both_ways_is_settled_in_one_request_each_with_nothing_sent_twice
         let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
         assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
         office.fleet.run(5000)?;
-        let (anns, bobs) = (office.progress("ann", "bob"), office.progress("bob", "ann"));
+        let anns = office.progress("ann", "bob");
+        let bobs = office.progress("bob", "ann");
         assert_eq!((anns.rounds, anns.received, anns.duplicates, anns.lacks), (1, 700, 0, 0));
         assert_eq!((bobs.rounds, bobs.received, bobs.duplicates, bobs.lacks), (1, 1000, 0, 0));
         assert!(anns.is_in_sync && bobs.is_in_sync);
@@ -111,7 +112,8 @@ fn a_forks_root_is_found_without_sending_the_whole_log_again() -> Result<()> {
         assert!(took <= 4 * ROUND_TRIP, "{took} ms");
         assert_eq!(office.text("ann").len(), 20_000 + lost + rewritten);
         office.fleet.run(5000)?;
-        let (anns, bobs) = (office.progress("ann", "bob"), office.progress("bob", "ann"));
+        let anns = office.progress("ann", "bob");
+        let bobs = office.progress("bob", "ann");
         assert!(anns.duplicates + bobs.duplicates < 500, "{anns:?} {bobs:?}");
         assert!(anns.is_in_sync && bobs.is_in_sync);
     }

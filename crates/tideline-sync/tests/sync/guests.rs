@@ -19,8 +19,8 @@ fn with_puppets(count: usize) -> Result<(Office, Dossier, Vec<Key>)> {
     office.grant("ann", "cy", Role::Editor)?;
     office.start("cy", office.peer("ann").home());
 
-    let (signer, puppets) =
-        (signer_named("out"), Vec::from_iter((0..count).map(|nth| key(&nth.to_string()))));
+    let signer = signer_named("out");
+    let puppets = Vec::from_iter((0..count).map(|nth| key(&nth.to_string())));
     let mut author = outs.author(&signer, 0);
     puppets.iter().try_for_each(|&who| author.deed(&Deed::Grant(who, Role::Admin)).map(drop))?;
     author.seal()?.commit();

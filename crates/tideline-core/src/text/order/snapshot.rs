@@ -30,7 +30,8 @@ impl Order {
         if count == 0 {
             return Ok(Self::default());
         }
-        let (leaves, inners) = (Vec::with_capacity(count.div_ceil(FILL)), Vec::new());
+        let leaves = Vec::with_capacity(count.div_ceil(FILL));
+        let inners = Vec::new();
         let mut order =
             Self { leaves, last_leaf: 0, inners, root: 0, leaf_of: vec![0; chars as usize], shown };
         let mut level = Vec::new();
@@ -46,7 +47,8 @@ impl Order {
     }
 
     fn read_leaf(&mut self, count: usize, from: &mut Reader) -> Result<Child, Malformed> {
-        let (leaf, mut spans) = (self.leaves.len() as u32, ArrayVec::new());
+        let leaf = self.leaves.len() as u32;
+        let mut spans = ArrayVec::new();
         for _ in 0..count {
             let start = u32::from_le_bytes(from.array()?);
             let depth = Depth { left: from.number()?, right: from.number()? };

@@ -120,7 +120,8 @@ impl Order {
         }
         let parent = self.inners[node as usize].parent.unwrap_or_else(|| self.raise_root());
         let old = &mut self.inners[node as usize];
-        let (over_leaves, children) = (old.over_leaves, old.children.drain(FANOUT / 2..).collect());
+        let over_leaves = old.over_leaves;
+        let children = old.children.drain(FANOUT / 2..).collect();
         let new = self.push_inner(Inner { parent: Some(parent), over_leaves, children });
         self.replace_child(parent, [self.sum_inner(node), self.sum_inner(new)]);
     }
@@ -165,7 +166,8 @@ impl Order {
 
     /// Updates what each ancestor knows of the way to a leaf, for as long as `update` says to.
     fn update_above(&mut self, leaf: u32, mut update: impl FnMut(&mut Child) -> bool) {
-        let (mut node, mut parent) = (leaf, Some(self.leaves[leaf as usize].parent));
+        let mut node = leaf;
+        let mut parent = Some(self.leaves[leaf as usize].parent);
         while let Some(index) = parent {
             let inner = &mut self.inners[index as usize];
             let slot = inner.slot_of(node);

@@ -82,7 +82,8 @@ pub fn replay(arguments: &Replay) -> Result<()> {
         let dossier = &mut replica.dossier;
         timed(&mut replica.applying, || Ok(dossier.stage_stored(block.pack, block.ids)?.commit()))
     };
-    let (start, mut failure) = (Instant::now(), None);
+    let start = Instant::now();
+    let mut failure = None;
     home.log(&id)?.load(|_, block| failure = failure.take().or_else(|| take(block).err()))?;
     failure.map_or(Ok(()), Err)?;
     print_line(&Replayed {

@@ -32,7 +32,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let admins = [newsroom.founder(), newsroom.authors[1]];
     newsroom.world.grant(admins[0], admins[1], Role::Admin)?;
     newsroom.share();
-    let (before, start) = (newsroom.world.dossier().clone(), newsroom.world.graph().whole());
+    let before = newsroom.world.dossier().clone();
+    let start = newsroom.world.graph().whole();
 
     let rounds = arguments.changes / CHANGES_PER_ROUND;
     let editors = newsroom.authors[2..].to_vec();

@@ -39,7 +39,8 @@ enum Shape {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let (size, mut worst_growth) = (arguments.size as usize, 0.0_f64);
+    let size = arguments.size as usize;
+    let mut worst_growth = 0.0_f64;
     let chains = [Shape::RightChain, Shape::LeftChain, Shape::Zigzag];
     let others = [Shape::Siblings, Shape::SiblingsWithChildren, Shape::FragmentedDeletions];
     for (shapes, size) in [(chains, size * CHAIN_FACTOR), (others, size)] {
@@ -58,7 +59,9 @@ fn measure(shape: Shape, size: usize) -> Result<f64> {
     let secret = world::secret(0, "attacker");
     let attacker = world::key(secret);
     let mut world = World::create(Charter::sole(attacker, [0; 32]), secret)?;
-    let (empty, held, root) = (world.dossier().clone(), world.graph().whole(), world.root());
+    let empty = world.dossier().clone();
+    let held = world.graph().whole();
+    let root = world.root();
     let expected = world.sign(attacker, None, |author| write(author, shape, size, root))?;
     let packs = world.packs(&held, &world.graph().whole())?;
     let (replica, _) = Stopwatch::median_replay(&empty, &packs)?;
@@ -85,7 +88,9 @@ fn chain(
     root: Char,
     sides: &[Side],
 ) -> Result<Vec<Char>, Refusal> {
-    let (mut anchor, mut left, mut right) = (Anchor::after(root), Vec::new(), Vec::new());
+    let mut anchor = Anchor::after(root);
+    let mut left = Vec::new();
+    let mut right = Vec::new();
     for &side in sides.iter().cycle().take(size) {
         anchor = Anchor { char: insert(author, anchor, "x")?, side };
         if side == Side::After { &mut left } else { &mut right }.push(anchor.char);

@@ -126,7 +126,8 @@ impl Arguments {
         difference: &Difference,
     ) -> Result<Trial> {
         let world = &mut newsroom.world;
-        let (dossier, timeout) = (world.dossier().id(), Duration::from_secs(self.timeout_s));
+        let dossier = world.dossier().id();
+        let timeout = Duration::from_secs(self.timeout_s);
         let payloads =
             [feed(pair, HERE, world, difference)?, feed(pair, THERE, world, difference)?];
         let floor = floor(self.link, &payloads, &pair.home(HERE))?;

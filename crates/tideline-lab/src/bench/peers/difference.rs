@@ -126,7 +126,8 @@ impl Divergence {
 /// that copy then holds.
 fn fork(newsroom: &mut Newsroom, bulk: Bulk, random: &mut impl Rng) -> Result<Cut> {
     let who = newsroom.authors[random.random_range(1..=BUSIEST)];
-    let (graph, present) = (newsroom.world.graph(), newsroom.world.view(who).clone());
+    let graph = newsroom.world.graph();
+    let present = newsroom.world.view(who).clone();
     // The grants come first, and the backup must hold this author's.
     let earliest = graph.ledger().len() as u32 + 1;
     let backup = graph.before(Op(earliest + random.random_range(0..=graph.end().0 / 10)));

@@ -28,7 +28,8 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mut newsroom = arguments.history.newsroom()?;
     let (world, laptops) = (&mut newsroom.world, newsroom.laptops);
-    let (dossier, expected) = (world.dossier().id(), world.dossier().now().digest());
+    let dossier = world.dossier().id();
+    let expected = world.dossier().now().digest();
     world.set_view(laptops[HERE], Cut::default());
     let (mut times, mut sent_bytes, mut peak_bytes) = (Vec::new(), 0, 0);
     for trial in 0..arguments.trials {

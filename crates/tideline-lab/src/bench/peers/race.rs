@@ -40,7 +40,8 @@ impl Race {
         let remotes = pair.remotes()?;
         thread::scope(|scope| {
             let syncing = scope.spawn(|| remotes[HERE].sync(self.dossier, &remotes[THERE]));
-            let (stops, typists): (Vec<_>, Vec<_>) = (remotes.iter())
+            let (stops, typists): (Vec<_>, Vec<_>) = remotes
+                .iter()
                 .map(|remote| {
                     let (stop, stopped) = mpsc::channel::<()>();
                     (stop, scope.spawn(move || self.type_until(remote, &stopped)))
@@ -69,7 +70,8 @@ impl Race {
     fn type_until(&self, remote: &Remote, stopped: &Receiver<()>) -> Result<Vec<Duration>> {
         let Some(interval) = self.typing else { return Ok(Vec::new()) };
         let mut prose = Prose::new(0);
-        let (mut due, mut waits) = (Instant::now() + interval.mul_f64(rand::random()), Vec::new());
+        let mut due = Instant::now() + interval.mul_f64(rand::random());
+        let mut waits = Vec::new();
         let mut stopped_at = None;
         loop {
             let pause = due.saturating_duration_since(Instant::now());

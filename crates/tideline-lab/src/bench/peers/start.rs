@@ -32,7 +32,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     world.write_home(owner, &Cut::default(), &pair.home(HERE))?;
     let expected = world.text(world.view(owner));
 
-    let (mut times, mut resident_bytes, mut peak_bytes, mut disk_bytes) = (Vec::new(), 0, 0, 0);
+    let mut times = Vec::new();
+    let mut resident_bytes = 0;
+    let mut peak_bytes = 0;
+    let mut disk_bytes = 0;
     for _ in 0..arguments.trials {
         let start = Instant::now();
         pair.start(HERE)?;

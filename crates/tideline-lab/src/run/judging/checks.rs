@@ -94,7 +94,8 @@ impl Run<'_> {
         let taken = stopped - started + elsewhen.map(|it| it.end - it.start).sum::<Duration>();
         outcome.seconds = seconds(taken);
         outcome.bytes = bytes;
-        let (id, listed) = (self.stage.case(&check.dossier).id(), self.era.running(&check.peers));
+        let id = self.stage.case(&check.dossier).id();
+        let listed = self.era.running(&check.peers);
         let partners = self.stage.keys(&check.peers);
         let rounds = in_parallel(listed, |remote| remote.rounds(id, &partners))?;
         outcome.rounds = rounds.into_iter().max().unwrap_or(0);

@@ -141,10 +141,12 @@ impl Run<'_> {
         }
         let dossier = self.stage.case(&check.dossier).id();
         let outsiders = Arc::new(RwLock::new(outsiders));
-        let (watchers, (arrive, arrivals), wanted) =
-            (Lease::default(), mpsc::channel(), Arc::new(wanted));
+        let watchers = Lease::default();
+        let (arrive, arrivals) = mpsc::channel();
+        let wanted = Arc::new(wanted);
         for name in check.peers.iter() {
-            let (remote, arrive) = (self.era.machines[name].remote.clone(), arrive.clone());
+            let remote = self.era.machines[name].remote.clone();
+            let arrive = arrive.clone();
             let watch =
                 Watch { remote, dossier, wanted: wanted.clone(), outsiders: outsiders.clone() };
             watchers.spawn(move |tenure| watch.run(tenure, &arrive));

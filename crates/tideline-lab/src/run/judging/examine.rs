@@ -38,7 +38,8 @@ impl Screen {
 impl Run<'_> {
     /// Fails with what is wrong, or returns what is worth remarking on.
     pub fn examine(&mut self, check: &Check) -> Result<String> {
-        let (id, listed) = (self.stage.case(&check.dossier).id(), self.era.running(&check.peers));
+        let id = self.stage.case(&check.dossier).id();
+        let listed = self.era.running(&check.peers);
         let holdings = in_parallel(&listed, |remote| remote.holdings(id, true))?;
         for (remote, holdings) in listed.iter().zip(&holdings) {
             self.learn(&check.dossier, remote, &holdings.tips)?;

@@ -24,7 +24,8 @@ impl Run<'_> {
 
     pub fn go_online(&mut self, names: &[String]) -> Result<()> {
         self.make_real(names)?;
-        let (present, online) = (self.era.running(&self.era.online()), &self.era.wiring.online);
+        let present = self.era.running(&self.era.online());
+        let online = &self.era.wiring.online;
         let newcomers = Vec::from_iter(names.iter().filter(|it| !online.contains(*it)).cloned());
         let arrivals = self.era.remotes(&newcomers);
         let everyone = [self.era.remotes(&self.era.online()), arrivals.clone()].concat();
@@ -71,7 +72,8 @@ impl Run<'_> {
     /// Puts back on the open network those of `names` that were there before a fault. Nobody else is
     /// told that they are back.
     pub fn come_back(&mut self, names: &[String]) -> Result<()> {
-        let (mut online, everyone) = (self.era.online(), self.era.remotes(&self.era.online()));
+        let mut online = self.era.online();
+        let everyone = self.era.remotes(&self.era.online());
         online.retain(|name| names.contains(name));
         in_parallel(self.era.running(&online), |it| {
             it.introduce(&everyone).and_then(|()| it.roam())
@@ -99,7 +101,8 @@ impl Run<'_> {
     }
 
     fn dial(&self, [a, b]: &[String; 2]) {
-        let (caller, callee) = (&self.era.machines[a].remote, &self.era.machines[b].remote);
+        let caller = &self.era.machines[a].remote;
+        let callee = &self.era.machines[b].remote;
         let mut common = self.stage.dossiers_of(a);
         common.retain(|dossier| self.stage.case(dossier).is_held_by(callee.key));
         let on_screen = self.stage.on_screen(a).filter(|dossier| common.contains(dossier));
@@ -118,7 +121,9 @@ impl Run<'_> {
         let invitations = self.stage.cases.values().filter(|case| case.has_seated(guest.key));
         for case in invitations.filter(|case| !case.is_held_by(guest.key)) {
             let hosts = hosts.iter().filter(|host| case.can_invite(host.key, guest.key));
-            let (id, guest, hosts) = (case.id(), guest.clone(), Vec::from_iter(hosts.cloned()));
+            let id = case.id();
+            let guest = guest.clone();
+            let hosts = Vec::from_iter(hosts.cloned());
             if !hosts.is_empty() {
                 let first = usize::from(guest.key.0[0]);
                 persist(lease, move |tries| guest.join(id, &hosts[(first + tries) % hosts.len()]));

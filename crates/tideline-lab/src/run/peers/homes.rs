@@ -80,7 +80,8 @@ impl Bases {
 
     /// A dossier's log and records, each with its path within the home.
     fn files_of(&self, dossier: OpId) -> Result<Vec<(PathBuf, PathBuf)>> {
-        let (mut files, id) = (files_under(self.home.path())?, dossier.to_string());
+        let mut files = files_under(self.home.path())?;
+        let id = dossier.to_string();
         files.retain(|file| {
             file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&id))
         });
@@ -187,7 +188,8 @@ mod tests {
     #[test]
     fn a_mirror_equals_its_original_whatever_it_held() -> Result<()> {
         let directory = tempfile::tempdir()?;
-        let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
+        let original = directory.path().join("original");
+        let copy = directory.path().join("copy");
         for (length, step) in [(CHUNK_BYTES + 9, 1), (3 * CHUNK_BYTES + 1, 1), (CHUNK_BYTES, 3)] {
             let bytes = Vec::from_iter((0..length).map(|index| (index * step % 251) as u8));
             fs::write(&original, &bytes)?;

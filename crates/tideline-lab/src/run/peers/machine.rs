@@ -130,7 +130,8 @@ impl Machine {
     /// The packs in its log, or none if that is damaged. They are read from a copy, because opening
     /// a log mends it, and that is for the peer to prove that it can do.
     pub fn packs_on_disk(&self, dossier: OpId) -> Result<Vec<Vec<u8>>> {
-        let (copy, mut packs) = (self.scratch.join("copy"), Vec::new());
+        let copy = self.scratch.join("copy");
+        let mut packs = Vec::new();
         self.copy_home(&copy)?;
         let mut log = Home::open(&copy)?.lock(Duration::ZERO)?.log(&dossier.0)?;
         let damage = log.load(|_, block| packs.push(block.pack.to_vec()))?;

@@ -107,7 +107,9 @@ mod tests {
 
     #[test]
     fn a_peak_is_remembered_after_it_has_passed() -> Result<()> {
-        let (home, scales, names) = (tempfile::tempdir()?, Scales::new(), ["p".to_owned()]);
+        let home = tempfile::tempdir()?;
+        let scales = Scales::new();
+        let names = ["p".to_owned()];
         fs::write(home.path().join("old"), [0; 500])?;
         scales.watch("p", home.path(), std::process::id())?;
         fs::write(home.path().join("new"), [0; 70])?;

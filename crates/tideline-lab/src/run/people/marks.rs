@@ -15,7 +15,9 @@ use crate::{
 impl Run<'_> {
     pub fn type_token(&mut self, step: &Type) -> Result<()> {
         let Type { dossier, by, mark, base, .. } = step;
-        let (author, key, text) = (slice::from_ref(by), self.stage.key(by), token(mark));
+        let author = slice::from_ref(by);
+        let key = self.stage.key(by);
+        let text = token(mark);
         self.pull(dossier, author)?;
         let case = self.stage.case(dossier);
         let view = base.as_ref().map_or(case.world.view(key), |pin| &case.pins[pin]).clone();

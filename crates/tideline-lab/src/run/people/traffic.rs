@@ -91,7 +91,8 @@ impl Run<'_> {
         for mut keystrokes in by_count.into_values() {
             let ops = keystrokes.len();
             keystrokes.dedup();
-            let (authors, seed) = (self.stage.keys(&keystrokes), self.seed_or_default(None));
+            let authors = self.stage.keys(&keystrokes);
+            let seed = self.seed_or_default(None);
             let usual = world::Bulk::default();
             let bulk = world::Bulk {
                 ops,
@@ -125,7 +126,8 @@ impl Case {
 impl Generator {
     /// Keystrokes come at random, each on its own thread, so that a slow peer delays no other's.
     fn run(mut self, tenure: &Tenure, typists: &Typists) {
-        let (began, mut due_s) = (Instant::now(), 0.0);
+        let began = Instant::now();
+        let mut due_s = 0.0;
         let mut prose = Prose::new(self.random.random());
         let fastest = self.burst.max(1.0);
         loop {

@@ -55,7 +55,8 @@ impl Typists {
 
     /// Returns the work of one keystroke. `choice` picks the peer on which it is watched for.
     pub fn press(&self, typist: Arc<Typist>, text: String, choice: u32) -> impl FnOnce() + use<> {
-        let (mut records, author) = (self.0.lock(), &typist.place.1);
+        let mut records = self.0.lock();
+        let author = &typist.place.1;
         let remote = records.remotes.get(author).cloned();
         if remote.is_none() {
             *records.unsigned.entry(typist.place.clone()).or_default() += 1;
@@ -74,7 +75,8 @@ impl Typists {
 
     /// A peer that is down, full or removed saves nothing, and promises nothing.
     fn save(&self, typist: &Typist, remote: &Remote, text: &str, choice: usize) {
-        let (pressed, request) = (Instant::now(), remote::typing(*typist.cursor.lock(), text));
+        let pressed = Instant::now();
+        let request = remote::typing(*typist.cursor.lock(), text);
         let saved = remote.sign(typist.dossier, "edit", &request).ok();
         *typist.cursor.lock() = saved.map(|op| Landmark { op, offset: 0 });
         let Some(name) = saved else { return };
