@@ -32,8 +32,8 @@ The engine passed the 336 vectors and the three traces at the first attempt. It 
    that has lapsed is still in the past of anyone who builds on an edit that saw it, and if it comes back the rule looks
    for it there. All replicas agreed, on the wrong answer. We suspected it from reading, yet the 40 sessions of an
    ordinary test run passed; the 425th did not. The easy cure, naming every grant held, would let a removed admin oblige
-   everyone to fetch junk, so `dossier/lapsed.rs` names only what is reached anyway. One gap is left: a lapsed grant that
-   an edit reaches *only* through an anchor in excluded content is not named.
+   everyone to fetch junk, so `dossier/lapsed.rs` names only what is reached anyway. That includes a lapsed grant that
+   an edit reaches *only* through an anchor in excluded text, which the first fix missed.
 3. **A member could stop two honest peers from syncing.** A set of links shared by many edits was weighed with its first
    user. By giving a third peer only those first users, an author made a relay's pack look light to the relay and be
    over the limit on arrival. It takes megabytes of links, so no random test would have got there. Reading found it.

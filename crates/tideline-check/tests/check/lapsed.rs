@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use tideline_check::oracle;
-use tideline_core::Role;
+use tideline_core::{Anchor, Edit, Role};
 
 use crate::writer::Writer;
 
@@ -41,4 +41,23 @@ fn a_grant_starts_afresh_after_a_revocation_that_had_lapsed_when_it_was_made() -
     ann.hear(&reversal)?;
     assert_eq!(ann.dossier.roster().role(dee.signer.key()), Some(Role::Admin));
     oracle::check(&ann.dossier.now())
+}
+
+#[test]
+fn an_edit_holds_a_seat_whose_lapsed_grant_it_reaches_only_through_its_anchor() -> Result<()> {
+    let [mut ann, mut bob, mut cy, mut dee] =
+        Writer::team(["ann", "bob", "cy", "dee"], 3, [0; 32])?;
+    ann.remove(&bob)?;
+    bob.appoint(&dee, Role::Editor)?;
+    bob.remove(&cy)?;
+    cy.appoint(&dee, Role::Editor)?;
+    cy.splice(0, 0, "~")?;
+    let anchor = Anchor::after(cy.dossier.graph().char_count() - 1);
+    dee.hear(&cy)?;
+    dee.hear(&bob)?;
+    assert_eq!(dee.text(), "");
+    dee.sign(&Edit::Insert { anchor, text: "tide".into() })?;
+    dee.hear(&ann)?;
+    assert_eq!(dee.text(), "~tide");
+    oracle::check(&dee.dossier.now())
 }

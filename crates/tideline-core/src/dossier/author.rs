@@ -81,6 +81,8 @@ pub struct Author<'a> {
     signer: &'a Signer,
     claimed_at_s: u32,
     footing: Footing,
+    /// The lapsed grants to the signer that nothing signed so far reaches.
+    lapsed: Vec<Op>,
 }
 
 impl Dossier {
@@ -97,8 +99,10 @@ impl Dossier {
         signer: &'a Signer,
         claimed_at_s: u32,
     ) -> Author<'a> {
-        self.claim_lapsed(signer.key(), &mut footing);
-        Author { draft: self.draft(), signer, claimed_at_s, footing }
+        let mut lapsed = self.unclaimed_lapsed(signer.key(), footing.last_edit);
+        let links = Vec::from_iter(footing.heads.iter().copied().chain(footing.last_edit));
+        self.claim_lapsed(&links, &mut lapsed, &mut footing.claims);
+        Author { draft: self.draft(), signer, claimed_at_s, footing, lapsed }
     }
 }
 
@@ -111,6 +115,12 @@ impl<'a> Author<'a> {
     /// Signs an edit.
     pub fn edit(&mut self, edit: &Edit) -> Result<Op, Refusal> {
         self.seam_if_heavy()?;
+        if !self.lapsed.is_empty() {
+            // An anchor may be in excluded text, whose past no head reaches.
+            let mut links = self.graph().references(edit);
+            links.retain(|&link| link < self.draft.added().start);
+            self.draft.dossier.claim_lapsed(&links, &mut self.lapsed, &mut self.footing.claims);
+        }
         let Footing { last_edit: prev, heads, claims, .. } = &self.footing;
         let is_news = heads.iter().any(|&head| Some(head) != *prev);
         let after = self.draft.link_set(if is_news { heads.clone() } else { Vec::new() })?;

@@ -1,33 +1,43 @@
 //! Links to permission operations that have no effect, but are in a new operation's past anyway.
 //!
-//! A [`Footing`] names only what passed, so that nobody is obliged to fetch junk. But a counted edit
+//! A [`Footing`](super::Footing) names only what passed, so that nobody is obliged to fetch junk. But a counted edit
 //! may have seen a grant or revocation that has since lapsed, and whoever builds on that edit has it
 //! in their past. Should it come back, the rule must find it there, and the rule reads only `claims`
 //! and `basis`. So those must name it, which obliges nobody to fetch any more.
 
-use super::{Dossier, Footing};
+use super::Dossier;
 use crate::{Key, Op, Role, graph::Graph, limits, rule::Entry};
 
 impl Dossier {
-    /// Adds to `claims` the lapsed grants to `who` that their next edit reaches.
-    pub(super) fn claim_lapsed(&mut self, who: Key, footing: &mut Footing) {
-        let Self { graph, roster, signed_past, .. } = self;
+    /// The lapsed grants to `who` that neither `last_edit` nor an edit before it names.
+    pub(super) fn unclaimed_lapsed(&self, who: Key, last_edit: Option<Op>) -> Vec<Op> {
+        let Self { graph, roster, .. } = self;
         let seats = graph.ledger().seats_of(who).iter();
         let lapsed = seats.filter(|seat| seat.role >= Role::Editor && !roster.passed(seat.grant));
-        let mut grants = Vec::from_iter(lapsed.map(|seat| graph.op_of(seat.grant)));
-        grants.retain(|&grant| !graph.has_claimed(footing.last_edit, grant));
-        if grants.is_empty() {
+        let grants = lapsed.map(|seat| graph.op_of(seat.grant));
+        grants.filter(|&grant| !graph.has_claimed(last_edit, grant)).collect()
+    }
+
+    /// Moves from `lapsed` to `claims` the grants that an edit with these links reaches.
+    pub(super) fn claim_lapsed(
+        &mut self,
+        links: &[Op],
+        lapsed: &mut Vec<Op>,
+        claims: &mut Vec<Op>,
+    ) {
+        if lapsed.is_empty() {
             return;
         }
+        let Self { graph, signed_past, .. } = self;
         // A removed admin can make such a grant at will. It must not cost a walk each keystroke.
-        let links = Vec::from_iter(footing.heads.iter().copied().chain(footing.last_edit));
         graph.add_history(signed_past, links.iter().copied());
-        grants.retain(|&grant| signed_past.contains(graph, grant));
+        let likely = lapsed.iter().copied().filter(|&grant| signed_past.contains(graph, grant));
 
-        let room = limits::CLAIMS.saturating_sub(footing.claims.len());
-        footing.claims.extend(graph.reached_among(&links, grants).into_iter().take(room));
-        footing.claims.sort_unstable_by_key(|&grant| graph.id(grant));
-        footing.claims.dedup();
+        let room = limits::CLAIMS.saturating_sub(claims.len());
+        claims.extend(graph.reached_among(links, likely.collect()).into_iter().take(room));
+        claims.sort_unstable_by_key(|&grant| graph.id(grant));
+        claims.dedup();
+        lapsed.retain(|grant| !claims.contains(grant));
     }
 }
 

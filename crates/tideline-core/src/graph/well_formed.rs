@@ -110,7 +110,7 @@ impl Graph {
     }
 
     /// The operations that an edit refers to.
-    pub(super) fn references(&self, edit: &Edit) -> Vec<Op> {
+    pub(crate) fn references(&self, edit: &Edit) -> Vec<Op> {
         let mut collect = Collect { graph: self, links: Vec::new() };
         edit.encode(&mut collect, &mut Vec::new());
         collect.links
