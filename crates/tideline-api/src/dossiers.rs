@@ -12,10 +12,7 @@ use tideline_core::{Charter, Key, Setting};
 use tideline_store::Durability;
 use utoipa::ToSchema;
 
-use crate::{
-    Answer, Problem, Role, Service, lookup,
-    service::{Desk, random_bytes},
-};
+use crate::{Answer, Problem, Role, Service, lookup, service::random_bytes};
 
 const NAME_RECORD: &str = "name";
 
@@ -112,15 +109,11 @@ pub(crate) async fn create(
     Json(request): Json<NewDossier>,
 ) -> Answer<Created> {
     lookup::new_name(&request.name)?;
-    let (me, own_name) = (service.peer.key(), service.own_name()?);
-    let dossier = service.peer.create(request.charter(me)?).await?.to_string();
-    let give_names = move |desk: &mut Desk| {
-        let own_name = own_name.map(|name| Setting::PersonName(me, name));
-        let settings = [Setting::Title(request.name)].into_iter().chain(own_name);
-        let edits = Vec::from_iter(settings.map(|setting| desk.dossier().now().set(setting)));
-        desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)))
-    };
-    service.with(&dossier, give_names).await?;
+    let me = service.peer.key();
+    let charter = request.charter(me)?;
+    let mut names = vec![Setting::Title(request.name)];
+    names.extend(service.own_name()?.map(|name| Setting::PersonName(me, name)));
+    let dossier = service.peer.create(charter, names).await?.to_string();
     Ok(Json(Created { dossier }))
 }
 

@@ -43,6 +43,6 @@ impl Disk for LogDisk {
     }
 }
 
-fn borrowed(block: &Block) -> tideline_store::Block<'_> {
+pub(crate) fn borrowed(block: &Block) -> tideline_store::Block<'_> {
     tideline_store::Block { pack: &block.pack, ids: &block.ids }
 }

@@ -15,7 +15,7 @@
 //!     peer.go_online(Network::on("127.0.0.1:0".parse()?)).await?;
 //! }
 //!
-//! let id = ann.create(Charter::sole(ann.key(), rand::random())).await?;
+//! let id = ann.create(Charter::sole(ann.key(), rand::random()), Vec::new()).await?;
 //! let invitation = Deed::Grant(dee.key(), Role::Editor);
 //! ann.with(id, move |open| {
 //!     open.sign(|author| {
@@ -50,7 +50,7 @@
 //! # use tideline_node::{Event, Home, Peer};
 //! # let home = tempfile::tempdir()?;
 //! # let ann = Peer::open(Home::open(home.path())?.lock(Default::default())?)?;
-//! # let id = ann.create(Charter::sole(ann.key(), rand::random())).await?;
+//! # let id = ann.create(Charter::sole(ann.key(), rand::random()), Vec::new()).await?;
 //! let mut events = ann.with(id, |open| open.watch()).await?;
 //! ann.with(id, |open| {
 //!     open.sign(|author| {

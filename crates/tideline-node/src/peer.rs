@@ -6,7 +6,7 @@ use std::{
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
-use tideline_core::{Charter, Dossier, Key, Op, OpId, Refusal, Signer};
+use tideline_core::{Charter, Dossier, Key, Op, OpId, Refusal, Setting, Signer};
 use tideline_net::Endpoint;
 use tideline_store::{Durability, LockedHome};
 use tideline_sync::Millis;
@@ -15,7 +15,7 @@ use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use crate::{
     Error, OpenDossier, Summary,
     addresses::AddressBook,
-    limits,
+    disk, limits,
     network::Contact,
     stream::Stream,
     worker::{Job, Urgency, Worker},
@@ -158,17 +158,21 @@ impl Peer {
         Ok(summaries)
     }
 
-    /// Makes a dossier. The charter's first admin must be this peer.
-    pub async fn create(&self, charter: Charter) -> Result<OpId, Error> {
-        let dossier = Dossier::create(charter, self.signer(), unix_seconds())?;
-        let block = dossier.graph().block(Op(0)..Op(1)).ok_or(Refusal::Unproven)?;
+    /// Makes a dossier with these settings, all in one write. The charter's first admin must be this
+    /// peer.
+    pub async fn create(&self, charter: Charter, settings: Vec<Setting>) -> Result<OpId, Error> {
+        let mut dossier = Dossier::create(charter, self.signer(), unix_seconds())?;
+        let edits = Vec::from_iter(settings.into_iter().map(|it| dossier.now().set(it)));
+        let mut author = dossier.author(self.signer(), unix_seconds());
+        for edit in &edits {
+            author.edit(edit)?;
+        }
+        author.seal()?.commit();
+        let block = dossier.graph().block(Op(0)..dossier.graph().end()).ok_or(Refusal::Unproven)?;
+        let log = self.home().log(&dossier.id().0)?;
+        let begin = move || log.begin(disk::borrowed(&block));
+        tokio::task::spawn_blocking(begin).await.map_err(|_| Error::ShuttingDown)??;
         self.expect(dossier.id());
-        let found = move |open: &mut OpenDossier| {
-            open.import(&block.pack)?;
-            open.complete();
-            Ok::<_, Error>(())
-        };
-        self.with(dossier.id(), found).await??;
         Ok(dossier.id())
     }
 
@@ -197,7 +201,7 @@ impl Peer {
     /// # use tideline_node::{Home, Peer};
     /// # let home = tempfile::tempdir()?;
     /// # let peer = Peer::open(Home::open(home.path())?.lock(Default::default())?)?;
-    /// # let id = peer.create(Charter::sole(peer.key(), rand::random())).await?;
+    /// # let id = peer.create(Charter::sole(peer.key(), rand::random()), Vec::new()).await?;
     /// let (notes, made) = tokio::join!(
     ///     peer.until(id, |open| open.dossier().now().document("notes")),
     ///     peer.with(id, |open| open.sign(|author| author.new_document("notes"))),

@@ -67,7 +67,7 @@ async fn newsroom(count: usize, roaming: bool) -> (TempDir, OpId, Vec<Laptop>) {
         laptops.push(Laptop::start(homes.path().join(index.to_string()), roaming).await);
     }
     let founder = &laptops[0].peer;
-    let id = founder.create(Charter::sole(founder.key(), [1; 32])).await.unwrap();
+    let id = founder.create(Charter::sole(founder.key(), [1; 32]), Vec::new()).await.unwrap();
     let editors = Vec::from_iter(laptops[1..].iter().map(|laptop| laptop.peer.key()));
     let begin = move |open: &mut OpenDossier| {
         open.sign(|author| {

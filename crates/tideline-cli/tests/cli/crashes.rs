@@ -1,6 +1,10 @@
 //! No acknowledged edit is lost, whenever a process dies and however many run at once.
 
-use std::{process::Stdio, thread, time::Duration};
+use std::{
+    process::Stdio,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
@@ -146,5 +150,24 @@ fn a_peer_killed_just_after_it_was_called_can_call_back_at_once() -> Result<()> 
     drop(higher.take_process());
     higher.up()?;
     assert_eq!(higher.sync("harbour", lower)?, lower.field("status harbour", "digest")?);
+    Ok(())
+}
+
+#[test]
+fn a_dossier_is_made_whole_or_not_at_all() -> Result<()> {
+    const KILLS: u32 = 100;
+    let sandbox = Sandbox::new()?;
+    let (ann, began) = (Laptop::new(&sandbox, "Ann")?, Instant::now());
+    ann.run("new d")?;
+    let span = began.elapsed();
+    for nth in 0..KILLS {
+        let mut making = ann.command("new d")?.stdout(Stdio::null()).spawn()?;
+        thread::sleep(span * nth / KILLS);
+        making.kill()?;
+        making.wait()?;
+    }
+    for dossier in ann.json("list")?.as_array().expect("a list") {
+        assert!(dossier["name"] == "d" && dossier["complete"] == true, "{dossier}");
+    }
     Ok(())
 }

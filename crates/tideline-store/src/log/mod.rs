@@ -15,6 +15,7 @@ use self::piece::Header;
 use self::salvage::Salvage;
 use crate::DossierId;
 use crate::error::{At, Damage, Error};
+use crate::files::{Draft, Durability};
 use crate::home::Lock;
 
 /// The most that a block's `pack` and `ids` may hold together.
@@ -97,6 +98,19 @@ impl Log {
     /// Adds `blocks` at the end, all or none, and returns their positions.
     pub fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
         self.write(|database| database.append(blocks))
+    }
+
+    /// Makes the file of a new log with `block` already in it, so that no crash leaves it empty.
+    /// A log that has a file has begun already, and is left alone.
+    pub fn begin(self, block: Block) -> Result<(), Error> {
+        if self.path.try_exists().at(&self.path)? {
+            return Ok(());
+        }
+        let draft = Draft::beside(&self.path)?;
+        let database = Database::create(draft.path(), self.dossier)?;
+        database.append(&[block])?;
+        database.finish_draft()?;
+        draft.publish(&self.path, Durability::Durable).at(&self.path)
     }
 
     /// Puts `block` in the place of all the blocks in `range`, and returns its position.
