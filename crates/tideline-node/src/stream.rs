@@ -363,3 +363,51 @@ impl OpenDossier {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::Charter;
+    use tideline_store::Home;
+
+    use super::*;
+    use crate::Network;
+
+    async fn wait_until(is_so: impl Fn() -> bool) {
+        while !is_so() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stream_that_comes_while_a_dossier_is_closing_does_not_open_it_again() {
+        let homes = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let lock = |home| Home::open(home).unwrap().lock(Duration::ZERO).unwrap();
+        let [ann, dee] = homes.each_ref().map(|home| Peer::open(lock(home)).unwrap());
+        for peer in [&ann, &dee] {
+            peer.set_roaming(false);
+            peer.go_online(Network::on("127.0.0.1:0".parse().unwrap())).await.unwrap();
+        }
+        let mut charter = Charter::sole(ann.key(), [0; 32]);
+        charter.admins.push(dee.key());
+        let id = ann.create(charter, Vec::new()).await.unwrap();
+        dee.join(&ann.ticket(id), |_| {}).await.unwrap();
+
+        // A job that waits keeps the dossier closing for as long as it takes a new stream to come.
+        let (worker, (release, released)) = (ann.worker(id, ()).unwrap(), oneshot::channel::<()>());
+        worker.post(|_| _ = released.blocking_recv());
+        worker.stop();
+        let (link, began) = (dee.connect(ann.key()).await.unwrap(), Instant::now());
+        tokio::spawn(open(dee.clone(), link, id, Opening::Chosen));
+        let newest = || Some(ann.state().dossiers[&id].streams.get(&dee.key())?.since);
+        wait_until(|| newest() > Some(began)).await;
+        drop(release);
+        worker.stopped().await;
+
+        let anns_key = ann.key();
+        let is_answered = move |open: &mut OpenDossier| {
+            open.replica.progress(anns_key)?.is_caught_up.then_some(())
+        };
+        dee.until(id, is_answered).await.unwrap();
+        assert_eq!(ann.open_dossiers(), []);
+    }
+}
