@@ -70,12 +70,11 @@ impl Case {
     fn gap(&self, view: &Cut, step: &Type) -> Result<(Option<Char>, Option<Char>)> {
         if let Some(outer) = &step.inside {
             let first = self.marks[outer].start;
-            let is_seen = view.contains(self.world.graph(), self.world.graph().origin(first).0);
-            ensure!(is_seen, "{} has not seen `{outer}`", step.by);
-            let seen = self.world.seen(view);
-            let mut from_first =
-                seen.all_chars(self.world.root()).flatten().skip_while(|&it| it != first);
-            return Ok((from_first.next(), from_first.next()));
+            let graph = self.world.graph();
+            let is_seen = |&char: &Char| view.contains(graph, graph.origin(char).0);
+            ensure!(is_seen(&first), "{} has not seen `{outer}`", step.by);
+            let mut following = self.world.dossier().now().all_chars(first).flatten();
+            return Ok((Some(first), following.find(is_seen)));
         }
         let shown = self.world.shown(view);
         let around = |position: usize| {
