@@ -30,7 +30,12 @@ impl Run<'_> {
             let siege = self.besiege(step, name, plan)?;
             sieges.unwrap_or(&mut self.era.attacks).push(siege);
         }
-        in_parallel(brief, |siege| siege.finish(PATIENCE)).map(drop)
+        if brief.is_empty() {
+            return Ok(());
+        }
+        in_parallel(brief, |siege| siege.finish(PATIENCE))?;
+        // A revocation that stands changes who must catch up, which the next clock has to know.
+        self.pull(&step.dossier, &step.targets)
     }
 
     pub fn end_attacks(&mut self) -> Result<()> {
