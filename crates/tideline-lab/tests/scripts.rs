@@ -123,6 +123,11 @@ fn every_step_works_on_peers_that_are_real_or_crashed() -> Result<()> {
 }
 
 #[test]
+fn odd_but_valid_steps_mean_what_they_say() -> Result<()> {
+    passes("corners")
+}
+
+#[test]
 fn the_full_size_scripts_are_well_formed() -> Result<()> {
     for entry in fs::read_dir(Path::new(SCRIPTS).join("full"))? {
         Script::read(&entry?.path())?;

@@ -77,10 +77,21 @@ impl Line {
 
     fn parse(number: usize, text: &str) -> Result<Self> {
         let mut fields: Map<String, Value> = serde_json::from_str(text)?;
+        fields.retain(|_, value| !value.is_null());
+        fields.values_mut().for_each(make_whole);
         let verb = fields.get("do").and_then(Value::as_str).unwrap_or_default().to_owned();
         let skew = fields.remove("clock_skew_s").unwrap_or_default();
         let skew = Option::<f64>::deserialize(skew).context("`clock_skew_s`")?;
         let step = Step::deserialize(Value::Object(fields))?;
         Ok(Self { number, verb, clock_skew_s: skew.unwrap_or_default() as i64, step })
+    }
+}
+
+/// JSON has one kind of number, so `1e6` and `20.0` are as good as any count.
+fn make_whole(value: &mut Value) {
+    if let Some(number) = value.as_f64().filter(|_| value.is_f64())
+        && number == (number as u64) as f64
+    {
+        *value = (number as u64).into();
     }
 }

@@ -29,12 +29,20 @@ impl Run<'_> {
         Create { dossier, by, admins, trustees, quorum }: &Create,
     ) -> Result<()> {
         let founder = self.stage.key(by);
-        let others = self.stage.keys(admins.as_deref().unwrap_or_default());
-        let admins = [founder].into_iter().chain(others.into_iter().filter(|&it| it != founder));
-        let trustees = trustees.as_ref().map_or(vec![founder], |names| self.stage.keys(names));
+        let [others, mut trustees] =
+            [admins, trustees].map(|names| self.stage.keys(names.as_deref().unwrap_or_default()));
+        if trustees.is_empty() {
+            trustees.push(founder);
+        }
+        let mut admins = vec![founder];
+        for &admin in others.iter().chain(&trustees) {
+            if !admins.contains(&admin) {
+                admins.push(admin);
+            }
+        }
         let quorum = quorum.unwrap_or(trustees.len() / 2 + 1).try_into()?;
         let sole = Charter::sole(founder, world::secret(self.stage.seed, &format!("/{dossier}")));
-        let charter = Charter { admins: admins.collect(), trustees, quorum, ..sole };
+        let charter = Charter { admins, trustees, quorum, ..sole };
         let mut world = World::create(charter, self.stage.people[by].secret)?;
         world.edit(founder, None, &world.dossier().now().set(Setting::Title(dossier.clone())))?;
         self.stage.cases.insert(dossier.clone(), Rc::new(Case::new(world)));
