@@ -34,7 +34,7 @@ SQLite overwrite a live page. The format's version is written twice, so that a f
 
 ## Measurements
 
-`cargo run --release -p tideline-store --example measure`, on ext4 in a shared virtual machine whose fsync takes
+`cargo run --release -p tideline-store --example measure-log`, on ext4 in a shared virtual machine whose fsync takes
 only 0.13 ms. A laptop's is slower, so trust the ratios. The floor is a plain write and fsync of the same bytes.
 Ranges are over five runs; loads come from the page cache.
 

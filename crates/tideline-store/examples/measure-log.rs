@@ -1,5 +1,5 @@
 //! Measures a log the size of a 2-million-operation dossier, on the disk that holds `TMPDIR`:
-//! `cargo run --release -p tideline-store --example measure`.
+//! `cargo run --release -p tideline-store --example measure-log`.
 
 use std::error::Error;
 use std::fs::{self, File};
