@@ -1,8 +1,6 @@
 //! Compiles the shim, which the library embeds so that nobody has to find it at run time.
 
-use std::error::Error;
-use std::path::Path;
-use std::{env, fs};
+use std::{env, error::Error, fs, path::Path};
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=shim/shim.c");

@@ -3,9 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::graph::{CREATE, Graph, Index, Seat};
-use tideline_model::rule::highest_roles;
-use tideline_model::scenario::{Act, Outcome, Role};
+use tideline_model::{
+    graph::{CREATE, Graph, Index, Seat},
+    rule::highest_roles,
+    scenario::{Act, Outcome, Role},
+};
 
 /// The outcome has no `removed`, as this rule has no notion of a final removal.
 pub(crate) fn judge(graph: &Graph) -> Outcome {

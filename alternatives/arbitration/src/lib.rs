@@ -5,9 +5,11 @@ mod both_fall;
 mod seniority;
 pub mod tally;
 
-use tideline_model::graph::{Graph, Malformed};
-use tideline_model::rule;
-use tideline_model::scenario::{History, Outcome};
+use tideline_model::{
+    graph::{Graph, Malformed},
+    rule,
+    scenario::{History, Outcome},
+};
 
 /// A way to arbitrate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,9 +1,10 @@
 //! Prints the tables in `journal/arbitration.md`.
 
-use arbitration::Rule;
-use arbitration::tally::{Plan, Tally, tally};
-use tideline_model::attack::Target;
-use tideline_model::graph::Malformed;
+use arbitration::{
+    Rule,
+    tally::{Plan, Tally, tally},
+};
+use tideline_model::{attack::Target, graph::Malformed};
 
 const ATTACKS_PER_ROW: u64 = 10_000;
 

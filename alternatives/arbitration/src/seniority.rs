@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use tideline_model::graph::{Graph, Malformed};
-use tideline_model::rule;
-use tideline_model::scenario::{Act, History, Outcome};
+use tideline_model::{
+    graph::{Graph, Malformed},
+    rule,
+    scenario::{Act, History, Outcome},
+};
 
 pub(crate) fn judge(history: &History) -> Result<Outcome, Malformed> {
     // An endorsement keeps its place in the graph, as an edit whose verdict nobody asks for.

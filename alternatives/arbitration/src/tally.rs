@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
-use tideline_model::attack::{PUPPETS, Target, attack, ousting, revenge};
-use tideline_model::graph::Malformed;
-use tideline_model::scenario::Act;
+use tideline_model::{
+    attack::{PUPPETS, Target, attack, ousting, revenge},
+    graph::Malformed,
+    scenario::Act,
+};
 
 use crate::Rule;
 

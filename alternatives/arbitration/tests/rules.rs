@@ -1,10 +1,14 @@
 //! The two rules behave as described, and lose for the reasons given in the journal.
 
-use arbitration::Rule;
-use arbitration::tally::{Plan, tally};
-use tideline_model::attack::Target;
-use tideline_model::random;
-use tideline_model::scenario::{Act, Charter, History, Operation};
+use arbitration::{
+    Rule,
+    tally::{Plan, tally},
+};
+use tideline_model::{
+    attack::Target,
+    random,
+    scenario::{Act, Charter, History, Operation},
+};
 
 /// Ann, Bob, Cy and Dee found a dossier, and then some remove others, all concurrently.
 fn survivors(rule: Rule, removals: &[(&str, &str)]) -> Vec<String> {

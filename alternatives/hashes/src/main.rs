@@ -89,7 +89,9 @@ fn lay_out(case: &mut Case, ids: Ids, folder: &Path) -> Result<trial::Arguments>
     let apart = blocks.iter().filter(|_| ids == Ids::OnDisk).map(|block| block.ids.as_slice());
     let apart = Vec::from_iter(apart).concat();
     if matches!(ids, Ids::Recomputed | Ids::OnDisk) {
-        blocks.iter_mut().for_each(|block| block.ids.clear());
+        for block in &mut blocks {
+            block.ids.clear();
+        }
     }
     write_log(&history, id, &blocks)?;
     std::fs::write(history.join(IDS_FILE), apart)?;

@@ -1,10 +1,11 @@
 //! Carries operations from one replica to another, kindly or in the worst of orders.
 
 use anyhow::{Result, ensure};
-use rand::Rng;
-use rand::seq::SliceRandom;
-use tideline_core::graph::{Cut, Graph};
-use tideline_core::{Batch, Dossier, Fate, Op, Pack, Pen, Refusal, Update, VerifiedPack};
+use rand::{Rng, seq::SliceRandom};
+use tideline_core::{
+    Batch, Dossier, Fate, Op, Pack, Pen, Refusal, Update, VerifiedPack,
+    graph::{Cut, Graph},
+};
 
 /// A pen tries all that it holds whenever anything arrives, so long histories get fewer packs.
 const MOST_PACKS: usize = 256;

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_core::graph::Graph;
-use tideline_core::{Charter, Deed, Dossier, Draft, Edit, Key, LinkSet, Links, Op, Role, Signer};
+use tideline_core::{
+    Charter, Deed, Dossier, Draft, Edit, Key, LinkSet, Links, Op, Role, Signer, graph::Graph,
+};
 use tideline_model::scenario::{self, Act, History, Label, Name, Operation};
 
 use crate::signer_named;

@@ -3,14 +3,18 @@
 //! A broken invariant is an error. A panic, of course, is a failure too.
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::codec::Reader;
-use tideline_core::graph::{Cut, Graph, Name};
-use tideline_core::{Dossier, Key, Op, OpId, Pack, Permission, Proof, Signer};
+use tideline_core::{
+    Dossier, Key, Op, OpId, Pack, Permission, Proof, Signer,
+    codec::Reader,
+    graph::{Cut, Graph, Name},
+};
 
-use crate::delivery::{copy, packs};
-use crate::office::{Office, PEOPLE};
-use crate::oracle::check_text;
-use crate::signer_named;
+use crate::{
+    delivery::{copy, packs},
+    office::{Office, PEOPLE},
+    oracle::check_text,
+    signer_named,
+};
 
 /// A replica under attack, and an honest pack that it has yet to receive.
 pub struct Target {

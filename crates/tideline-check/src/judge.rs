@@ -9,8 +9,10 @@ use serde::Serialize;
 use tideline_core::{Dossier, Key, Op, View, rule};
 use tideline_model::scenario::{History, Label, Name, Outcome, Removal, Role};
 
-use crate::delivery::{copy, deliver, jumble, random_packs};
-use crate::enact::Enactment;
+use crate::{
+    delivery::{copy, deliver, jumble, random_packs},
+    enact::Enactment,
+};
 
 /// The engine's answer.
 #[derive(Clone, Debug, Serialize)]

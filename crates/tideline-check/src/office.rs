@@ -4,17 +4,17 @@
 //! pairs; and restore backups, which forks them. Each step checks its own result as it goes.
 
 use anyhow::{Context, Result, ensure};
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::graph::Cut;
 use tideline_core::{
-    Author, Block, Charter, Dossier, Edit, Op, Pack, Refusal, Role, Setting, Signer,
+    Author, Block, Charter, Dossier, Edit, Op, Pack, Refusal, Role, Setting, Signer, graph::Cut,
 };
 
-use crate::delivery::{copy, packs};
-use crate::oracle::Screen;
-use crate::signer_named;
+use crate::{
+    delivery::{copy, packs},
+    oracle::Screen,
+    signer_named,
+};
 
 /// The people. The first three found the dossier, and are its trustees.
 pub const PEOPLE: [&str; 5] = ["ann", "bob", "cy", "dee", "eve"];

@@ -6,10 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::graph::{Effect, Graph};
-use tideline_core::{Action, Char, Edit, Key, Op, OpId, Side, TextChange, View};
-use tideline_model::scenario::{Act, Charter, History, Label, Operation};
-use tideline_model::text::{Anchor, CharacterId, Text};
+use tideline_core::{
+    Action, Char, Edit, Key, Op, OpId, Side, TextChange, View,
+    graph::{Effect, Graph},
+};
+use tideline_model::{
+    scenario::{Act, Charter, History, Label, Operation},
+    text::{Anchor, CharacterId, Text},
+};
 
 use crate::judge::{outcome, role};
 

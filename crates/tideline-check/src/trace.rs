@@ -1,17 +1,15 @@
 //! Replays a recorded editing session as signed operations.
 
-use std::collections::BTreeMap;
-use std::io::Read;
-use std::path::Path;
+use std::{collections::BTreeMap, io::Read, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
-use tideline_core::graph::Cut;
-use tideline_core::{Char, Charter, Deed, Dossier, Op, Role, Signer};
+use serde::{Deserialize, de::IgnoredAny};
+use tideline_core::{Char, Charter, Deed, Dossier, Op, Role, Signer, graph::Cut};
 
-use crate::delivery::{copy, packs};
-use crate::signer_named;
+use crate::{
+    delivery::{copy, packs},
+    signer_named,
+};
 
 const DOCUMENT: &str = "trace";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];

@@ -120,7 +120,9 @@ mod tests {
     #[test]
     fn groups_can_be_cut_back_and_regrown() {
         let mut groups = Groups::default();
-        [0, 5, 64, 300].into_iter().for_each(|index| groups.start(index));
+        for index in [0, 5, 64, 300] {
+            groups.start(index);
+        }
         assert_eq!([4, 5, 63, 64, 299, 9000].map(|index| groups.of(index)), [0, 1, 1, 2, 2, 3]);
         assert_eq!(groups.truncate(64), 2);
         groups.start(70);

@@ -36,7 +36,9 @@ pub trait Put {
     /// Appends items after their count.
     fn put_list<T>(&mut self, items: &[T], mut each: impl FnMut(&T, &mut Self)) {
         self.put_count(items.len());
-        items.iter().for_each(|item| each(item, self));
+        for item in items {
+            each(item, self);
+        }
     }
 
     /// Appends a flag, then the item if there is one.

@@ -1,11 +1,15 @@
 //! The switches of one peer's disk.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{fs, io};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
-use crate::journal::Journal;
-use crate::tampering::{copy_home, remove_if_present};
+use crate::{
+    journal::Journal,
+    tampering::{copy_home, remove_if_present},
+};
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 

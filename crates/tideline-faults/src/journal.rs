@@ -5,10 +5,12 @@
 //! - `names/INODE/NAME`: what NAME was at the last sync of that directory: a hard link to the old
 //!   file, or a symbolic link if there was none.
 
-use std::fs::{self, OpenOptions};
-use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::{
+    fs::{self, OpenOptions},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
 
 use crate::tampering::remove_if_present;
 

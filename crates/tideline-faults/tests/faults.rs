@@ -2,12 +2,15 @@
 #![cfg(target_os = "linux")]
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, thread};
+use std::{
+    env,
+    fs::{self, File, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -159,7 +162,9 @@ fn a_power_cut_that_could_undo_nothing_is_an_error() {
 fn exactly_the_reported_bytes_are_flipped() {
     let home = tempfile::tempdir().unwrap();
     let paths = ["a", "b"].map(|name| home.path().join(name));
-    paths.iter().for_each(|path| fs::write(path, [0; 100]).unwrap());
+    for path in &paths {
+        fs::write(path, [0; 100]).unwrap();
+    }
     let mut reported = flip_bytes(home.path(), 30, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
     reported.sort();
     let changed = paths.iter().flat_map(|path| {

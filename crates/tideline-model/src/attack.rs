@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 
-use crate::draft::{Draft, View};
-use crate::random;
-use crate::scenario::{Act, History, Label, Name, Operation, Role};
+use crate::{
+    draft::{Draft, View},
+    random,
+    scenario::{Act, History, Label, Name, Operation, Role},
+};
 
 /// Keys that an attacker makes and controls. They appear in no other history.
 pub const PUPPETS: [&str; 2] = ["puppet", "puppet's puppet"];

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::scenario::{Act, Charter, History, Label, Operation};

@@ -3,11 +3,12 @@
 //! They hold forks, backdating, re-grants, rings of revocations, votes, endorsements by people who
 //! have no vote, and revocations that keep less than their authors had seen.
 
-use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::{Rng, seq::SliceRandom};
 
-use crate::draft::{Draft, View};
-use crate::scenario::{Act, History, Name, Role};
+use crate::{
+    draft::{Draft, View},
+    scenario::{Act, History, Name, Role},
+};
 
 const PEOPLE: [&str; 7] = ["ann", "bob", "cy", "dee", "eve", "flo", "gus"];
 

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::graph::{CREATE, Graph, Index, Seat};
-use crate::scenario::{Act, Name, Outcome, Removal, Role};
+use crate::{
+    graph::{CREATE, Graph, Index, Seat},
+    scenario::{Act, Name, Outcome, Removal, Role},
+};
 
 /// What passed an operation in the first sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

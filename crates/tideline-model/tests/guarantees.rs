@@ -4,11 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use tideline_model::attack::{attack, build_unaware, without};
-use tideline_model::graph::Graph;
-use tideline_model::random;
-use tideline_model::rule::decide;
-use tideline_model::scenario::{Act, History, Label, Outcome, Removal};
+use tideline_model::{
+    attack::{attack, build_unaware, without},
+    graph::Graph,
+    random,
+    rule::decide,
+    scenario::{Act, History, Label, Outcome, Removal},
+};
 
 fn histories() -> impl Iterator<Item = (u64, History)> {
     let count = std::env::var("HISTORIES").map_or(1500, |count| count.parse().expect("a number"));

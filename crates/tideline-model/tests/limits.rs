@@ -3,9 +3,11 @@
 //! `docs/RULE.md` tells these stories. They are here so that it cannot drift from the truth.
 
 use serde_json::{Value, json};
-use tideline_model::graph::Graph;
-use tideline_model::rule::decide;
-use tideline_model::scenario::{History, Outcome, Removal, Role};
+use tideline_model::{
+    graph::Graph,
+    rule::decide,
+    scenario::{History, Outcome, Removal, Role},
+};
 
 /// The outcome in a dossier whose three founders are its trustees, with a quorum of two.
 fn outcome(operations: &[Value]) -> Outcome {

@@ -1,8 +1,10 @@
 //! The model against the published vectors, and against histories that are not well formed.
 
-use tideline_model::graph::Graph;
-use tideline_model::rule::decide;
-use tideline_model::scenario::{History, Vector};
+use tideline_model::{
+    graph::Graph,
+    rule::decide,
+    scenario::{History, Vector},
+};
 
 #[test]
 fn every_vector_has_its_expected_outcome() {

@@ -94,7 +94,9 @@ impl Gossip {
         let is_curious = records.len() > limits::GOSSIP_RECORDS / 8;
         if !records.is_empty() {
             let mut state = self.peer.state();
-            records.into_iter().for_each(|record| state.book.accept(record));
+            for record in records {
+                state.book.accept(record);
+            }
             self.peer.reconsider_partners();
         }
         Ok((wants_more || is_curious).then(|| self.offer(None, is_curious)).flatten())

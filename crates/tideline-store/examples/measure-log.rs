@@ -1,12 +1,14 @@
 //! Measures a log the size of a 2-million-operation dossier, on the disk that holds `TMPDIR`:
 //! `cargo run --release -p tideline-store --example measure-log`.
 
-use std::error::Error;
-use std::fs::{self, File};
-use std::hint::black_box;
-use std::io::Write;
-use std::os::unix::fs::FileExt;
-use std::time::{Duration, Instant};
+use std::{
+    error::Error,
+    fs::{self, File},
+    hint::black_box,
+    io::Write,
+    os::unix::fs::FileExt,
+    time::{Duration, Instant},
+};
 
 use rand::RngCore;
 use tideline_store::{Block, DossierId, Home, LockedHome};

@@ -1,7 +1,9 @@
 //! What can go wrong on a disk, told apart by what the user can do about it.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 /// Why a call failed. What was stored before it is still stored.
 #[derive(Debug, thiserror::Error)]

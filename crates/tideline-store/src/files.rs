@@ -1,10 +1,12 @@
 //! Private files that appear whole or not at all.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+};
 
 use crate::error::{At, Error};
 
@@ -52,7 +54,7 @@ impl Draft {
 impl Drop for Draft {
     fn drop(&mut self) {
         // A published draft is gone already, and `sweep_drafts` collects any that this misses.
-        let _ = fs::remove_file(&self.path);
+        _ = fs::remove_file(&self.path);
     }
 }
 

@@ -1,17 +1,23 @@
 //! The directory that holds everything of one peer, and the lock that gives it one writer.
 
-use std::fs::{self, File, Permissions, TryLockError};
-use std::ops::Deref;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{
+    fs::{self, File, Permissions, TryLockError},
+    io,
+    ops::Deref,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use hex::FromHex;
 
-use crate::error::{At, Error};
-use crate::{DossierId, Log, Records, Seed, files, key};
+use crate::{
+    DossierId, Log, Records, Seed,
+    error::{At, Error},
+    files, key,
+};
 
 const DOSSIERS: &str = "dossiers";
 const RECORDS: &str = "records";

@@ -1,11 +1,15 @@
 //! The one thing that no peer can give back: this person's key, kept twice.
 
-use std::fs::{self, File};
-use std::path::Path;
+use std::{
+    fs::{self, File},
+    path::Path,
+};
 
-use crate::Seed;
-use crate::error::{At, Error};
-use crate::files::{self, Durability};
+use crate::{
+    Seed,
+    error::{At, Error},
+    files::{self, Durability},
+};
 
 const COPIES: [&str; 2] = ["key", "key.copy"];
 const LABEL: &str = "tideline key, format 1";

@@ -1,10 +1,11 @@
 //! Small named values, each a file of its own, so that reading one opens no database.
 
-use std::fs;
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
-use crate::error::{At, Error};
-use crate::files::{self, Durability};
+use crate::{
+    error::{At, Error},
+    files::{self, Durability},
+};
 
 /// The records of a home or of one dossier. Names are lower-case letters, digits, `-` and `_`.
 ///

@@ -3,8 +3,10 @@
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_check::enact::Enactment;
-use tideline_check::hostile::{Target, check_canonical, sections};
+use tideline_check::{
+    enact::Enactment,
+    hostile::{Target, check_canonical, sections},
+};
 use tideline_core::Op;
 use tideline_model::random;
 

@@ -5,8 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::Edit;
 
-use crate::seeds;
-use crate::writer::Writer;
+use crate::{seeds, writer::Writer};
 
 #[test]
 fn two_people_typing_at_one_spot_do_not_interleave() -> Result<()> {

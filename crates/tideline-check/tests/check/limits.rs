@@ -1,8 +1,10 @@
 //! Input that is oversized, malformed or hostile in shape gets a clear error or is simply borne.
 
 use anyhow::Result;
-use tideline_check::delivery::{copy, deliver, packs};
-use tideline_check::oracle;
+use tideline_check::{
+    delivery::{copy, deliver, packs},
+    oracle,
+};
 use tideline_core::{
     Anchor, Deed, Edit, Key, LinkSet, Links, Malformed, Op, Pack, Refusal, Role, limits,
 };

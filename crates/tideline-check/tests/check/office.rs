@@ -1,8 +1,10 @@
 //! Whole sessions, signed through the calls that the program makes.
 
 use anyhow::{Context, Result};
-use tideline_check::office::{Clock, Office};
-use tideline_check::oracle;
+use tideline_check::{
+    office::{Clock, Office},
+    oracle,
+};
 
 use crate::seeds;
 

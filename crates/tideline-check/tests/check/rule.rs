@@ -4,14 +4,18 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tideline_check::enact::Enactment;
-use tideline_check::judge::{Judgement, judge};
+use tideline_check::{
+    enact::Enactment,
+    judge::{Judgement, judge},
+};
 use tideline_core::{Op, Reason};
-use tideline_model::attack::{Target, attack, build_unaware, ousting};
-use tideline_model::graph::Graph;
-use tideline_model::random;
-use tideline_model::rule::decide;
-use tideline_model::scenario::{History, Removal, Vector};
+use tideline_model::{
+    attack::{Target, attack, build_unaware, ousting},
+    graph::Graph,
+    random,
+    rule::decide,
+    scenario::{History, Removal, Vector},
+};
 
 use crate::seeds;
 

@@ -3,17 +3,22 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_check::delivery::{copy, deliver, jumble, random_packs};
-use tideline_check::enact::Enactment;
-use tideline_check::office::prose;
-use tideline_check::oracle::{self, Screen};
-use tideline_core::graph::{Effect, Graph};
-use tideline_core::{Anchor, Char, Dossier, Edit, Op, Restore};
-use tideline_model::random;
-use tideline_model::scenario::{Act, History, Operation};
+use tideline_check::{
+    delivery::{copy, deliver, jumble, random_packs},
+    enact::Enactment,
+    office::prose,
+    oracle::{self, Screen},
+};
+use tideline_core::{
+    Anchor, Char, Dossier, Edit, Op, Restore,
+    graph::{Effect, Graph},
+};
+use tideline_model::{
+    random,
+    scenario::{Act, History, Operation},
+};
 
 use crate::seeds;
 

@@ -1,10 +1,11 @@
 //! People for the tests that tell a story.
 
 use anyhow::Result;
-use tideline_check::delivery::{deliver, packs};
-use tideline_check::signer_named;
-use tideline_core::graph::Cut;
-use tideline_core::{Act, Charter, Dossier, Edit, Role, Signer};
+use tideline_check::{
+    delivery::{deliver, packs},
+    signer_named,
+};
+use tideline_core::{Act, Charter, Dossier, Edit, Role, Signer, graph::Cut};
 
 /// A person with a replica.
 #[derive(Clone)]

@@ -114,7 +114,9 @@ impl Dossier {
     fn would_change(&self, pieces: &[Piece]) -> Bits {
         let mut visibility = self.text.visibility.clone();
         let mut changed = Bits::default();
-        pieces.iter().for_each(|piece| visibility.set(&piece.effect(), true));
+        for piece in pieces {
+            visibility.set(&piece.effect(), true);
+        }
         for word in visibility.take_touched() {
             *changed.word_mut(word) = visibility.word(word) ^ self.text.shown().word(word);
         }

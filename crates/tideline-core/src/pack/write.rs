@@ -90,7 +90,9 @@ impl Graph {
         let witnesses = needed.map(witness).collect::<Option<Vec<_>>>()?;
         let mut writer = Writer::new(self, have);
         let mut records = Vec::new();
-        pieces.iter().for_each(|piece| writer.piece(piece, &mut records));
+        for piece in pieces {
+            writer.piece(piece, &mut records);
+        }
 
         let mut out = vec![VERSION];
         out.put_number(pieces.iter().map(Piece::count).sum());

@@ -139,15 +139,26 @@ impl Text {
             let new = self.visibility.word(word);
             self.order.fetch(stretches(old ^ new, word * 64).flatten());
             for (bits, show) in [(old & !new, false), (new & !old, true)] {
-                for mut chars in stretches(bits, word * 64) {
-                    while !chars.is_empty() {
-                        let changed = self.order.toggle(chars.clone(), show);
-                        chars.start = changed.end;
-                        if let Some(changes) = &mut changes {
-                            self.report(graph, changed, show, changes);
-                        }
-                    }
+                for chars in stretches(bits, word * 64) {
+                    self.toggle(graph, chars, show, changes.as_deref_mut());
                 }
+            }
+        }
+    }
+
+    /// Shows or hides characters whose handles are consecutive, though their places may not be.
+    fn toggle(
+        &mut self,
+        graph: &Graph,
+        mut chars: Range<Char>,
+        show: bool,
+        mut changes: Option<&mut Vec<TextChange>>,
+    ) {
+        while !chars.is_empty() {
+            let changed = self.order.toggle(chars.clone(), show);
+            chars.start = changed.end;
+            if let Some(changes) = &mut changes {
+                self.report(graph, changed, show, changes);
             }
         }
     }

@@ -39,7 +39,9 @@ impl Visibility {
                 masks(chars.clone()).for_each(|(word, mask)| self.delete_bits(word, mask, counts));
             }
             Effect::Edit(Edit::Delete { ranges }) => {
-                ranges.iter().for_each(|range| self.delete(range, counts))
+                for range in ranges {
+                    self.delete(range, counts);
+                }
             }
             Effect::NewDocument { .. } | Effect::Edit(_) | Effect::Permission { .. } => {}
         }

@@ -155,13 +155,17 @@ impl World {
     /// All that any of these people hold.
     pub fn union(&self, people: &[Key]) -> Cut {
         let mut union = Cut::default();
-        people.iter().for_each(|&who| union.merge(self.view(who)));
+        for &who in people {
+            union.merge(self.view(who));
+        }
         union
     }
 
     /// Adds to what each of these people holds.
     pub fn deliver(&mut self, held: &Cut, to: &[Key]) {
-        to.iter().for_each(|&who| self.views.entry(who).or_default().merge(held));
+        for &who in to {
+            self.views.entry(who).or_default().merge(held);
+        }
     }
 
     /// These people pool all that they hold.

@@ -19,9 +19,9 @@ impl Story {
             .into_iter()
             .filter(|other| !side.contains(other) && only.is_none_or(|only| only == *other))
         {
-            side.iter().for_each(|one| {
+            for one in &side {
                 self.fleet.disconnect(self.signers[one].key(), self.signers[other].key())
-            });
+            }
         }
         format!("{side:?} are cut off from {}", only.unwrap_or("the rest"))
     }

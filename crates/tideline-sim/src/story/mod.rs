@@ -117,7 +117,9 @@ impl Story {
         let backups = BTreeMap::from_iter(
             HONEST.map(|name| (name, if name == "fay" { Home::default() } else { home.clone() })),
         );
-        backups.iter().for_each(|(name, home)| fleet.start(signers[name].clone(), home.clone()));
+        for (name, home) in &backups {
+            fleet.start(signers[name].clone(), home.clone());
+        }
         Ok(Self {
             fleet,
             dice,

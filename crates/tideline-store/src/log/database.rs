@@ -1,16 +1,22 @@
 //! The SQLite file: its schema, its settings and its transactions.
 
-use std::fs;
-use std::ops::{Range, RangeInclusive};
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    ops::{Range, RangeInclusive},
+    path::{Path, PathBuf},
+};
 
-use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, Params, Row, Transaction};
+use rusqlite::{Connection, OpenFlags, Params, Row, Transaction, config::DbConfig};
 
-use super::piece::{Header, LAST_POSITION, PAGE_BYTES, Piece, Span, row_key};
-use super::{Block, Position, wal};
-use crate::DossierId;
-use crate::error::{At, Damage, Error};
+use super::{
+    Block, Position,
+    piece::{Header, LAST_POSITION, PAGE_BYTES, Piece, Span, row_key},
+    wal,
+};
+use crate::{
+    DossierId,
+    error::{At, Damage, Error},
+};
 
 const FORMAT_VERSION: i32 = 1;
 /// `application_id` is this plus the version, so that a flipped byte cannot pass for a new format.

@@ -6,17 +6,19 @@ mod salvage;
 mod stream;
 mod wal;
 
-use std::ops::{Range, RangeInclusive};
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::{
+    ops::{Range, RangeInclusive},
+    path::PathBuf,
+    sync::Arc,
+};
 
-use self::database::Database;
-use self::piece::Header;
-use self::salvage::Salvage;
-use crate::DossierId;
-use crate::error::{At, Damage, Error};
-use crate::files::{Draft, Durability};
-use crate::home::Lock;
+use self::{database::Database, piece::Header, salvage::Salvage};
+use crate::{
+    DossierId,
+    error::{At, Damage, Error},
+    files::{Draft, Durability},
+    home::Lock,
+};
 
 /// The most that a block's `pack` and `ids` may hold together.
 pub const MAX_BLOCK_BYTES: usize = 256 << 20;
@@ -180,7 +182,7 @@ impl Drop for Log {
     fn drop(&mut self) {
         if let Some(database) = &self.database {
             // If the disk is too full for this, the blocks are just as safe in the WAL.
-            let _ = database.checkpoint();
+            _ = database.checkpoint();
         }
     }
 }

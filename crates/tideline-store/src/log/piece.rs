@@ -124,7 +124,9 @@ impl Header {
             bytes.iter_mut().zip(self.checksum).for_each(|(byte, mask)| *byte ^= mask);
         };
         let (whole, rest) = body.as_chunks_mut::<32>();
-        whole.iter_mut().for_each(|chunk| apply(chunk));
+        for chunk in whole.iter_mut() {
+            apply(chunk);
+        }
         apply(rest);
     }
 }

@@ -1,15 +1,18 @@
 //! Finds the good blocks in a damaged file by their own marks, without asking SQLite.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
+use std::{collections::BTreeMap, fs, path::Path};
 
-use super::database::Database;
-use super::piece::{Header, MAGIC, Piece, Span};
-use super::{Block, Position, wal};
-use crate::DossierId;
-use crate::error::{At, Error};
-use crate::files::{self, Draft, Durability};
+use super::{
+    Block, Position,
+    database::Database,
+    piece::{Header, MAGIC, Piece, Span},
+    wal,
+};
+use crate::{
+    DossierId,
+    error::{At, Error},
+    files::{self, Draft, Durability},
+};
 
 /// The blocks that survive in a log's file and its WAL, in order.
 pub(super) struct Salvage {
@@ -100,7 +103,9 @@ fn find_pieces<'a>(
 
 fn assemble(dossier: &DossierId, header: Header, pieces: &PiecesByIndex) -> Option<Survivor> {
     let mut content = Vec::new();
-    pieces.values().for_each(|piece| piece.append_body_to(&mut content));
+    for piece in pieces.values() {
+        piece.append_body_to(&mut content);
+    }
     let position = header.span.position;
     header.matches(dossier, &content).then_some(Survivor { header, position, content })
 }

@@ -1,13 +1,20 @@
 //! Reads a log from end to end. A second thread reads and checks, a little ahead of the consumer.
 
-use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
-use std::{mem, panic, thread};
+use std::{
+    mem, panic,
+    sync::mpsc::{Receiver, SyncSender, channel, sync_channel},
+    thread,
+};
 
-use super::database::Database;
-use super::piece::{Header, Piece};
-use super::{Block, Position};
-use crate::DossierId;
-use crate::error::{Damage, Error};
+use super::{
+    Block, Position,
+    database::Database,
+    piece::{Header, Piece},
+};
+use crate::{
+    DossierId,
+    error::{Damage, Error},
+};
 
 /// Small blocks cross between the threads together, since waking a thread costs more than they do.
 const BATCH_BYTES: usize = 128 << 10;
@@ -33,8 +40,8 @@ pub(super) fn stream(
         for Batch { headers, mut contents } in batches {
             let mut rest = contents.as_slice();
             for header in &headers {
-                let content;
-                (content, rest) = rest.split_at(header.content_bytes());
+                let (content, after) = rest.split_at(header.content_bytes());
+                rest = after;
                 if let Some(block) = header.block(content) {
                     consume(header.span.position, block);
                 }
@@ -42,7 +49,7 @@ pub(super) fn stream(
             checked.extend(headers);
             contents.clear();
             // The reader may have finished.
-            let _ = recycle.send(contents);
+            _ = recycle.send(contents);
         }
         reader.join().unwrap_or_else(|payload| panic::resume_unwind(payload))
     })
@@ -53,19 +60,21 @@ struct Reader {
     full: SyncSender<Batch>,
     spare: Receiver<Vec<u8>>,
     batch: Batch,
-    /// The position and index at which the next piece must begin.
-    expected: (Position, u32),
+    /// The position with which the next piece's block must begin.
+    next_position: Position,
+    /// The index that the piece must have in that block.
+    next_index: u32,
 }
 
 impl Reader {
     fn new(dossier: DossierId, full: SyncSender<Batch>, spare: Receiver<Vec<u8>>) -> Self {
-        Self { dossier, full, spare, batch: Batch::default(), expected: (0, 0) }
+        Self { dossier, full, spare, batch: Batch::default(), next_position: 0, next_index: 0 }
     }
 
     fn read(mut self, database: &Database) -> Result<(), Error> {
         let mut current = None;
         database.visit_pieces(0..=Position::MAX, |piece| Ok(self.accept(&mut current, piece)?))?;
-        if self.expected != (database.next_position()?, 0) {
+        if self.next_position != database.next_position()? || self.next_index != 0 {
             return Err(Damage::new("the log does not end where it should").into());
         }
         self.hand_over();
@@ -75,20 +84,22 @@ impl Reader {
     /// Adds a piece to the `current` block, and checks that block if this completes it.
     fn accept(&mut self, current: &mut Option<Header>, piece: Piece) -> Result<(), Damage> {
         let header = *current.get_or_insert(piece.header);
-        if piece.header != header || (header.span.first, piece.index) != self.expected {
+        let is_next = header.span.first == self.next_position && piece.index == self.next_index;
+        if piece.header != header || !is_next {
             return Err(Damage::new("a row is missing or altered"));
         }
         let contents = &mut self.batch.contents;
         piece.append_body_to(contents);
-        self.expected.1 += 1;
-        if self.expected.1 < header.piece_count() {
+        self.next_index += 1;
+        if self.next_index < header.piece_count() {
             return Ok(());
         }
         if !header.matches(&self.dossier, &contents[contents.len() - header.content_bytes()..]) {
             return Err(Damage::new(format!("block {} fails its checksum", header.span.position)));
         }
         *current = None;
-        self.expected = (header.span.position + 1, 0);
+        self.next_position = header.span.position + 1;
+        self.next_index = 0;
         self.batch.headers.push(header);
         if contents.len() >= BATCH_BYTES {
             self.hand_over();
@@ -98,7 +109,7 @@ impl Reader {
 
     fn hand_over(&mut self) {
         // Only a consumer that has panicked is not listening, and that panic is reported.
-        let _ = self.full.send(mem::take(&mut self.batch));
+        _ = self.full.send(mem::take(&mut self.batch));
         self.batch.contents = self.spare.try_recv().unwrap_or_default();
     }
 }

@@ -4,13 +4,17 @@
 //! undo every later commit. We look past that frame before anything is written over it.
 //! The layout is SQLite's: <https://sqlite.org/fileformat2.html#walformat>.
 
-use std::fs::{self, File};
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::{
+    fs::{self, File},
+    io::Read,
+    path::{Path, PathBuf},
+};
 
 use super::piece::PAGE_BYTES;
-use crate::error::{At, Damage, Error};
-use crate::files;
+use crate::{
+    error::{At, Damage, Error},
+    files,
+};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;

@@ -1,8 +1,6 @@
 //! A real process writes as fast as it can, and is killed or loses power at random moments.
 
-use std::path::Path;
-use std::thread;
-use std::time::Duration;
+use std::{path::Path, thread, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,8 +1,6 @@
 //! Flipped bytes, in a log that was closed and in one that a crash left with its WAL.
 
-use std::fs;
-use std::ops::Range;
-use std::path::PathBuf;
+use std::{fs, ops::Range, path::PathBuf};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -50,7 +48,9 @@ impl Specimen {
     fn survives_flip(&self, file: usize, offset: usize, mask: u8) -> bool {
         let mut files = self.files.clone();
         files[file].1[offset] ^= mask;
-        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        for (path, bytes) in &files {
+            fs::write(path, bytes).unwrap();
+        }
         let context = format!("file {file}, offset {offset}, mask {mask}");
 
         let mut log = open_log(self.root.path());

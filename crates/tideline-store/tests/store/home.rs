@@ -1,10 +1,9 @@
 //! The key, the lock and the records.
 
-use std::collections::BTreeSet;
-use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
-use std::time::Duration;
-use std::{fs, thread};
+use std::{
+    collections::BTreeSet, fs, os::unix::fs::PermissionsExt, process::Command, thread,
+    time::Duration,
+};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -39,7 +38,9 @@ fn processes_that_race_on_first_use_get_one_key() {
     let root = tempdir().unwrap();
     let path = root.path().join("home");
     let mut twins: Vec<_> = (0..8).map(|_| Twin::start(&path, |command| command)).collect();
-    twins.iter_mut().for_each(|twin| assert_eq!(twin.next_report(), "ready"));
+    for twin in &mut twins {
+        assert_eq!(twin.next_report(), "ready");
+    }
     twins.iter_mut().for_each(Twin::signal);
     let seeds: BTreeSet<_> = twins.iter_mut().map(Twin::next_report).collect();
     assert_eq!(seeds, [format!("{:?}", Home::open(path).unwrap().seed().unwrap())].into());
@@ -68,7 +69,9 @@ fn a_key_is_pieced_together_from_two_damaged_copies() {
     for places in [apart, in_the_same_places] {
         for ((name, places), mask) in ["key", "key.copy"].into_iter().zip(places).zip([1, 2]) {
             let mut bytes = fs::read(root.path().join(name)).unwrap();
-            places.into_iter().for_each(|place| bytes[place] ^= mask);
+            for place in places {
+                bytes[place] ^= mask;
+            }
             fs::write(root.path().join(name), bytes).unwrap();
         }
         assert_eq!(home.seed().unwrap(), [3; 32]);

@@ -304,7 +304,9 @@ fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_
         let partners = ["ann", "bob", "cy"];
         let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
         office.type_keys("ann", 'a', 400_000)?;
-        partners.iter().for_each(|name| office.start(name, office.peer("ann").home()));
+        for name in &partners {
+            office.start(name, office.peer("ann").home());
+        }
         office.start("dee", Home::default());
         // The text is one letter, so a very slow link stands in for a long history.
         let link = Link { delay: 40, bytes_per_ms: 3 };

@@ -26,7 +26,9 @@ fn no_frames_in_any_order_crash_a_replica_leak_text_or_stall_an_honest_sync() ->
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let mut frames =
             Vec::from_iter((0..24).filter_map(|_| target.frames.choose(&mut dice).cloned()));
-        frames.iter_mut().for_each(|frame| mutate(frame, &mut dice));
+        for frame in &mut frames {
+            mutate(frame, &mut dice);
+        }
         let frames = Vec::from_iter(frames.iter().map(Vec::as_slice));
         target.send(dice.random(), &frames).with_context(|| format!("seed {seed}"))?;
     }

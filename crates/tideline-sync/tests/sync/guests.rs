@@ -60,7 +60,9 @@ fn puppets_are_heard_a_few_at_a_time_on_their_makers_budget_and_not_a_newcomers(
     let bob = &mut office.fleet.laptop(key("bob"))?.replica;
     let heard = Vec::from_iter(puppets.into_iter().filter(|&who| greet(bob, who, &outs).is_ok()));
     assert_eq!(heard.len(), 8);
-    heard.iter().for_each(|&who| bob.handle_bad_frame(who, 0));
+    for &who in &heard {
+        bob.handle_bad_frame(who, 0);
+    }
     greet(bob, key("cy"), &cys)?;
     assert!(bob.deaf_until(key("out"), 1000).is_some() && bob.deaf_until(key("cy"), 0).is_none());
     Ok(())

@@ -34,7 +34,9 @@ impl Office {
         let founder = Laptop::found(Charter::sole(key("ann"), [7; 32]), signer_named("ann"))?;
         let mut office = Self { fleet: Fleet::new(founder) };
         people.iter().try_for_each(|&(name, role)| office.grant("ann", name, role))?;
-        people.iter().for_each(|(name, _)| office.start(name, office.peer("ann").home()));
+        for (name, _) in people {
+            office.start(name, office.peer("ann").home());
+        }
         // Had they fetched their copies from her, she would know that they hold them.
         let ann = &mut office.fleet.laptop(key("ann"))?.replica;
         ann.recall_shared(ann.dossier().graph().end());

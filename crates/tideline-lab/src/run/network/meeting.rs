@@ -88,7 +88,9 @@ impl Run<'_> {
     fn invite_online(&mut self) {
         self.era.joining = Lease::default();
         let everyone = self.era.remotes(&self.era.online());
-        everyone.iter().for_each(|guest| self.invite(&self.era.joining, guest, &everyone));
+        for guest in &everyone {
+            self.invite(&self.era.joining, guest, &everyone);
+        }
     }
 
     /// Opens the network as it is now wired, after which these peers may come to hold anything.

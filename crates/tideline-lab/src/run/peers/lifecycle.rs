@@ -58,7 +58,9 @@ impl Run<'_> {
             }
             Ok((name.clone(), machine))
         })?;
-        machines.iter().for_each(|(_, machine)| self.era.typists.seat(&machine.remote));
+        for (_, machine) in &machines {
+            self.era.typists.seat(&machine.remote);
+        }
         self.era.machines.extend(machines);
         self.settle_in(&names)
     }

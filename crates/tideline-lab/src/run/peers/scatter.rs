@@ -81,7 +81,9 @@ fn draw(sources: usize, receivers: usize, seed: u64) -> Vec<Vec<usize>> {
             subsets[random.random_range(0..receivers)].push(source);
         }
     }
-    subsets.iter_mut().for_each(|subset| subset.shuffle(&mut random));
+    for subset in &mut subsets {
+        subset.shuffle(&mut random);
+    }
     subsets
 }
 
