@@ -21,6 +21,6 @@ sed -i \
     $engine/graph/mod.rs
 sed -i 's/self.ids()\[ops.start.0 as usize..ops.end.0 as usize\].iter()/(ops.start.0..ops.end.0).map(|op| self.id(Op(op)))/' \
     $engine/pack/write.rs
-sed -i '/graph.ids.reserve/d' $engine/graph/snapshot.rs
+sed -i 's/graph.ids.reserve(operations);/_ = operations;/' $engine/graph/snapshot.rs
 cargo build --release --target-dir target --package hashes
 cp target/release/hashes .

@@ -1,9 +1,9 @@
 //! Links to permission operations that have no effect, but are in a new operation's past anyway.
 //!
-//! A [`Footing`](super::Footing) names only what passed, so that nobody is obliged to fetch junk. But a counted edit
-//! may have seen a grant or revocation that has since lapsed, and whoever builds on that edit has it
-//! in their past. Should it come back, the rule must find it there, and the rule reads only `claims`
-//! and `basis`. So those must name it, which obliges nobody to fetch any more.
+//! A [`Footing`](super::Footing) names only what passed, so that nobody is obliged to fetch junk. But
+//! a counted edit may have seen a grant or revocation that has since lapsed, and whoever builds on
+//! that edit has it in their past. Should it come back, the rule must find it there, and the rule
+//! reads only `claims` and `basis`. So those must name it, which obliges nobody to fetch any more.
 
 use super::Dossier;
 use crate::{Key, Op, Role, graph::Graph, limits, rule::Entry};
