@@ -167,3 +167,22 @@ test("an admin is told of a removal that lapsed, and adopts it", async ({ office
   await agree(page, "Confirm the removal");
   expect((await office.ask(ann, "members")).removed[dee.key]).toBe("final");
 });
+
+test("a removal that would no longer do what was shown is not signed", async ({ office }) => {
+  const [ann, ben, dee] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
+  const page = await office.open(ben);
+  await manage(page, "Dee", "Remove…");
+  await expect(dialog(page)).toContainText("cannot undo it");
+  // Just as the button is pressed, news comes that Dee is now senior to Ben.
+  await page.route("**/revoke?*", async (route) => {
+    await office.ask(ann, "grant", { who: dee.key, role: "admin" });
+    await office.ask(ann, "grant", { who: ben.key, role: "editor" });
+    await office.ask(ann, "grant", { who: ben.key, role: "admin" });
+    await office.sync(ben, ann);
+    await route.continue();
+  });
+  await press(page, "Remove");
+  await expect(dialog(page).getByRole("alert")).toContainText("no longer do what you were shown");
+  await expect(dialog(page)).toContainText("can contest it");
+  expect((await office.ask(ben, "members")).removed).toEqual({});
+});

@@ -94,6 +94,7 @@ export interface Consequences {
   excluded: Work[];
   restored: Work[];
   revoked: { person: Person; last_edit_at_s: number | null }[];
+  outline: string;
 }
 
 export interface Passage {

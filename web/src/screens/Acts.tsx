@@ -1,7 +1,7 @@
 // Inviting, changing a role, removing, confirming and contesting: "A person's act" in docs/RULE.md.
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import { closeDialog, Done, openDialog } from "../parts/Dialog";
 import { Failure, Field, type Fields, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
@@ -26,20 +26,24 @@ interface ActProps extends Within {
   children?: ComponentChildren;
 }
 
-/** The preview follows the dossier, and nothing can be signed until it is of what was chosen. */
+/** Work that has not arrived is about to be excluded, so whoever is at hand is asked for theirs. */
+function refresh(dossier: string): Promise<unknown> {
+  return ask(`dossiers/${dossier}/refresh`, {});
+}
+
+/** The preview follows the dossier, and the peer signs nothing but what it showed. */
 function Act({ dossier, act, details, action, children }: ActProps) {
   const { operations, peers } = dossier.status.value!;
   const chosen = JSON.stringify(details);
-  const preview = useAnswer(
-    async () => ({
-      chosen,
-      foreseen: await dossier.ask<Foreseen>("preview", { [act]: details ?? null }),
-    }),
-    [chosen, operations],
-  );
+  const refreshing = useMemo(() => (act === "revoke" ? refresh(dossier.id) : undefined), []);
+  const preview = useAnswer(async () => {
+    await refreshing;
+    return { chosen, foreseen: await dossier.ask<Foreseen>("preview", { [act]: details ?? null }) };
+  }, [chosen, operations]);
   const foreseen = preview.value?.foreseen;
   const isBehind = !peers.some((peer) => peer.state === "in_sync");
-  const sign = () => dossier.ask(act, details ?? {}).then(closeDialog);
+  const sign = () =>
+    dossier.ask(`${act}?shown=${foreseen!.outline}`, details ?? {}).then(closeDialog);
   return (
     <Form
       action={action}
@@ -51,6 +55,9 @@ function Act({ dossier, act, details, action, children }: ActProps) {
       {children}
       <Failure message={preview.failure} />
       {foreseen && <Consequences {...foreseen} />}
+      {!foreseen && !preview.failure && (
+        <p class="note soft">Working out what this would change…</p>
+      )}
       {!!foreseen?.revoked.length && isBehind && (
         <p class="note warning">
           You are not in sync with any colleague just now, so there may be work that you have not
@@ -245,7 +252,10 @@ export function RemoveEverywhere({ person }: { person: Person }) {
   const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
   async function removeAll() {
     try {
-      for (const { dossier } of possible) await ask(`dossiers/${dossier.id}/revoke`, { who });
+      for (const { dossier, consequences } of possible) {
+        await refresh(dossier.id);
+        await ask(`dossiers/${dossier.id}/revoke?shown=${consequences!.outline}`, { who });
+      }
       closeDialog();
     } finally {
       setAttempts(attempts + 1);
