@@ -110,3 +110,29 @@ test("two windows on one peer, and a colleague, edit the same few words at rando
   const texts = () => Promise.all([...pages.map(shown), office.text(ann), office.text(ben)]);
   await expect.poll(async () => new Set(await texts()).size).toBe(1);
 });
+
+test("formatting needs no knowledge of Markdown, and its marks show only at the cursor", async ({
+  office,
+}) => {
+  const [ann] = await office.found("");
+  const page = await office.open(ann);
+  const format = async (choice: string) => {
+    await press(page, "Format");
+    await press(page, choice);
+  };
+  await format("Title");
+  await page.keyboard.type("Pier\n");
+  await format("List");
+  await page.keyboard.type("deed\nprice");
+  await page.keyboard.press("Control+Shift+ArrowLeft");
+  await format("Bold");
+  await page.keyboard.press("End");
+  await page.keyboard.type("\n\nEnd");
+  await expect.poll(() => office.text(ann)).toBe("# Pier\n- deed\n- **price**\nEnd");
+
+  const stars = page.locator(".md-strong .md-mark").first();
+  await expect(stars).toBeHidden();
+  await page.getByText("price").click();
+  await expect(stars).toBeVisible();
+  expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
+});

@@ -1,12 +1,13 @@
 // CodeMirror, joined to a writer: local changes go to the peer, and the peer's come here.
 
-import { defaultKeymap, history, historyKeymap, insertNewline } from "@codemirror/commands";
+import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
 import {
   Annotation,
   type ChangeSet,
   Compartment,
   EditorState,
   type Extension,
+  type StateCommand,
   type Text,
   Transaction,
 } from "@codemirror/state";
@@ -18,7 +19,7 @@ import type { Marks, Reach } from "../peer/types";
 import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
-import { toggleMark } from "./formatting";
+import { bold, italic, newLine } from "./commands";
 import { authorship, drawMarks, layers, markUnsaved, threads, unsaved } from "./marks";
 import { reading } from "./reader";
 
@@ -65,6 +66,12 @@ export class Editor implements Screen {
     return this.view?.state.doc.toString() ?? "";
   }
 
+  run(command: StateCommand) {
+    if (!this.view) return;
+    command(this.view);
+    this.view.focus();
+  }
+
   /** Selects a stretch that is given in code points. */
   reveal(at: number, length: number) {
     if (!this.view) return;
@@ -99,14 +106,9 @@ export class Editor implements Screen {
     const settled = this.writer.settledAt([this.subjectRange.from, this.subjectRange.to]);
     if (!settled)
       throw new Problem("conflict", "the text is not saved yet", "try again once it is");
-    const [
-      {
-        operations,
-        points: [from, to],
-      },
-      { document },
-    ] = [settled, this];
-    await this.dossier.ask("comments", { comment: { document, operations, from, to, text } });
+    const [from, to] = settled.points;
+    const comment = { document: this.document, operations: settled.operations, from, to, text };
+    await this.dossier.ask("comments", { comment });
     this.endComment();
   }
 
@@ -121,7 +123,7 @@ export class Editor implements Screen {
     const view = (this.view = new EditorView({ state, parent: this.parent }));
     view.dispatch({ changes: leftUnsaved, annotations: notTyped, filter: false });
     this.stalled(leftUnsaved);
-    const invitation = placeholder("Start writing. # makes a heading, and **stars** make bold.");
+    const invitation = placeholder("Start writing. Every keystroke is saved.");
     this.stopFollowingMode = effect(() => {
       const access = this.dossier.canEdit.value ? invitation : EditorState.readOnly.of(true);
       view.dispatch({
@@ -165,10 +167,10 @@ export class Editor implements Screen {
       reading("Document text"),
       history(),
       keymap.of([
-        { key: "Mod-b", run: toggleMark("**") },
-        { key: "Mod-i", run: toggleMark("_"), preventDefault: true },
+        { key: "Mod-b", run: bold },
+        { key: "Mod-i", run: italic, preventDefault: true },
         { key: "Mod-Alt-m", run: () => this.beginComment() },
-        { key: "Enter", run: (view) => !view.state.readOnly && insertNewline(view) },
+        { key: "Enter", run: newLine },
         ...historyKeymap,
         ...defaultKeymap,
       ]),

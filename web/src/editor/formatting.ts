@@ -1,7 +1,7 @@
 // Shows Markdown's formatting in place. Only what is on screen is parsed, so the cost of a keystroke
 // does not grow with the document.
 
-import { EditorSelection, type Range, type StateCommand } from "@codemirror/state";
+import type { Range } from "@codemirror/state";
 import {
   Decoration,
   type DecorationSet,
@@ -9,6 +9,7 @@ import {
   ViewPlugin,
   type ViewUpdate,
 } from "@codemirror/view";
+import type { SyntaxNode } from "@lezer/common";
 import { headingLevel, markdown, STYLES } from "../text/markdown";
 
 /** How far before the screen to look for the start of its first paragraph. */
@@ -50,44 +51,28 @@ function decorate({ state: { doc }, visibleRanges }: EditorView): DecorationSet 
     const earliest = Math.max(0, from - LOOK_BACK);
     const start = earliest + Math.max(0, doc.sliceString(earliest, from).lastIndexOf("\n\n"));
     markLines(from, to, ownDirection);
-    markdown.parse(doc.sliceString(start, to)).iterate({
-      enter({ name, from, to }) {
+    const text = doc.sliceString(start, to);
+    markdown.parse(text).iterate({
+      enter({ name, node, from, to }) {
         const line = headingLevel(name) ? `md-heading-${headingLevel(name)}` : LINE_CLASSES[name];
-        const inline = name.endsWith("Mark") || name === "URL" ? "mark" : STYLES[name];
         if (line) markLines(start + from, start + to, Decoration.line({ class: line }));
+        const inline = inlineClass(node);
+        const takesSpace = (name === "HeaderMark" || name === "QuoteMark") && text[to] === " ";
+        const end = start + to + Number(takesSpace);
         if (inline && from < to)
-          decorations.push(
-            Decoration.mark({ class: `md-${inline}` }).range(start + from, start + to),
-          );
+          decorations.push(Decoration.mark({ class: inline }).range(start + from, end));
       },
     });
   }
   return Decoration.set(decorations, true);
 }
 
-/** Puts `mark` on both sides of the selection, or takes it away if it is there. */
-export function toggleMark(mark: string): StateCommand {
-  return ({ state, dispatch }) => {
-    if (state.readOnly) return false;
-    const size = mark.length;
-    const toggled = state.changeByRange(({ from, to }) => {
-      const isMarked =
-        from >= size &&
-        state.sliceDoc(from - size, from) === mark &&
-        state.sliceDoc(to, to + size) === mark;
-      const shift = isMarked ? -size : size;
-      const changes = isMarked
-        ? [
-            { from: from - size, to: from },
-            { from: to, to: to + size },
-          ]
-        : [
-            { from, insert: mark },
-            { from: to, insert: mark },
-          ];
-      return { changes, range: EditorSelection.range(from + shift, to + shift) };
-    });
-    dispatch(state.update(toggled, { userEvent: "input" }));
-    return true;
-  };
+function inlineClass(node: SyntaxNode): string | undefined {
+  if (STYLES[node.name]) return `md-${STYLES[node.name]}`;
+  if (!node.name.endsWith("Mark") && node.name !== "URL") return;
+  // Where the formatting says all that the mark does, the mark can be hidden.
+  const parent = node.parent!.name;
+  const isRedundant =
+    STYLES[parent] || parent.startsWith("ATXHeading") || node.name === "QuoteMark";
+  return isRedundant ? "md-mark md-redundant" : "md-mark";
 }

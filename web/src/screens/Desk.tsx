@@ -1,12 +1,15 @@
 // Where the writing happens: one document, its comments, and the truth about what is saved.
 
+import { redo, undo } from "@codemirror/commands";
+import type { StateCommand } from "@codemirror/state";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { bold, italic, toggleLineMark } from "../editor/commands";
 import { Editor } from "../editor/editor";
 import { describeReach } from "../editor/marks";
 import { toDocx } from "../export/docx";
 import { download, fileName } from "../export/download";
 import { offerToPrint } from "../export/print";
-import { Menu } from "../parts/Menu";
+import { type Choice, Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
 import { route } from "../route";
@@ -52,6 +55,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
         </h1>
         {editor && <Company dossier={dossier} editor={editor} />}
         <div class="tools">
+          {editor && dossier.canEdit.value && <FormatMenu dossier={dossier} editor={editor} />}
           <button
             class="quiet"
             aria-pressed={showsAuthors}
@@ -105,6 +109,22 @@ function Legend({ dossier, editor }: AtDesk) {
   );
 }
 
+const FORMATS: [label: string, command: StateCommand][] = [
+  ["Title", toggleLineMark("# ")],
+  ["Heading", toggleLineMark("## ")],
+  ["Bold", bold],
+  ["Italic", italic],
+  ["Quotation", toggleLineMark("> ")],
+  ["List", toggleLineMark("- ")],
+  ["Undo my last edit", undo],
+  ["Redo", redo],
+];
+
+function FormatMenu({ editor }: AtDesk) {
+  const choices = FORMATS.map(([label, command]): Choice => [label, () => editor.run(command)]);
+  return <Menu label="Format" choices={choices} />;
+}
+
 function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
   const canEdit = dossier.canEdit.value;
   return (
@@ -144,7 +164,8 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   const [obstacle, latest] = [editor.writer.obstacle.value, editor.latest.value];
   if (obstacle) {
     const edits = editor.writer.unsaved.value;
-    const cause = obstacle === "unreachable" ? "Tideline is not answering." : obstacle.message;
+    const cause =
+      obstacle === "unreachable" ? "Tideline is not answering: is it running?" : obstacle.message;
     return [
       "unsaved",
       edits
