@@ -101,6 +101,7 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
   const history = cats.getByRole("list", { name: "Permission history" }).getByRole("listitem");
   await expect(history.filter({ hasText: "Ann removed Ben Stands" })).toContainText("A duel");
   await expect(history.filter({ hasText: "Ben removed Ann Does not stand" })).toHaveCount(1);
+  await expect(cats.getByRole("figure")).toContainText("Ann’s side is the more senior");
   await office.sync(ben, cat);
   await expect(bens.getByRole("button", { name: "Contest…" })).toBeVisible();
 

@@ -3,12 +3,14 @@
 import { useState } from "preact/hooks";
 import { Name } from "../parts/Name";
 import type { Deed } from "../peer/types";
-import { claimedTime, nameOf, tint } from "../words";
+import { claimedTime, tint } from "../words";
+import { Duel } from "./Duel";
 import type { Within } from "./Shell";
 
 const SHOWN_AT_FIRST = 12;
 const LANE_WIDTH = 22;
 const LANES_DRAWN = 8;
+const DUELS_DRAWN = 3;
 
 /** One operation, and the lines through its row. */
 interface Row {
@@ -76,9 +78,13 @@ export function PermissionHistory({ dossier }: Within) {
     LANES_DRAWN,
     1 + Math.max(0, ...rows.flatMap((row) => [row.lane, ...row.leaving])),
   );
+  const pairs = [...duels].filter(([one, other]) => all.indexOf(one) < all.indexOf(other));
   return (
     <section>
       <h2>How it came to this</h2>
+      {pairs.slice(-DUELS_DRAWN).map((pair) => (
+        <Duel key={pair[0].id} removals={pair} />
+      ))}
       <p class="soft">
         Newest first. Where the line splits, neither side had heard of the other. Dates are as
         claimed, and decide nothing.
@@ -87,7 +93,7 @@ export function PermissionHistory({ dossier }: Within) {
         {rows.map((row) => (
           <li key={row.deed.id} class={row.deed.stands ? "" : "fallen"}>
             <Lines row={row} lanes={lanes} />
-            <Caption deed={row.deed} rival={duels.get(row.deed)} />
+            <Caption deed={row.deed} isInDuel={duels.has(row.deed)} />
           </li>
         ))}
       </ol>
@@ -104,24 +110,23 @@ function Lines({
   lanes: number;
 }) {
   const x = (lane: number) => (lane + 0.5) * LANE_WIDTH;
-  const curve = (from: number, to: number, top: number, bottom: number) =>
-    `M${x(from)} ${top}C${x(from)} ${(top + bottom) / 2} ${x(to)} ${(top + bottom) / 2} ${x(to)} ${bottom}`;
-  const lines = [
-    ...joining.map((from) => curve(from, lane, 0, 50)),
-    ...passing.map((by) => curve(by, by, 0, 100)),
-    ...leaving.map((to) => curve(lane, to, 50, 100)),
-  ];
+  const curve = (from: number, to: number) => `M${x(from)} 0C${x(from)} 1 ${x(to)} 1 ${x(to)} 2`;
+  const straight = passing.map((by) => curve(by, by));
+  const above = [...straight, ...joining.map((from) => curve(from, lane))];
+  const below = [...straight, ...leaving.map((to) => curve(lane, to))];
   return (
     <div class="lines" style={{ width: `${lanes * LANE_WIDTH}px` }} aria-hidden="true">
-      <svg viewBox={`0 0 ${lanes * LANE_WIDTH} 100`} preserveAspectRatio="none">
-        <path d={lines.join("")} />
-      </svg>
+      {[above, below].map((lines) => (
+        <svg viewBox={`0 0 ${lanes * LANE_WIDTH} 2`} preserveAspectRatio="none">
+          <path d={lines.join("")} />
+        </svg>
+      ))}
       <span class={`dot ${tint(deed.author.key)}`} style={{ left: `${x(lane)}px` }} />
     </div>
   );
 }
 
-function Caption({ deed, rival }: { deed: Deed; rival?: Deed }) {
+function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
   const { kind, author, who, role, stands, grounds } = deed;
   const subject = who && <Name person={who} />;
   const act = {
@@ -138,7 +143,7 @@ function Caption({ deed, rival }: { deed: Deed; rival?: Deed }) {
       </>
     ),
   }[kind];
-  const isRemarkable = !stands || !!rival;
+  const isRemarkable = !stands || isInDuel;
   return (
     <div class="caption">
       <p>
@@ -154,24 +159,11 @@ function Caption({ deed, rival }: { deed: Deed; rival?: Deed }) {
           </>
         )}
       </p>
-      {rival && (
-        <small>
-          A duel: {nameOf(rival.author)} removed {nameOf(author)} too, and neither removal had seen
-          the other. {verdict(deed, rival)}
-        </small>
-      )}
-      {!stands && !rival && <small>{grounds[0]?.sentence}</small>}
-      <small>{claimedTime(deed.claimed_at_s)}</small>
+      {!stands && !isInDuel && <small>{grounds[0]?.sentence}</small>}
+      <small>
+        {isInDuel && "A duel · "}
+        {claimedTime(deed.claimed_at_s)}
+      </small>
     </div>
   );
-}
-
-function verdict(deed: Deed, rival: Deed): string {
-  if (deed.is_carried) return "The trustees carried this one.";
-  if (deed.stands) return rival.stands ? "" : "This one has the more senior backing.";
-  return rival.is_carried
-    ? "The trustees carried the other."
-    : rival.stands
-      ? "The other has the more senior backing."
-      : "";
 }
