@@ -43,3 +43,12 @@ export function shorten(text: string, length: number): string {
   const chars = [...text.slice(0, 2 * length + 2)];
   return chars.length > length ? `${chars.slice(0, length).join("")}…` : text;
 }
+
+/** Context that was cut to length, without the half of a word at the cut. */
+export function fromWholeWord(text: string): string {
+  return `…${text.replace(/^\S{0,20}\s/u, "")}`;
+}
+
+export function toWholeWord(text: string): string {
+  return `${text.replace(/\s\S{0,20}$/u, "")}…`;
+}

@@ -5,7 +5,7 @@ import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Excluded as Survey, Ground, Passage } from "../peer/types";
-import { count } from "../words";
+import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
 const SHOWN_AT_FIRST = 50;
@@ -70,7 +70,8 @@ export function Excluded({ dossier }: Within) {
 
 function Card({ dossier, passage, restore }: Within & { passage: Passage; restore?(): void }) {
   const { author, document, at, is_deletion, before, text, after, grounds } = passage;
-  const id = dossier.documents.value?.find(({ name }) => name === document)?.id;
+  const { id, length = 0 } = dossier.documents.value?.find(({ name }) => name === document) ?? {};
+  const isCutShort = at + [...(is_deletion ? text + after : after)].length < length;
   return (
     <article class="card">
       <p>
@@ -78,10 +79,9 @@ function Card({ dossier, passage, restore }: Within & { passage: Passage; restor
         <bdi>{document}</bdi>
       </p>
       <blockquote class="excerpt" dir="auto">
-        {[...before].length < at && "…"}
-        {before}
+        {[...before].length < at ? fromWholeWord(before) : before}
         {is_deletion ? <del>{text}</del> : <mark>{text}</mark>}
-        {after}
+        {isCutShort ? toWholeWord(after) : after}
       </blockquote>
       <Grounds grounds={grounds} />
       <div class="buttons start">

@@ -38,7 +38,8 @@ export function NewDossier({ me }: { me: Person }) {
       <p class="soft">
         If admins fall out, or an admin’s laptop is stolen, a majority of the trustees has the last
         word, even over you. <strong>They can never be changed.</strong> For anything that matters,
-        choose two colleagues besides yourself. They become admins too.
+        choose two colleagues besides yourself. They become admins too, and you will find their
+        invitation under People.
       </p>
       {rows.map((row) => (
         <div class="pair">

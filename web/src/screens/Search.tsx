@@ -2,11 +2,12 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
-import { count } from "../words";
+import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
-/** The peer lists no more. */
+/** The peer lists no more, and gives no more on either side of each. */
 const MOST_HITS = 200;
+const CONTEXT_CHARS = 70;
 
 interface Hit {
   document: string;
@@ -59,9 +60,9 @@ export function Search({ dossier }: Within) {
             <a href={dossier.link("write", { document, at, length: [...text].length })}>
               <small>{nameOf(document)}</small>
               <span dir="auto">
-                {before.split("\n").at(-1)}
+                {leadUp(before)}
                 <mark>{text}</mark>
-                {after.split("\n")[0]}
+                {followOn(after)}
               </span>
             </a>
           </li>
@@ -79,4 +80,14 @@ export function Search({ dossier }: Within) {
       </ul>
     </div>
   );
+}
+
+function leadUp(before: string): string {
+  const line = before.split("\n").at(-1)!;
+  return [...line].length < CONTEXT_CHARS ? line : fromWholeWord(line);
+}
+
+function followOn(after: string): string {
+  const [line] = after.split("\n");
+  return [...line].length < CONTEXT_CHARS ? line : toWholeWord(line);
 }

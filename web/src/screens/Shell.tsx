@@ -116,7 +116,7 @@ function Documents({ dossier }: Within) {
 function Pages({ dossier }: Within) {
   const status = dossier.status.value;
   const alerts = dossier.isAdmin.value ? (status?.alerts.length ?? 0) : 0;
-  const peers = status?.peers ?? [];
+  const peers = status?.peers.filter(({ state }) => state !== "removed") ?? [];
   const isStuck = status?.disk_full || peers.some((peer) => peer.stuck);
   const connection = !dossier.isReachable.value
     ? "stopped"
