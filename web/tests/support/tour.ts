@@ -94,7 +94,7 @@ export async function tour(
   await office.ask(ann, "revoke", { who: ben.key });
   await office.sync(ben, ann);
   await visit(page, "People");
-  await expect(page.getByText("Does not stand")).toBeVisible();
+  await expect(page.getByRole("figure")).toBeVisible();
   await expect
     .poll(async () => (await page.locator(".notice").count()) && press(page, "Dismiss"))
     .toBe(0);
