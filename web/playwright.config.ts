@@ -3,6 +3,7 @@ import { chromium } from "./tests/support/chromium";
 
 export default defineConfig({
   testDir: "tests",
+  globalTeardown: chromium ? undefined : "./tests/support/no-chromium.ts",
   fullyParallel: true,
   workers: 2,
   reporter: "list",
@@ -14,7 +15,7 @@ export default defineConfig({
     actionTimeout: 20_000,
   },
   projects: [
-    { name: "tests", testMatch: "*.test.ts" },
+    { name: "tests", testMatch: chromium ? "*.test.ts" : "queue.test.ts" },
     { name: "bench", testMatch: "bench.ts", timeout: 900_000 },
     { name: "pictures", testMatch: "pictures.ts" },
   ],
