@@ -16,7 +16,14 @@ export default defineConfig({
   },
   projects: [
     { name: "tests", testMatch: chromium ? "*.test.ts" : "queue.test.ts" },
-    { name: "bench", testMatch: "bench.ts", timeout: 900_000 },
+    { name: "60 Hz", testMatch: "bench.ts", timeout: 900_000 },
+    {
+      // At 60 Hz a key waits up to 16.7 ms for the next frame, whatever the page does.
+      name: "unpaced",
+      testMatch: "bench.ts",
+      timeout: 900_000,
+      use: { launchOptions: { executablePath: chromium, args: ["--disable-frame-rate-limit"] } },
+    },
     { name: "pictures", testMatch: "pictures.ts" },
   ],
 });

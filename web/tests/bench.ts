@@ -9,12 +9,13 @@ import { downloaded, type Office, press, test, truth, visit } from "./support/of
 
 const SENTENCE = "The tide went out at six, and the pier was still for sale. ";
 const KEY_PAUSE_MS = 47;
+const DRAG_PAUSE_MS = 30;
 const LOADS = 5;
 
 /** Times in milliseconds, noted by the page itself. */
 interface Stopwatch {
   firstText?: number;
-  /** From each key going down to the end of the frame that shows it. */
+  /** From each key going down, or move of the mouse, to the end of the frame that shows it. */
   paints: number[];
   /** From each edit being sent to its being confirmed as durable. */
   saves: number[];
@@ -30,12 +31,13 @@ function installStopwatch() {
       port1.onmessage = () => note(performance.now());
       port2.postMessage(null);
     });
-  let keyDown = 0;
-  addEventListener("keydown", ({ timeStamp }) => (keyDown = timeStamp), true);
+  let cause = 0;
+  for (const event of ["keydown", "mousedown", "mousemove"])
+    addEventListener(event, ({ timeStamp }) => (cause = timeStamp), true);
   addEventListener(
     "input",
     () => {
-      const start = keyDown;
+      const start = cause;
       afterPaint((now) => stopwatch.paints.push(now - start));
     },
     true,
@@ -67,8 +69,9 @@ function report(what: string, times: number[]) {
   const [p50, p95, max] = [0.5, 0.95, 1].map((rank) =>
     Number(sorted[Math.ceil(rank * sorted.length) - 1].toFixed(1)),
   );
+  const frames = test.info().project.name;
   console.log(
-    JSON.stringify({ bench: "editor", what, count: times.length, ms: { p50, p95, max } }),
+    JSON.stringify({ bench: "editor", frames, what, count: times.length, ms: { p50, p95, max } }),
   );
 }
 
@@ -156,6 +159,29 @@ async function measureSlider(page: Page, what: string, slider: string) {
   report(what, times);
 }
 
+/** Drags a slider from end to end in three seconds, and times the frames that move it. */
+async function measureDrag(page: Page, what: string, slider: string) {
+  const { x, y, width, height } = (await page.getByRole("slider", { name: slider }).boundingBox())!;
+  const mouse = await page.context().newCDPSession(page);
+  const events: Promise<unknown>[] = [];
+  const send = (type: "mousePressed" | "mouseMoved" | "mouseReleased", share: number) => {
+    const place = { x: x + width * share, y: y + height / 2, timestamp: Date.now() / 1000 };
+    events.push(
+      mouse.send("Input.dispatchMouseEvent", { type, button: "left", buttons: 1, ...place }),
+    );
+  };
+  await page.evaluate(() => (stopwatch.paints = []));
+  send("mousePressed", 0.99);
+  for (let percent = 98; percent > 0; percent--) {
+    send("mouseMoved", percent / 100);
+    await new Promise((wake) => setTimeout(wake, DRAG_PAUSE_MS));
+  }
+  send("mouseReleased", 0.01);
+  await Promise.all(events);
+  await page.waitForFunction(() => !document.querySelector('[aria-busy="true"]'));
+  report(what, await page.evaluate(() => stopwatch.paints));
+}
+
 async function makeHomes(office: Office): Promise<Laptop[]> {
   execFileSync(`${TIDELINE}-lab`, ["run", "tests/bench.jsonl", "--keep", office.folder], {
     stdio: "ignore",
@@ -197,7 +223,10 @@ test("two million operations", async ({ office }) => {
 
   await visit(page, "History");
   await measureSlider(page, "slider moved to version shown", "Version");
+  await measureDrag(page, "mouse to paint, dragging the version", "Version");
+  await page.getByRole("slider", { name: "Version" }).press("End");
   await press(page, "Compare");
   await measureSlider(page, "slider moved to comparison shown", "From");
+  await measureDrag(page, "mouse to paint, dragging a comparison", "From");
   await measureFloor(page);
 });
