@@ -23,6 +23,9 @@ import { bold, italic, newLine } from "./commands";
 import { authorship, drawMarks, layers, markUnsaved, threads, unsaved } from "./marks";
 import { reading } from "./reader";
 
+/** The line being typed is kept clear of a notice. */
+const NOTICE_HEIGHT_PX = 200;
+
 const fromPeer = Annotation.define<true>();
 /** Undo takes back only what was typed here. */
 const notTyped = [fromPeer.of(true), Transaction.addToHistory.of(false)];
@@ -185,6 +188,9 @@ export class Editor implements Screen {
           ? { effects: markUnsaved(typed.startState.field(unsaved.field), typed.changes) }
           : null,
       ),
+      EditorView.scrollMargins.of(() => ({
+        bottom: this.dossier.notices.shown.peek().length ? NOTICE_HEIGHT_PX : 0,
+      })),
       layers,
       EditorView.updateListener.of((update) => this.follow(update)),
     ];

@@ -1,5 +1,7 @@
 import { useId } from "preact/hooks";
 
+const WIDEST_PX = 240;
+
 export type Choice = [label: string, choose: () => void];
 
 /** A button that reveals a few more. The browser closes it on Escape or a click elsewhere. */
@@ -14,12 +16,16 @@ export function Menu({
 }) {
   const id = useId();
   function place({ currentTarget }: MouseEvent) {
-    const { top, bottom, right } = (currentTarget as HTMLElement).getBoundingClientRect();
+    const { top, bottom, left, right } = (currentTarget as HTMLElement).getBoundingClientRect();
     const isLow = bottom > innerHeight * 0.6;
     const [above, below] = isLow
       ? ["auto", `${innerHeight - top + 4}px`]
       : [`${bottom + 4}px`, "auto"];
-    document.getElementById(id)!.style.inset = `${above} ${innerWidth - right}px ${below} auto`;
+    const isLeftmost = right < WIDEST_PX;
+    const [after, before] = isLeftmost
+      ? ["auto", `${left}px`]
+      : [`${innerWidth - right}px`, "auto"];
+    document.getElementById(id)!.style.inset = `${above} ${after} ${below} ${before}`;
   }
   const buttons = choices
     .filter((choice) => !!choice)

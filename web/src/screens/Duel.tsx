@@ -10,11 +10,11 @@ export function Duel({ removals }: { removals: [Deed, Deed] }) {
       <Side own={first} rival={second} />
       <div class="blows">
         <Blow removal={first} direction="onward" />
-        <Blow removal={second} direction="back" />
+        <Blow removal={second} direction="backward" />
       </div>
       <Side own={second} rival={first} />
       <figcaption>
-        <strong>A duel.</strong> Each removed the other, and neither removal had seen the other.{" "}
+        <strong>A duel.</strong> They removed each other, and neither removal had seen the other.{" "}
         <Verdict first={first} second={second} /> Every computer decides it the same way, whichever
         it heard of first.
       </figcaption>
@@ -31,11 +31,13 @@ function Side({ own, rival }: { own: Deed; rival: Deed }) {
   );
 }
 
-function Blow({ removal, direction }: { removal: Deed; direction: "onward" | "back" }) {
+function Blow({ removal, direction }: { removal: Deed; direction: "onward" | "backward" }) {
   return (
     <p class={`blow ${direction} ${removal.stands ? "" : "fallen"}`}>
-      <Name person={removal.author} />
-      ’s removal {removal.stands ? "stands" : "does not stand"}
+      <span class="act">
+        removed <Name person={removal.who!} />
+      </span>{" "}
+      · {removal.stands ? "stands" : "does not stand"}
     </p>
   );
 }

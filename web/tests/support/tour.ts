@@ -78,6 +78,8 @@ export async function tour(
   await press(page, "File");
   await within("authors");
   await press(page, "Authors");
+  await press(page, "Format");
+  await within("format");
 
   await Promise.all([ben.disconnect(), cat.disconnect()]);
   await append(dee, "The mayor signed the deed himself. ");
