@@ -70,7 +70,8 @@ web/node_modules: web/package-lock.json
 	npm --prefix web ci --no-audit --no-fund --ignore-scripts
 	touch $@
 
-# These drive a real Chromium, found on the PATH, against real peers.
+# These drive a real Chromium against real peers. Where there is none, test-editor says so and runs
+# the tests that need no browser; with CI set, it fails.
 .PHONY: test-editor bench-editor pictures
 test-editor: editor
 	cargo build --locked -p tideline-cli
@@ -79,7 +80,7 @@ test-editor: editor
 bench-editor: build
 	TIDELINE=$(CURDIR)/target/release/tideline npm --prefix web run bench
 
-# Every screen, light, dark and narrow, into web/test-results/pictures.
+# Every screen, light, dark and narrow, into web/test-results/pictures; those of docs/images beside them.
 pictures: editor
 	cargo build --locked -p tideline-cli
 	npm --prefix web run pictures

@@ -24,6 +24,6 @@ export default defineConfig({
       timeout: 900_000,
       use: { launchOptions: { executablePath: chromium, args: ["--disable-frame-rate-limit"] } },
     },
-    { name: "pictures", testMatch: "pictures.ts" },
+    { name: "pictures", testMatch: ["pictures.ts", "showcase.ts"] },
   ],
 });

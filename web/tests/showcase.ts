@@ -1,0 +1,118 @@
+// The pictures in docs/images, taken of real peers.
+
+import { expect, type Page } from "@playwright/test";
+import type { Laptop } from "./support/laptop";
+import { DOCUMENT, type Office, press, sheet, test, truth, visit } from "./support/office";
+
+const STORY = `# Who sold the harbour?
+
+The north pier changed hands in March, **without a public tender**. The buyer, Meridian Quay Holdings, had been registered eleven days earlier.
+
+> Nobody asked us. We read about it on the gate.
+
+## What we can prove
+
+- The deed is dated 14 March.
+- The council met to approve it on the 16th.
+
+`;
+const PRICE = "The price was four million, about a third of the last valuation. ";
+const NAMES = ["Ann Okafor", "Ben Larsen", "Cat Moreno", "Dee Whitlock"];
+
+test.use({ viewport: { width: 1200, height: 720 }, deviceScaleFactor: 1.5 });
+
+async function newsroom(office: Office): Promise<Laptop[]> {
+  const roles = { Ben: "admin", Cat: "admin", Dee: "editor" };
+  const laptops = await office.found(STORY, roles, ["Ann", "Ben", "Cat"]);
+  const [ann, , cat] = laptops;
+  for (const name of ["Interview notes", "Legal review", "Timeline"])
+    await office.ask(ann, "filing", { make: { name, text: "" } });
+  for (const [index, { key }] of laptops.entries())
+    await office.ask(ann, "name", { who: key, name: NAMES[index] });
+  await office.insert(cat, STORY.length, PRICE);
+  await share(office, laptops);
+  return laptops;
+}
+
+async function share(office: Office, [ann, ...others]: Laptop[]) {
+  for (const laptop of [...others, ...others]) await office.sync(laptop, ann);
+}
+
+async function comment(office: Office, laptop: Laptop, on: string, text: string) {
+  const documents: { id: string; name: string }[] = await office.ask(laptop, "documents");
+  const document = documents.find(({ name }) => name === DOCUMENT)!.id;
+  const from = STORY.indexOf(on);
+  const comment = { document, operations: 1e9, from, to: from + on.length, text };
+  return (await office.ask(laptop, "comments", { comment })).op;
+}
+
+async function take(page: Page, name: string) {
+  await page.mouse.move(0, 0);
+  await page.screenshot({ path: `test-results/showcase/${name}.png`, caret: "initial" });
+}
+
+test("writing together", async ({ office }) => {
+  const laptops = await newsroom(office);
+  const [ann, ben, cat] = laptops;
+  const thread = await comment(
+    office,
+    ben,
+    "eleven days earlier",
+    "Do we have the registry extract?",
+  );
+  await comment(office, ben, "on the 16th", "Ask the clerk to comment before we run this.");
+  await share(office, laptops);
+  await office.ask(cat, "comments", { reply: { thread, text: "Yes, it is in the timeline." } });
+  const [anns, bens, cats] = [
+    await office.open(ann),
+    await office.open(ben),
+    await office.open(cat),
+  ];
+  await cats.keyboard.type("\n\nTwo councillors say that they never saw");
+  await bens.keyboard.press("Control+Home");
+  for (let line = 0; line < 9; line++) await bens.keyboard.press("ArrowDown");
+  await bens.keyboard.press("End");
+  await anns.keyboard.press("ArrowUp");
+  await press(anns, /^Comments/);
+  await expect(sheet(anns)).toContainText("never saw");
+  await expect(anns.locator(".caret")).toHaveCount(2);
+  await expect(anns.locator(".remark")).toHaveCount(3);
+  await anns.waitForTimeout(500);
+  await take(anns, "editor");
+});
+
+test("a removal in mid-edit", async ({ office }) => {
+  const [ann, ben, cat, dee] = await newsroom(office);
+  const [bens, dees] = [await office.open(ben), await office.open(dee)];
+  await ann.disconnect();
+  await office.sync(dee, ben);
+  await dees.keyboard.type("The mayor was paid to sign. ");
+  await expect(sheet(bens)).toContainText("paid to sign. ");
+  await bens.keyboard.press("Control+End");
+  await office.ask(ann, "revoke", { who: dee.key });
+  await Promise.all([bens.keyboard.type("We have asked the port "), office.sync(ben, ann)]);
+  await expect(bens.locator(".notice del")).toBeVisible();
+  await office.sync(cat, ben);
+  await bens.keyboard.type("authority for");
+  await expect(truth(bens)).toHaveText("Saved · held by 2 colleagues");
+  await take(bens, "removal");
+  await visit(bens, "Read what went");
+  await expect(bens.locator(".card mark")).toBeVisible();
+  await bens.setViewportSize({ width: 1200, height: 470 });
+  await take(bens, "excluded");
+});
+
+test("a duel", async ({ office }) => {
+  const [ann, ben, cat] = await newsroom(office);
+  await ann.disconnect();
+  await office.ask(ben, "revoke", { who: ann.key });
+  await office.ask(ann, "revoke", { who: ben.key });
+  await office.sync(cat, ben);
+  await office.sync(cat, ann);
+  await office.ask(cat, "confirm", { who: ben.key });
+  const page = await office.open(cat);
+  await visit(page, "People");
+  await expect(page.getByRole("figure")).toBeVisible();
+  await page.locator(".page").evaluate((page) => page.scrollTo(0, page.scrollHeight));
+  await take(page, "duel");
+});
