@@ -6,6 +6,7 @@ import type { Step } from "../peer/types";
 
 const PAIRS = /[\ud800-\udbff][\udc00-\udfff]/g;
 const counted = new WeakMap<Text, number>();
+const scanned = new WeakMap<Text, number[]>();
 
 /** Only a line feed ends a line, so that a carriage return stays the one character that it is. */
 export function textOf(string: string): Text {
@@ -16,12 +17,22 @@ function pointsIn(string: string): number {
   return string.length - (string.match(PAIRS)?.length ?? 0);
 }
 
+/** Where a leaf's surrogate pairs begin. Hundreds of marks can fall in one leaf. */
+function pairsIn(leaf: Text): number[] {
+  let pairs = scanned.get(leaf);
+  if (!pairs) {
+    pairs = Array.from(leaf.toString().matchAll(PAIRS), ({ index }) => index);
+    scanned.set(leaf, pairs);
+  }
+  return pairs;
+}
+
 function pointsOf(node: Text): number {
   let points = counted.get(node);
   if (points === undefined) {
     points =
       node.children?.reduce((sum, child) => sum + pointsOf(child) + 1, -1) ??
-      pointsIn(node.toString());
+      node.length - pairsIn(node).length;
     counted.set(node, points);
   }
   return points;
@@ -49,8 +60,8 @@ export function toUnits(text: Text, points: number): number {
     units += child.length + 1;
     points -= pointsOf(child) + 1;
   }
-  for (const pair of text.toString().matchAll(PAIRS)) {
-    if (pair.index >= points + units) break;
+  for (const pair of pairsIn(text)) {
+    if (pair >= points + units) break;
     units += 1;
   }
   return points + units;
