@@ -30,16 +30,32 @@ export const formatting = [
   ViewPlugin.fromClass(
     class {
       decorations: DecorationSet;
+      ranges: Ranges;
       constructor(view: EditorView) {
+        this.ranges = view.visibleRanges;
         this.decorations = decorate(view);
       }
       update(update: ViewUpdate) {
-        if (update.docChanged || update.viewportChanged) this.decorations = decorate(update.view);
+        if (changesScreen(update, this.ranges)) this.decorations = decorate(update.view);
+        else this.decorations = this.decorations.map(update.changes);
+        this.ranges = update.view.visibleRanges;
       }
     },
     { decorations: (plugin) => plugin.decorations },
   ),
 ];
+
+type Ranges = EditorView["visibleRanges"];
+
+/** Most of what colleagues type is somewhere else. */
+function changesScreen({ changes, view }: ViewUpdate, before: Ranges): boolean {
+  const now = view.visibleRanges;
+  const hasChanged = ({ from, to }: Ranges[0], index: number) =>
+    changes.touchesRange(from - LOOK_BACK, to) ||
+    changes.mapPos(from) !== now[index].from ||
+    changes.mapPos(to) !== now[index].to;
+  return before.length !== now.length || before.some(hasChanged);
+}
 
 function decorate({ state: { doc }, visibleRanges }: EditorView): DecorationSet {
   const decorations: Range<Decoration>[] = [];
