@@ -155,7 +155,7 @@ function Truth({ dossier, editor }: AtDesk) {
       >
         {words}
       </p>
-      <p class="provenance">{editor.provenance}</p>
+      {!editor.writer.isSaving.value && <p class="provenance">{editor.provenance}</p>}
     </footer>
   );
 }
@@ -174,7 +174,7 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
     ];
   }
   if (!editor.isOpen.value || !dossier.status.value) return ["waiting", "Opening…"];
-  if (editor.writer.isBehind.value) return ["waiting", "Saving…"];
+  if (editor.writer.isSaving.value) return ["waiting", "Saving…"];
   if (dossier.isRemoved.value) return ["waiting", "Your copy stops here"];
   if (!dossier.status.value.complete)
     return ["waiting", "Still arriving. You can write once it is all here."];

@@ -1,7 +1,7 @@
 // Keeps one document in step with the peer. The rules are in tideline-api's `editor/protocol.rs`.
 
 import { ChangeSet, Text } from "@codemirror/state";
-import { computed, signal } from "@preact/signals";
+import { signal } from "@preact/signals";
 import { Line, Problem } from "../peer/client";
 import type { Marks, Moment, News, Opening, Reply } from "../peer/types";
 import type { Outbox } from "./outbox";
@@ -12,6 +12,7 @@ import { compose, difference, textOf, toPoints } from "./units";
 /** So many steps are applied in a few milliseconds, after which keystrokes get their turn. */
 const STEPS_AT_ONCE = 48;
 const KEEP_PAUSE_MS = 100;
+const LINGER_MS = 400;
 const RETRY_MS = 2000;
 /** A peer that has said nothing of an edit for this long is as good as gone. */
 const PATIENCE_MS = 1500;
@@ -29,7 +30,8 @@ export interface Screen {
 
 export class Writer {
   readonly unsaved = signal(0);
-  readonly isBehind = computed(() => this.unsaved.value > 0);
+  /** It lingers, or the word "Saved" would flicker with every keystroke. */
+  readonly isSaving = signal(false);
   /** Why edits are not being saved, if they are not. */
   readonly obstacle = signal<"unreachable" | Problem | null>(null);
 
@@ -44,6 +46,7 @@ export class Writer {
   private inbox = Promise.resolve();
   private keeping?: number;
   private waiting?: number;
+  private lingering?: number;
 
   constructor(
     path: string,
@@ -175,7 +178,7 @@ export class Writer {
 
   private proceed() {
     const steps = this.queue?.first;
-    this.unsaved.value = this.queue?.length ?? 0;
+    this.countUnsaved(this.queue?.length ?? 0);
     if (!this.screen && (!steps || !this.isLive)) return this.end();
     this.keeping ??= window.setTimeout(this.keep, KEEP_PAUSE_MS);
     if (!this.isLive || !this.version || this.isInFlight) return;
@@ -183,6 +186,14 @@ export class Writer {
     this.isInFlight = true;
     this.line.send({ type: "edit", base: this.version.operations, steps });
     this.wait(PATIENCE_MS, () => this.isInFlight && this.stall("unreachable"));
+  }
+
+  private countUnsaved(edits: number) {
+    if (edits === this.unsaved.peek()) return;
+    this.unsaved.value = edits;
+    clearTimeout(this.lingering);
+    if (edits) this.isSaving.value = true;
+    else this.lingering = window.setTimeout(() => (this.isSaving.value = false), LINGER_MS);
   }
 
   /** What is kept may be a little out of date: the peer will say how much of it was saved. */
