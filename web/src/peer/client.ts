@@ -75,7 +75,9 @@ export class Line<T> {
 
   private connect() {
     if (this.hasEnded) return;
-    this.socket = new WebSocket(`ws://${location.host}/api/${this.path}?token=${token()}`);
+    const address = new URL(`ws://${location.host}/api/${this.path}`);
+    address.searchParams.set("token", token());
+    this.socket = new WebSocket(address);
     this.socket.onopen = () => this.listener.opened?.();
     this.socket.onmessage = (event) => this.listener.heard(JSON.parse(event.data));
     this.socket.onclose = () => {

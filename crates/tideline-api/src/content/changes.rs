@@ -4,19 +4,19 @@ use std::{collections::BTreeMap, time::Duration};
 
 use axum::{
     extract::{
-        Path, State,
+        Path, Query, State,
         ws::{Message, WebSocket, WebSocketUpgrade},
     },
     response::Response,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tideline_core::{Key, Update};
 use tideline_node::Event;
 use tokio::{
     sync::broadcast::Receiver,
     time::{MissedTickBehavior, interval},
 };
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Problem, Service, service::Desk};
 
@@ -60,24 +60,44 @@ struct TextChange {
     insert: String,
 }
 
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Interest {
+    /// `false` folds updates that change nothing but text into the occasional `sync` message.
+    typing: Option<bool>,
+}
+
+impl Interest {
+    fn covers(self, update: &Update) -> bool {
+        self.typing != Some(false) || update.permissions || update.catalogue
+    }
+}
+
 /// A WebSocket of changes. It closes on a client that falls far behind, which must then read the
 /// dossier afresh. A browser gives the token as `?token=`.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/changes",
+    params(("dossier" = String, Path), Interest),
     responses((status = SWITCHING_PROTOCOLS, body = Notice)))]
 pub(crate) async fn changes(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(interest): Query<Interest>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     let watch = |desk: &mut Desk| Ok((desk.open.watch(), desk.dossier().graph().end().0));
     let (events, operations) = service.with(&dossier, watch).await?;
     Ok(upgrade.on_upgrade(move |socket| async move {
-        _ = tell(socket, events, Notice::Watching { operations }).await;
+        _ = tell(socket, events, interest, Notice::Watching { operations }).await;
     }))
 }
 
 /// Ends when either side has gone.
-async fn tell(mut socket: WebSocket, mut events: Receiver<Event>, first: Notice) -> Option<()> {
+async fn tell(
+    mut socket: WebSocket,
+    mut events: Receiver<Event>,
+    interest: Interest,
+    first: Notice,
+) -> Option<()> {
     let (mut next, mut has_stirred) = (Some(first), false);
     let mut pace = interval(SYNC_NOTICE_INTERVAL);
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -87,8 +107,10 @@ async fn tell(mut socket: WebSocket, mut events: Receiver<Event>, first: Notice)
         }
         tokio::select! {
             event = events.recv() => match event.ok()? {
-                Event::Updated(update) => next = Some(Notice::of(&update)),
-                Event::Sync => has_stirred = true,
+                Event::Updated(update) if interest.covers(&update) => {
+                    next = Some(Notice::of(&update));
+                }
+                Event::Updated(_) | Event::Sync => has_stirred = true,
                 Event::Presence { .. } => {}
             },
             _ = pace.tick(), if has_stirred => {
