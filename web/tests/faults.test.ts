@@ -81,6 +81,21 @@ for (const interruption of ["restart", "reload"]) {
   });
 }
 
+test("text that the browser has no room for is not said to be kept", async ({ office }) => {
+  const [ann] = await office.found("Saved.");
+  const page = await office.open(ann);
+  await page.evaluate(() => {
+    Storage.prototype.setItem = () => {
+      throw new DOMException("There is no room", "QuotaExceededError");
+    };
+  });
+  await ann.kill();
+  await page.keyboard.type(" More.");
+  await expect(truth(page)).toContainText("leave this window open");
+  await ann.up();
+  await expect.poll(() => office.text(ann)).toBe("Saved. More.");
+});
+
 test("a frozen peer is noticed, and catches up when it wakes", async ({ office }) => {
   const [ann] = await office.found("Slow");
   const page = await office.open(ann);

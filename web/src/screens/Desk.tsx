@@ -166,12 +166,11 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
     const edits = editor.writer.unsaved.value;
     const cause =
       obstacle === "unreachable" ? "Tideline is not answering: is it running?" : obstacle.message;
-    return [
-      "unsaved",
-      edits
-        ? `${count(edits, "edit")} not saved, but kept in this browser. ${cause}`
-        : `${cause} What you type is kept in this browser.`,
-    ];
+    if (!edits) return ["unsaved", `${cause} What you type is kept in this browser.`];
+    const fate = editor.writer.lacksRoom.value
+      ? "and too much for this browser to keep: leave this window open"
+      : "but kept in this browser";
+    return ["unsaved", `${count(edits, "edit")} not saved, ${fate}. ${cause}`];
   }
   if (!editor.isOpen.value || !dossier.status.value) return ["waiting", "Opening…"];
   if (editor.writer.isSaving.value) return ["waiting", "Saving…"];

@@ -34,6 +34,8 @@ export class Writer {
   readonly isSaving = signal(false);
   /** Why edits are not being saved, if they are not. */
   readonly obstacle = signal<"unreachable" | Problem | null>(null);
+  /** Whether the browser had no room to keep them meanwhile. */
+  readonly lacksRoom = signal(false);
 
   private readonly line: Line<Reply>;
   private queue?: Queue;
@@ -201,7 +203,10 @@ export class Writer {
     clearTimeout(this.keeping);
     this.keeping = undefined;
     const { queue, version } = this;
-    return !queue || (!!version && this.outbox.write({ version, edits: queue.steps }));
+    if (!queue || !version) return !queue;
+    const isKept = this.outbox.write({ version, edits: queue.steps });
+    this.lacksRoom.value = !isKept;
+    return isKept;
   };
 
   private readonly warnOfLoss = (event: BeforeUnloadEvent) => {
