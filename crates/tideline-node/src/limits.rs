@@ -37,8 +37,15 @@ pub const SYNC_ATTEMPTS: u32 = 13;
 /// How much longer it waits before each.
 pub const SYNC_RETRY: Duration = Duration::from_millis(20);
 
-/// How many partners a peer chooses for each dossier. About as many again choose it.
-pub const PARTNERS: usize = 4;
+/// How many partners a peer chooses for a dossier with this many members. About as many again
+/// choose it. The more members, the likelier that one of them draws only partners that withhold.
+pub const fn partners(members: usize) -> usize {
+    match members {
+        ..100 => 4,
+        100..200 => 5,
+        200.. => 6,
+    }
+}
 /// It opens no more streams for a dossier that has this many.
 pub const ENOUGH_STREAMS: usize = 16;
 /// The most dials under way at once.

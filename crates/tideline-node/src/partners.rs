@@ -111,7 +111,8 @@ impl Company {
             let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
             chosen.contains(key) || since.is_some_and(|since| since.elapsed() < limits::DIAL_HOPE)
         };
-        let missing = limits::PARTNERS.saturating_sub(chosen_streams(slot, summary).count());
+        let enough = limits::partners(summary.members.len());
+        let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
         let rotates = self.is_time_to_rotate(summary.id, slot.open_worker().is_some());
         if (missing == 0 || slot.streams.len() >= limits::ENOUGH_STREAMS) && !rotates {
             return Vec::new();
@@ -166,7 +167,7 @@ fn chosen_streams<'a>(slot: &'a Slot, summary: &Summary) -> impl Iterator<Item =
 fn retire_a_partner(slot: &Slot, summary: &Summary) {
     let is_settled = |stream: &&Stream| stream.since.elapsed() > limits::ROTATION_OPEN;
     let settled = Vec::from_iter(chosen_streams(slot, summary).filter(is_settled));
-    if settled.len() > limits::PARTNERS
+    if settled.len() > limits::partners(summary.members.len())
         && slot.open_worker().is_some()
         && let Some(oldest) = settled.iter().min_by_key(|stream| stream.since)
     {
