@@ -363,7 +363,8 @@ impl<D: Disk> Replica<D> {
     /// Partners take turns instead, and what is offered meanwhile comes in one pack.
     fn next_pull(&self) -> Option<(Key, Vec<Name>)> {
         let sessions = || self.sessions.values();
-        let ready = sessions().filter(|session| {
+        let offering = sessions().filter(|session| session.on_offer().next().is_some());
+        let ready = offering.filter(|session| {
             let ahead = sessions().filter(|other| session.must_wait_for(other));
             !session.must_wait_for(session) && ahead.count() < limits::PULLS_AT_ONCE
         });
