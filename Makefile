@@ -96,8 +96,11 @@ audit: build
 # It takes about half an hour. SIZE="--history 200000" takes a few minutes.
 RUNS ?= 1 2 3
 RIVALS = --release --manifest-path alternatives/rivals/Cargo.toml --target-dir target/rivals
-.PHONY: compare compare-rivals compare-reconciliation compare-signatures compare-hashes
-compare: compare-rivals compare-reconciliation compare-signatures compare-hashes
+.PHONY: compare compare-rivals compare-reconciliation compare-signatures compare-hashes compare-spreading
+compare: compare-rivals compare-reconciliation compare-signatures compare-hashes compare-spreading
+
+compare-spreading:
+	cargo run --release --locked -p spreading
 
 compare-rivals:
 	cargo test $(RIVALS)

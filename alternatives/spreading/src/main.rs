@@ -1,4 +1,4 @@
-//! Prints the tables of `journal/spreading.md` and `journal/partners.md`.
+//! Prints the table of `journal/spreading.md`.
 
 use spreading::{Setting, Summary, Way, measure};
 
