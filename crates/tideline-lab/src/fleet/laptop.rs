@@ -181,7 +181,8 @@ impl<'a> Laptop<'a> {
         let status = self.get(replica, "status?digest=false")?;
         let partners = status["peers"].as_array().context("the status lists no peers")?;
         let sum = |field| partners.iter().filter_map(|partner| partner[field].as_u64()).sum();
-        Ok(Record::Copies { phase, new: sum("received"), duplicates: sum("duplicates") })
+        let (new, duplicates) = (sum("received"), sum("duplicates"));
+        Ok(Record::Copies { phase, person: self.person, new, duplicates })
     }
 
     fn digest(&self, replica: &Replica, phase: Phase) -> Result<Record> {

@@ -33,7 +33,7 @@ pub enum Record {
     /// A replica on a laptop that was opened `at` shows all that was typed before then.
     CaughtUp { person: Person, at: Time, delay: Time },
     /// What a replica's present partners have sent it.
-    Copies { phase: Phase, new: u64, duplicates: u64 },
+    Copies { phase: Phase, person: Person, new: u64, duplicates: u64 },
     /// A replica at the end of a quiet phase.
     Settled(Settled),
     /// At the end, how many of a peer's acknowledged edits it does not hold, and how many it does

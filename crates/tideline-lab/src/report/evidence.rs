@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use crate::fleet::{
-    Histogram, Phase, Plan, Record, SECOND, Time,
+    Histogram, Person, Phase, Plan, Record, SECOND, Time,
     record::{self, Settled},
 };
 
@@ -136,10 +136,21 @@ impl Evidence {
         matching!(self, Record::Rejoined { at } => *at).min()
     }
 
-    /// How many times a peer received each operation, on average.
+    /// How many times a peer received each operation, on average, catching up included.
     pub fn copies(&self, during: Phase) -> Option<f64> {
-        let counts = matching!(self,
-            Record::Copies { phase, new, duplicates } if *phase == during => (new, duplicates));
+        self.copies_among(during, |_| true)
+    }
+
+    /// The same, among the laptops that have been open all morning and so had nothing to catch up on.
+    pub fn copies_in_step(&self, during: Phase) -> Option<f64> {
+        let timetable = &self.plan.timetable;
+        let morning = timetable.span(Phase::Morning).start..timetable.span(during).end;
+        self.copies_among(during, |person| self.plan.is_open(person, morning.clone()))
+    }
+
+    fn copies_among(&self, during: Phase, is_counted: impl Fn(Person) -> bool) -> Option<f64> {
+        let counts = matching!(self, Record::Copies { phase, person, new, duplicates }
+            if *phase == during && is_counted(*person) => (new, duplicates));
         let (new, duplicates) = counts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         (new > 0).then(|| (new + duplicates) as f64 / new as f64)
     }

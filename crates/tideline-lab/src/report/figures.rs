@@ -42,6 +42,7 @@ pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
         "enforced_by_all": spread(&evidence.removals.during(&span)),
         "caught_up": spread(&evidence.catch_ups.during(&span)),
         "copies": evidence.copies(phase),
+        "copies_in_step": evidence.copies_in_step(phase),
         "processors": spread(&processors),
         "memory": spread(&memory),
         "network": network(evidence, phase),
