@@ -77,7 +77,7 @@ fn attack(arguments: &Arguments) -> Attack {
         AttackKind::Forge => Attack::Forge { claim: who[arguments.seed as usize % who.len()] },
         AttackKind::Fork => Attack::Fork { depth: 2, chars: 1, base: Base::Anywhere },
         AttackKind::Equivocate => Attack::Equivocate { depth: 3, chars: 1 },
-        AttackKind::Withhold => Attack::Withhold { drip: 500 },
+        AttackKind::Withhold => Attack::Withhold { drip: 500, writes: u64::MAX },
         AttackKind::Demand => Attack::Demand,
         AttackKind::BackdateRevoke => Attack::BackdateRevoke { who, base: Base::Present, grind: 8 },
         AttackKind::Puppets => Attack::Puppets { base: Base::Present },

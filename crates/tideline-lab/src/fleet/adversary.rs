@@ -22,7 +22,7 @@ pub fn attack(machine: &Machine, person: Person) -> Result<()> {
     let (secret, holds) = (plan.workload.secret(person), world.graph().whole());
     world.prove(&holds)?;
     let attacks = [
-        (Attack::Withhold { drip: 500 }, ITEMS),
+        (Attack::Withhold { drip: 500, writes: u64::MAX }, ITEMS),
         (Attack::Fork { depth: 2, chars: 4, base: Base::Present }, ITEMS),
         (Attack::Orphans { chain: 4, parents: 2 }, ITEMS),
         (Attack::Equivocate { depth: 4, chars: 4 }, 1),

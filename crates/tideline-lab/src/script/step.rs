@@ -202,6 +202,7 @@ pub struct Attack {
     #[serde(default)]
     pub anywhere: bool,
     pub drip_s: Option<f64>,
+    pub writes: Option<u64>,
     #[serde(default)]
     pub who: Names,
     pub grind: Option<u32>,

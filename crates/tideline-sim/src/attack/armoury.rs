@@ -4,7 +4,7 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Charter, Deed, Dossier, Edit, Footing, Key, Op, Signer, graph::Cut,
+    Anchor, Char, Charter, Deed, Dossier, Edit, Footing, Key, Op, Setting, Signer, graph::Cut,
 };
 use tideline_sync::{Hello, Notice};
 
@@ -52,7 +52,7 @@ impl Armoury {
             Self { signer, plan, dossier, base, footing, anchor, hellos, notices, bombs };
         armoury.anchor = Anchor::after(armoury.root()?);
         match armoury.plan.attack.clone() {
-            Attack::Withhold { .. } => armoury.write_withheld()?,
+            Attack::Withhold { writes, .. } => armoury.write_withheld(writes)?,
             Attack::BackdateRevoke { who, grind, .. } => {
                 who.into_iter().try_for_each(|who| armoury.revoke(who, grind))?
             }
@@ -77,11 +77,18 @@ impl Armoury {
     }
 
     /// Each edit is sealed by itself, so that it can be released by itself.
-    fn write_withheld(&mut self) -> Result<()> {
+    fn write_withheld(&mut self, writes: u64) -> Result<()> {
         let mut dice = self.dice(b"withheld");
-        (0..self.plan.count.min(MOST_WITHHELD)).try_for_each(|_| {
-            self.commit(&Edit::Insert { anchor: self.anchor, text: marks(&mut dice, 1) }).map(drop)
-        })
+        let (document, _) = self.dossier.graph().origin(self.anchor.char);
+        for nth in 0..self.plan.count.min(MOST_WITHHELD) {
+            let edit = if nth < writes {
+                Edit::Insert { anchor: self.anchor, text: marks(&mut dice, 1) }
+            } else {
+                Edit::Set { replaces: None, setting: Setting::DocumentDeleted(document, false) }
+            };
+            self.commit(&edit)?;
+        }
+        Ok(())
     }
 
     fn commit(&mut self, edit: &Edit) -> Result<Op> {

@@ -73,6 +73,8 @@ pub enum Attack {
     Withhold {
         /// The wait before each.
         drip: Millis,
+        /// How many of the attacker's own change the text. The rest count, and change nothing.
+        writes: u64,
     },
     /// A request for everything, whose answer is read slowly.
     Demand,

@@ -217,7 +217,7 @@ impl Talk {
             }
             Attack::Forge { .. } => (1, BATCH_CHARS as u32 / 64),
             Attack::Puppets { .. } => (1, 1),
-            Attack::Withhold { drip } => {
+            Attack::Withhold { drip, .. } => {
                 self.drip(armoury);
                 self.next_item_at = now + drip.max(1);
                 return Ok(u64::from(self.batches > 0));

@@ -49,7 +49,7 @@ impl Story {
             10..20 => Attack::Forge { claim: victims[0] },
             20..40 => Attack::Fork { depth: small, chars: 4 - small, base },
             40..55 => Attack::Equivocate { depth: small, chars: 1 },
-            55..67 => Attack::Withhold { drip: u64::from(small) * 1500 },
+            55..67 => Attack::Withhold { drip: u64::from(small) * 1500, writes: u64::MAX },
             67..75 => Attack::Demand,
             75..90 => Attack::BackdateRevoke { who: victims.into(), base, grind: small },
             90..99 => Attack::Puppets { base },

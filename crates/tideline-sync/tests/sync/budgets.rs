@@ -243,7 +243,7 @@ fn a_withholder_delays_what_it_advertises_only_briefly() -> Result<()> {
         "mal",
         &office.copy("bob"),
         &["ann", "bob"],
-        Attack::Withhold { drip: 60_000 },
+        Attack::Withhold { drip: 60_000, writes: u64::MAX },
         MILLION,
     )?;
     office.fleet.run(200)?;

@@ -93,7 +93,9 @@ impl Run<'_> {
             AttackKind::Fork => Attack::Fork { depth, chars, base },
             AttackKind::Equivocate => Attack::Equivocate { depth, chars },
             AttackKind::Withhold => {
-                Attack::Withhold { drip: (step.drip_s.unwrap_or(1.0) * 1e3) as u64 }
+                let drip = (step.drip_s.unwrap_or(1.0) * 1e3) as u64;
+                // Peers can never be identical at one instant while a member goes on writing.
+                Attack::Withhold { drip, writes: step.writes.unwrap_or(1) }
             }
             AttackKind::Demand => Attack::Demand,
             AttackKind::BackdateRevoke => {
