@@ -109,6 +109,11 @@ impl<D: Disk> Replica<D> {
         replica
     }
 
+    /// Whose replica it is.
+    pub fn owner(&self) -> Key {
+        self.me
+    }
+
     /// What is stored and decided.
     pub fn dossier(&self) -> &Dossier {
         &self.dossier

@@ -9,7 +9,7 @@ mod promises;
 mod sieges;
 
 use std::{
-    cell::Cell,
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
@@ -71,8 +71,8 @@ struct Story {
     dawn: (Dossier, Cut),
     /// What honest people were told had been saved, unless its last copy was destroyed.
     acknowledged: BTreeSet<OpId>,
-    /// Whether a laptop with part of a copy ever took the outcast for a member.
-    was_outcast_welcome: Rc<Cell<bool>>,
+    /// Those who, with part of a copy, ever took the outcast for a member.
+    welcomed_outcast: Rc<RefCell<BTreeSet<Key>>>,
     /// Whose it was, for each write that may have been stored without its replica's knowing.
     doubtful_writes: Vec<&'static str>,
 }
@@ -108,10 +108,12 @@ impl Story {
 
         let (home, dawn) = (bob.home(), (bob.dossier().clone(), before_removal));
         let mut fleet = Fleet::new(bob);
-        let was_outcast_welcome = Rc::new(Cell::new(false));
-        let (was_welcome, outcast) = (was_outcast_welcome.clone(), key("outcast"));
+        let welcomed_outcast = Rc::new(RefCell::new(BTreeSet::new()));
+        let (welcomers, outcast) = (welcomed_outcast.clone(), key("outcast"));
         fleet.tap = Box::new(move |replica, to, message| {
-            was_welcome.update(|was| was || replica.dossier().roster().role(outcast).is_some());
+            if replica.dossier().roster().role(outcast).is_some() {
+                welcomers.borrow_mut().insert(replica.owner());
+            }
             tells_outsiders_nothing_new(replica, to, message)
         });
         let backups = BTreeMap::from_iter(
@@ -129,7 +131,7 @@ impl Story {
             dawn,
             acknowledged: BTreeSet::new(),
             doubtful_writes: Vec::new(),
-            was_outcast_welcome,
+            welcomed_outcast,
         })
     }
 

@@ -56,11 +56,12 @@ impl Story {
         let within_reach = self.pool(&self.on_speaking_terms(&all))?;
         let members = self.members(&within_reach, &HONEST);
         self.check_convergence(&within_reach, &members)?;
-        self.check_hostile_work(&all)?;
+        self.check_outcasts_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
         let survivors = BTreeSet::from_iter(held.copied());
         ensure!(survivors.is_superset(&self.acknowledged), "a saved operation is lost");
         for name in HONEST {
+            self.check_authenticity(name)?;
             self.check_storage(name)?;
         }
         let witness = self.anyone();
@@ -139,35 +140,45 @@ impl Story {
         Ok(())
     }
 
-    fn check_hostile_work(&self, all: &Dossier) -> Result<()> {
-        let (graph, ledger, view) = (all.graph(), all.graph().ledger(), all.now());
-        let is_honest = |who| HONEST.iter().any(|name| self.key(name) == who);
+    /// This holds on every laptop, even one that is left out of the pool.
+    fn check_authenticity(&self, name: &str) -> Result<()> {
+        let graph = self.fleet.laptops()[&self.key(name)].dossier().graph();
         for op in operations(graph) {
             let author = graph.author(op);
-            let is_attack = matches!(graph.piece(op).edit(), Some(Edit::Insert { text, .. }) if is_marked(&text));
-            ensure!(!(is_honest(author) && is_attack), "a forgery was applied");
-            ensure!(author != self.key("zed"), "a stranger's operation was stored");
-            let is_adopted = || {
-                ledger.entries().filter(|&entry| is_honest(ledger.get(entry).author)).any(|entry| {
-                    ledger.motion(entry).is_some_and(|motion| graph.op_of(motion) == op)
-                })
+            let is_attack = match graph.piece(op).edit() {
+                Some(Edit::Insert { text, .. }) => is_marked(&text),
+                _ => false,
             };
-            ensure!(
-                author != self.key("outcast") || !view.counts(op) || is_adopted(),
-                "the outcast's work counts"
-            );
+            ensure!(!(self.is_honest(author) && is_attack), "{name} applied a forgery");
+            ensure!(author != self.key("zed"), "{name} stored a stranger's operation");
         }
         Ok(())
     }
 
+    /// Nothing of the outcast's counts, but for a motion that someone honest has made their own.
+    fn check_outcasts_work(&self, all: &Dossier) -> Result<()> {
+        let (graph, ledger, view) = (all.graph(), all.graph().ledger(), all.now());
+        let honest = ledger.entries().filter(|&entry| self.is_honest(ledger.get(entry).author));
+        let motions = honest.filter_map(|entry| ledger.motion(entry));
+        let adopted = BTreeSet::from_iter(motions.map(|motion| graph.op_of(motion)));
+        for op in operations(graph).filter(|&op| graph.author(op) == self.key("outcast")) {
+            ensure!(!view.counts(op) || adopted.contains(&op), "the outcast's work counts");
+        }
+        Ok(())
+    }
+
+    fn is_honest(&self, who: Key) -> bool {
+        HONEST.iter().any(|name| self.key(name) == who)
+    }
+
     /// One allowance, and one more for each write of this laptop's that failed yet may have lasted.
-    /// A laptop that took the outcast for a member may have kept a member's flood, which is smaller
+    /// Each laptop that took the outcast for a member may have kept a member's flood, which is smaller
     /// than an allowance, and passed that on.
     fn check_storage(&self, name: &str) -> Result<()> {
         let graph = self.fleet.laptops()[&self.key(name)].dossier().graph();
         let forks = graph.branches_of(self.key("outcast"), Log::Edits).len();
         let doubtful = self.doubtful_writes.iter().filter(|&&who| who == name).count();
-        let welcomed = if self.was_outcast_welcome.get() { HONEST.len() } else { 0 };
+        let welcomed = self.welcomed_outcast.borrow().len();
         ensure!(
             forks <= limits::ALLOWANCE_BRANCHES * (1 + doubtful + welcomed),
             "{name} keeps {forks} of the outcast's forks"
