@@ -15,6 +15,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(250);
 impl Run<'_> {
     pub fn sync(&mut self, a: &str, b: &str) -> Result<()> {
         let pair = [a.to_owned(), b.to_owned()];
+        self.notice_first_copies(&pair)?;
         self.start_clock(&pair)?;
         self.era.wiring.syncing.push(pair.clone());
         self.connect(&pair)?;
@@ -91,6 +92,16 @@ impl Run<'_> {
         for guest in &everyone {
             self.invite(&self.era.joining, guest, &everyone);
         }
+    }
+
+    /// Finds out which dossiers these peers have joined by ticket since the lab last looked.
+    fn notice_first_copies(&mut self, names: &[String]) -> Result<()> {
+        for dossier in Vec::from_iter(self.stage.cases.keys().cloned()) {
+            let mut guests = names.to_vec();
+            guests.retain(|name| !self.stage.case(&dossier).is_held_by(self.stage.key(name)));
+            self.pull(&dossier, &guests)?;
+        }
+        Ok(())
     }
 
     /// Opens the network as it is now wired, after which these peers may come to hold anything.
