@@ -94,3 +94,17 @@ times the 50,000 of a three-day absence if they come in runs, and twice if no tw
 
 The wide rate is a gift to colluders, and a different fork for each isolated peer multiplies the bound by their number. We
 found no way round either that keeps honest work. Both are in the threat model.
+
+## Tests that were changed after they failed
+
+Each was checked by someone who had not changed it.
+
+| The change | Verdict |
+|---|---|
+| A catch-up beside a flood is timed after the flood has been passed on | The flood is no honest work, but the first meeting was then not tested at all. It is again: the visitor's work must arrive within two round trips, and the flood within 10 s. An edit made on top of a flood still waits for it. |
+| Ann starts out knowing that the others hold her dossier (`recall_shared` in `Office::with`) | True to life, but it hid the cost of a wrong guess, which now has a test of its own |
+| The allowance's bounds went from 24 to 16 MiB | They followed a fix to the system, and are tighter |
+| A live edit is given a round trip before the next, to arrive exactly once | Upheld, beside a test with no pause, in which it arrives at most twice |
+| A first copy whose source is lost had no bound on what was sent | It has one: twice the dossier |
+
+Pacing a busy dossier changed no test.

@@ -35,13 +35,13 @@ and each had had a power cut or an old disk.
 
 ## Where the audit was wrong
 
-These changes followed a failure. No limit, time or seed was changed.
+Three changes to the audit followed a failure. Someone who had not made them upheld one and reversed two.
 
-| It reported | The cause | The change |
-|---|---|---|
-| A stranger was served | The hostile admin, who has a copy, attacked the stranger too and so gave it one | Attackers leave the stranger out. It must still get nothing. |
-| Peers describe a revocation differently | `keep` is a set, listed in any order | It is sorted before it is compared |
-| A peer would not start | Twelve flips in a tiny home hit both copies of the key | One copy is always hit, and the other never |
+| It reported | The cause | The first answer | The verdict |
+|---|---|---|---|
+| A stranger was served | The hostile admin, who has a copy, attacked the stranger too and so gave it one | Attackers leave the stranger out. It must still get nothing. | Upheld: no system can stop a member from giving away a copy |
+| Peers describe a revocation differently | `keep` is a set, listed in any order | The audit sorted it | The peer was at fault. `log` sorts it, and the audit does not. |
+| A peer would not start | Twelve flips in a tiny home hit both copies of the key | One copy was always spared | That weakened the fault. The store now pieces a key together from two damaged copies, and the flips go anywhere again. |
 
 It was also too kind in two ways, neither found by a failure. Members were said to converge in 20 ms, less than a round trip:
 the clock had started only when the last reader came back from a request, up to 1.5 s after the last fault. And convergence

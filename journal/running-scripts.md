@@ -44,7 +44,25 @@ passes, a kill on a disk that ignores syncs passes, and a power cut on that disk
 a check and requires the right complaint. `agree` cannot be false among peers with one digest, so it is tested on peers that differ.
 
 My first fault script typed between `online` and `crash`. At full size that step took 1.6 s, so the "crash in mid-sync" came after the
-sync. It now types first.
+sync. It now types first. A second reader upheld that as the stricter order, since the edit may then be on no other disk, and
+found no limit, time or seed of a kept script changed.
+
+## Scripts that nobody wrote for us
+
+Our own scripts all passed, and shared our habits. About a thousand random ones, drawn from the words alone with no expectation
+but agreement, failed in five ways that were the lab's fault. `scripts/small/corners.jsonl` keeps all but the first.
+
+| Failure | Cause |
+|---|---|
+| "In use by another process", in about one script of fifteen | A home's lock lived on in a child that another thread was starting |
+| A home that would not load | A token typed `inside` another was anchored in text that its typist had not seen |
+| Waiting for a removed peer to catch up | The lab had not looked at what a backdated revocation did |
+| Two peers never dialled | The lab did not know that one had joined by ticket meanwhile (found by hand) |
+| Never identical at one instant | A withholder who was a member kept writing, faster than the link was long. No system could pass that, so by default only its first edit changes the text. The siege scripts still ask for all. |
+
+What still fails is at a documented limit: megabytes of a member's forks take over 10 s on the field link, 20 MB of one person's
+pastes outrun their rate, excluded work beyond the allowance stays with its author, and so does the work of a removed peer that
+believes every member removed.
 
 ## What the full-size scripts showed
 

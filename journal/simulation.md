@@ -27,20 +27,25 @@ out a revocation. They showed in about 1 seed in 150 and 1 in 4,000. The plain t
 found two more: a sender did not wait for the answer to its probes, and so sent 20,000 operations to repair a fork of 300; and
 a peer with a full disk said that all was stored. Each seed that failed is a test in `tests/stories.rs`.
 
+A third came later, with a saving of bytes that was made after the long run. A pack left out the signatures of its receiver's
+tips, but where a tip lay on a fork, the edit at which it forks passed for a tip too. The receiver asked again, was sent the same
+pack, and never caught up. It showed in two of some 50,000 seeds, so **the long run must follow every change to the protocol**.
+
 The leak was found by accident. The check on what outsiders are sent had an exception for the source of a first copy, copied
 from the code, and so shared its mistake. What failed was another check, because a stranger had typed into a dossier that she
 should never have had. The exception is gone.
 
 ## Checks that were wrong
 
-Four checks failed where the system was right, and were replaced. Each now excuses one case, and no more.
+Four checks failed where the system was right, and were replaced. Someone who had written none of them then went through the
+replacements, and found all four cases real and three of the replacements too kind.
 
-| The check said | The case | It now says |
-|---|---|---|
-| Members converge on all that any honest person holds | An attacker handed edits to someone who was never invited, and whom nobody may hear | All that any invited person holds |
-| The same | Seed 55,074: a removed peer believed every member removed, and had the last copy of some edits | Leaving out such a peer. The threat model lists this. |
-| Nothing that the outcast signs counts | Honest trustees confirmed a removal, and the motion that they carried was the outcast's | Unless it was endorsed |
-| No peer keeps more than 128 of the outcast's forks | A peer had lost the revocation, or had a failed write come back after a restart | Unless some peer took the outcast for a member; and 128 more for each such write |
+| The check said | The case | It now says | The first replacement also excused |
+|---|---|---|---|
+| Members converge on all that any honest person holds | An attacker handed edits to someone who was never invited, and whom nobody may hear | All that any invited person holds | A forgery on that person's laptop. Every laptop is now searched. |
+| The same | Seed 55,074: a removed peer believed every member removed, and had the last copy of some edits | Leaving out such a peer. The threat model lists this. | Nothing else |
+| Nothing that the outcast signs counts | Honest trustees confirmed a removal, and the motion that they carried was the outcast's | Unless someone honest endorsed it | A motion that the outcast had endorsed alone |
+| No peer keeps more than 128 of the outcast's forks | A peer had lost the revocation, or had a failed write come back after a restart | 128 more for each peer that took the outcast for a member, and for each such write of its own | Any number, on every peer, once one had been misled |
 
 ## Can it fail?
 
