@@ -95,7 +95,7 @@ times the 50,000 of a three-day absence if they come in runs, and twice if no tw
 The wide rate is a gift to colluders, and a different fork for each isolated peer multiplies the bound by their number. We
 found no way round either that keeps honest work. Both are in the threat model.
 
-## Tests that were changed after they failed
+## Tests that were eased
 
 Each was checked by someone who had not changed it.
 

@@ -54,7 +54,7 @@ but agreement, failed in five ways that were the lab's fault. `scripts/small/cor
 
 | Failure | Cause |
 |---|---|
-| "In use by another process", in about one script of fifteen | A home's lock lived on in a child that another thread was starting |
+| "In use by another process", in 23 of the first 400 | A home's lock lived on in a child that another thread was starting |
 | A home that would not load | A token typed `inside` another was anchored in text that its typist had not seen |
 | Waiting for a removed peer to catch up | The lab had not looked at what a backdated revocation did |
 | Two peers never dialled | The lab did not know that one had joined by ticket meanwhile (found by hand) |

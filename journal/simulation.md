@@ -29,7 +29,7 @@ a peer with a full disk said that all was stored. Each seed that failed is a tes
 
 A third came later, with a saving of bytes that was made after the long run. A pack left out the signatures of its receiver's
 tips, but where a tip lay on a fork, the edit at which it forks passed for a tip too. The receiver asked again, was sent the same
-pack, and never caught up. It showed in two of some 50,000 seeds, so **the long run must follow every change to the protocol**.
+pack, and never caught up. Seeds 7,914 and 49,628 showed it, so **the long run must follow every change to the protocol**.
 
 The leak was found by accident. The check on what outsiders are sent had an exception for the source of a first copy, copied
 from the code, and so shared its mistake. What failed was another check, because a stranger had typed into a dossier that she

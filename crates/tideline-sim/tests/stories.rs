@@ -36,5 +36,5 @@ fn members_converge_though_the_removed_believe_everyone_removed() -> Result<()> 
 
 #[test]
 fn a_signature_that_was_wrongly_left_out_is_sent_in_the_end() -> Result<()> {
-    run(7914).map(drop)
+    [7914, 49_628].into_iter().try_for_each(|seed| run(seed).map(drop))
 }
