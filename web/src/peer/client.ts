@@ -2,12 +2,12 @@
 
 const RECONNECT_MS = 400;
 
-/** `tideline up` hands the token over in the address, where it should not stay. */
+/** `tideline up` hands the token over in the address, where it should not stay. A route may follow it. */
 function token(): string {
-  const offered = /^#token=(\w+)/.exec(location.hash)?.[1];
+  const [, offered, route] = /^#token=(\w+)\/?(.*)/.exec(location.hash) ?? [];
   if (offered) {
     localStorage.setItem("token", offered);
-    history.replaceState(null, "", "#/");
+    location.replace(`#/${route}`);
   }
   return localStorage.getItem("token") ?? "";
 }

@@ -24,10 +24,15 @@ pub fn offer(sandbox: &Sandbox, laptops: &[&Laptop]) -> Result<()> {
     if !io::stdin().is_terminal() || ask(question)?.starts_with(['n', 'N']) {
         return Ok(());
     }
+    // Cursors pass only between peers that are connected to each other.
+    for pair in laptops.windows(2) {
+        pair[0].sync("harbour", pair[1])?;
+    }
     for (place, laptop) in laptops.iter().enumerate() {
         let api = laptop.process()?.api();
         api.post::<Value>("/identity", &json!({ "name": laptop.name }))?;
-        let address = format!("http://{}/#token={}", api.host(), api.token());
+        let dossier = laptop.field("status harbour", "dossier")?;
+        let address = format!("http://{}/#token={}/{dossier}/write", api.host(), api.token());
         println!("  {}: {address}", laptop.name);
         if !BROWSERS.iter().any(|browser| open_window(sandbox, browser, &address, place)) {
             println!("       (open that in a browser window)");
