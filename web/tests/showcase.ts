@@ -84,6 +84,7 @@ test("writing together", async ({ office }) => {
 test("a removal in mid-edit", async ({ office }) => {
   const [ann, ben, cat, dee] = await newsroom(office);
   const [bens, dees] = [await office.open(ben), await office.open(dee)];
+  await bens.setViewportSize({ width: 1200, height: 760 });
   await ann.disconnect();
   await office.sync(dee, ben);
   await dees.keyboard.type("The mayor was paid to sign. ");

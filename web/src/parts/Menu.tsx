@@ -1,4 +1,4 @@
-import { useId } from "preact/hooks";
+import { useEffect, useId, useRef } from "preact/hooks";
 
 const WIDEST_PX = 240;
 
@@ -15,8 +15,9 @@ export function Menu({
   choices: (Choice | false)[];
 }) {
   const id = useId();
-  function place({ currentTarget }: MouseEvent) {
-    const { top, bottom, left, right } = (currentTarget as HTMLElement).getBoundingClientRect();
+  const opener = useRef<HTMLButtonElement>(null);
+  function place() {
+    const { top, bottom, left, right } = opener.current!.getBoundingClientRect();
     const isLow = bottom > innerHeight * 0.6;
     const [above, below] = isLow
       ? ["auto", `${innerHeight - top + 4}px`]
@@ -27,6 +28,10 @@ export function Menu({
       : [`${innerWidth - right}px`, "auto"];
     document.getElementById(id)!.style.inset = `${above} ${after} ${below} ${before}`;
   }
+  useEffect(() => {
+    addEventListener("resize", place);
+    return () => removeEventListener("resize", place);
+  }, []);
   const buttons = choices
     .filter((choice) => !!choice)
     .map(([label, choose]) => (
@@ -36,7 +41,13 @@ export function Menu({
     ));
   return (
     <>
-      <button class="quiet opens" popovertarget={id} aria-label={description} onClick={place}>
+      <button
+        ref={opener}
+        class="quiet opens"
+        popovertarget={id}
+        aria-label={description}
+        onClick={place}
+      >
         {label}
       </button>
       <div id={id} class="menu" popover="auto">
