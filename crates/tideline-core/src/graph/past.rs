@@ -39,8 +39,15 @@ impl Graph {
     /// As [`Graph::add_history`], but goes on until every branch that grew ends in an operation whose
     /// signature is kept. What was added can then be proven to a peer that holds the rest.
     pub fn add_provable_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
-        let start = cut.clone();
         let mut wanted = Vec::from_iter(ops);
+        // A catch-up usually wants all that there is, and then no walk can find more.
+        let mut reached = cut.clone();
+        wanted.iter().for_each(|&op| reached.insert(self, op));
+        if reached.count(self) == self.end().0 as usize {
+            *cut = reached;
+            return;
+        }
+        let start = cut.clone();
         while !wanted.is_empty() {
             self.add_history(cut, wanted);
             wanted = cut
