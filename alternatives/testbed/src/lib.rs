@@ -26,6 +26,9 @@ pub struct Size {
 impl Size {
     /// Small enough for a test.
     pub fn small(seed: u64) -> Self {
-        Self { history: History { seed, history: 6000, authors: 30, run: 20 }, difference: 1200 }
+        Self {
+            history: History { seed, history: 6000, authors: 30, run: 20, prose: None },
+            difference: 1200,
+        }
     }
 }

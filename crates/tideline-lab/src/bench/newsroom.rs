@@ -22,6 +22,17 @@ pub struct History {
     /// How many adjacent keystrokes an author makes at a time
     #[arg(long, default_value_t = Bulk::default().run)]
     pub run: usize,
+    /// A file of real text for them to type [default: generated sentences]
+    #[arg(long, value_name = "FILE", value_parser = read_prose)]
+    pub prose: Option<&'static str>,
+}
+
+/// The ASCII of a file. It is needed until the program ends.
+fn read_prose(path: &str) -> Result<&'static str> {
+    let mut text = std::fs::read_to_string(path)?;
+    text.retain(|char| char.is_ascii());
+    ensure!(!text.is_empty(), "it holds no ASCII text");
+    Ok(text.leak())
 }
 
 /// A dossier of which everyone holds everything.
@@ -64,7 +75,7 @@ impl History {
             world.grant(authors[0], editor, Role::Editor)?;
         }
         let seed = self.seed.wrapping_add(number << 48);
-        let typing = Bulk { run: self.run, seed, ..Bulk::default() };
+        let typing = Bulk { run: self.run, source: self.prose, seed, ..Bulk::default() };
         let mut newsroom = Newsroom { world, authors, laptops, typing, seed };
         newsroom.share();
         newsroom.write(&newsroom.authors.clone(), Bulk { ops: self.history, ..typing })?;

@@ -46,6 +46,8 @@ pub struct Bulk {
     pub paste_chars: usize,
     /// After how many edits the authors pool what they hold. Zero means never.
     pub merge_every: usize,
+    /// Real text for them to copy out, in place of generated sentences.
+    pub source: Option<&'static str>,
 }
 
 impl Default for Bulk {
@@ -60,6 +62,7 @@ impl Default for Bulk {
             paste_share: 0.0,
             paste_chars: 0,
             merge_every: 1000,
+            source: None,
         }
     }
 }
@@ -133,7 +136,7 @@ impl<'a> Session<'a> {
         let next_char = world.graph().char_count();
         Ok(Self {
             positions: Positions::new(bulk.spot, &mut random)?,
-            prose: Prose::new(random.random()),
+            prose: Prose::new(random.random()).copying(bulk.source),
             scribe: Scribe::new(world, authors),
             sheet_at: world.graph().end(),
             pages: BTreeMap::new(),

@@ -19,24 +19,41 @@ static GRAMMAR: LazyLock<BTreeMap<&str, Vec<&str>>> = LazyLock::new(|| {
 /// A stream of ASCII sentences.
 pub struct Prose {
     random: ChaCha8Rng,
+    source: Option<&'static str>,
     unread: String,
 }
 
 impl Prose {
     /// The stream that follows from a seed.
     pub fn new(seed: u64) -> Self {
-        Self { random: ChaCha8Rng::seed_from_u64(seed), unread: String::new() }
+        Self { random: ChaCha8Rng::seed_from_u64(seed), source: None, unread: String::new() }
+    }
+
+    /// Copies out `source`, if there is one, from a random place and then round and round. It must be
+    /// ASCII, and not empty.
+    pub fn copying(mut self, source: Option<&'static str>) -> Self {
+        if let Some(text) = source {
+            self.unread = text[self.random.random_range(0..text.len())..].into();
+        }
+        Self { source, ..self }
     }
 
     /// The next `length` characters.
     pub fn take(&mut self, length: usize) -> String {
         while self.unread.len() < length {
-            let start = self.unread.len();
-            self.expand("<sentence>");
-            self.unread[start..=start].make_ascii_uppercase();
-            self.unread += if self.random.random_ratio(1, 5) { "\n\n" } else { " " };
+            match self.source {
+                Some(text) => self.unread += text,
+                None => self.compose_sentence(),
+            }
         }
         self.unread.drain(..length).collect()
+    }
+
+    fn compose_sentence(&mut self) {
+        let start = self.unread.len();
+        self.expand("<sentence>");
+        self.unread[start..=start].make_ascii_uppercase();
+        self.unread += if self.random.random_ratio(1, 5) { "\n\n" } else { " " };
     }
 
     fn expand(&mut self, mut phrase: &str) {

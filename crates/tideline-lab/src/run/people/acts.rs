@@ -111,6 +111,7 @@ impl Run<'_> {
             paste_share: step.paste_share.unwrap_or(usual.paste_share),
             paste_chars: step.paste_chars.unwrap_or(PASTE_CHARS),
             merge_every: step.merge_every.unwrap_or(usual.merge_every),
+            source: None,
         };
         self.pull(&step.dossier, &step.authors)?;
         let authors = self.stage.keys(&step.authors);
