@@ -38,6 +38,9 @@ pub enum Refusal {
     /// The signatures are good, but not for these operations.
     #[error("an operation is not covered by its author's signature")]
     Unproven,
+    /// The host [had something more urgent to do](crate::Dossier::stage_unless), and may try again.
+    #[error("the pack was put aside")]
+    Interrupted,
 }
 
 /// Fails with [`Malformed::Invalid`] unless `holds`.

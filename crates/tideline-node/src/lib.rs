@@ -81,6 +81,7 @@
 //! A closure given to [`Peer::with`] runs on that thread, and holds up the dossier until it returns.
 
 mod addresses;
+mod delivery;
 mod disk;
 mod error;
 mod gossip;

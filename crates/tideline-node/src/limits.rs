@@ -19,6 +19,9 @@ pub const EVENTS: usize = 1024;
 pub const QUEUED_BYTES: usize = 256 << 10;
 /// Frames from this size are checked, and packs compressed, off the network's threads.
 pub const HEAVY_FRAME_BYTES: usize = 2048;
+/// How often the reading of such a frame's pack is abandoned for the user's sake. Right after one
+/// keystroke there is time for it before the next, so it seldom takes more than once.
+pub const COURTESIES: u32 = 2;
 /// How long a new stream has to say hello.
 pub const HELLO_PATIENCE: Duration = Duration::from_secs(30);
 /// Every refusal takes this long, so that its timing does not say whether the dossier is here.

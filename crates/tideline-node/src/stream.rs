@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    OpenDossier, Peer, gossip::Gossip, limits, network::Link, outlet::Outlet, peer::Slot,
+    Peer, delivery::Delivery, gossip::Gossip, limits, network::Link, outlet::Outlet, peer::Slot,
     worker::Worker,
 };
 
@@ -261,11 +261,11 @@ impl Task {
                     self.next_frame(if self.has_heard { FRAME_BYTES } else { HELLO_BYTES }).await?
                 }
             };
-            let (dossier, remote, outlet) = (self.dossier, self.remote, self.outlet.clone());
-            let checked = if frame.len() < limits::HEAVY_FRAME_BYTES {
-                Incoming::check(dossier, &frame)
-            } else {
+            let (dossier, is_heavy) = (self.dossier, frame.len() >= limits::HEAVY_FRAME_BYTES);
+            let checked = if is_heavy {
                 tokio::task::spawn_blocking(move || Incoming::check(dossier, &frame)).await.ok()?
+            } else {
+                Incoming::check(dossier, &frame)
             };
             let (done, is_done) = oneshot::channel();
             let deaf_until = match handled.replace(is_done) {
@@ -275,11 +275,13 @@ impl Task {
             if let Some(until) = deaf_until {
                 sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
             }
-            worker.post(move |open| {
-                if let Some(deaf_until) = open.hear(remote, &outlet, checked) {
-                    _ = done.send(deaf_until);
-                }
-            });
+            let delivery = Delivery {
+                remote: self.remote,
+                outlet: self.outlet.clone(),
+                courtesies: if is_heavy { limits::COURTESIES } else { 0 },
+                done,
+            };
+            delivery.post(worker, checked);
         }
     }
 
@@ -330,47 +332,13 @@ impl Drop for Task {
     }
 }
 
-impl OpenDossier {
-    /// Handles a frame, and says when to read the next; or ends the stream.
-    fn hear(
-        &mut self,
-        remote: Key,
-        outlet: &Outlet,
-        checked: Result<Incoming, tideline_core::Refusal>,
-    ) -> Option<Option<Millis>> {
-        self.outlets.get(&remote).filter(|current| current.is(outlet))?;
-        let now = self.peer.now();
-        let outcome = match checked {
-            Ok(frame) => self.replica.handle_frame(remote, frame, now),
-            Err(refusal) => {
-                self.replica.handle_bad_frame(remote, now);
-                Err(refusal.into())
-            }
-        };
-        if let Err(violation) = outcome {
-            tracing::info!(peer = ?remote, %violation, "a stream was closed");
-            self.hang_up(remote, outlet);
-            return None;
-        }
-        Some(self.replica.deaf_until(remote, now))
-    }
-
-    fn hang_up(&mut self, remote: Key, outlet: &Outlet) {
-        outlet.close();
-        if self.outlets.get(&remote).is_some_and(|current| current.is(outlet)) {
-            self.outlets.remove(&remote);
-            self.replica.detach(remote, self.peer.now());
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use tideline_core::Charter;
     use tideline_store::Home;
 
     use super::*;
-    use crate::Network;
+    use crate::{Network, OpenDossier};
 
     async fn wait_until(is_so: impl Fn() -> bool) {
         while !is_so() {

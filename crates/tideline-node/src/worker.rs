@@ -98,6 +98,10 @@ impl Worker {
         self.queue().is_stopping
     }
 
+    pub fn is_user_waiting(&self) -> bool {
+        !self.queue().user.is_empty()
+    }
+
     pub async fn stopped(mut self) {
         while self.running.changed().await.is_ok() {}
     }
@@ -141,7 +145,7 @@ impl Worker {
             open.keep_time();
             waiting.retain_mut(|job| !job(Ok(&mut open)));
             // A keystroke that has come meanwhile goes ahead of making packs.
-            open.pump(|| self.queue().user.is_empty());
+            open.pump(|| !self.is_user_waiting());
         }
     }
 

@@ -1,6 +1,9 @@
 //! Peers joined by streams, on a virtual clock. This is the host that `tideline-sync` asks for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_core::{Key, OpId, Signer};
@@ -258,10 +261,14 @@ impl Fleet {
         let replica = &mut self.laptop(to)?.replica;
         let checked =
             Incoming::check(dossier, &frame).inspect_err(|_| replica.handle_bad_frame(from, now));
-        match checked
-            .map_err(Violation::from)
-            .and_then(|frame| replica.handle_frame(from, frame, now))
-        {
+        // The user interrupts most long packs once, at a point that the frame's length picks.
+        let records_left = Cell::new(frame.len() % 64);
+        let is_interrupted = || records_left.replace(records_left.get().saturating_sub(1)) == 0;
+        let handle = |frame| match replica.handle_frame_unless(from, frame, &is_interrupted, now)? {
+            Some(again) => replica.handle_frame(from, again, now),
+            None => Ok(()),
+        };
+        match checked.map_err(Violation::from).and_then(handle) {
             Ok(()) => {}
             Err(violation)
                 if violation == Violation::Stranger || self.attackers.contains_key(&from) =>

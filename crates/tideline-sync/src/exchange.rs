@@ -26,6 +26,16 @@ pub enum Violation {
     Refused(#[from] Refusal),
 }
 
+/// A pack, and what came with it.
+struct Arrival {
+    peer: Key,
+    epoch: u32,
+    spare: Option<Key>,
+    pack: VerifiedPack,
+    /// The work of checking it.
+    checking: u64,
+}
+
 impl<D: Disk> Replica<D> {
     /// Begins a session, in place of any other with this peer.
     pub fn attach(&mut self, peer: Key, opening: Opening, round_trip: Millis, now: Millis) {
@@ -93,6 +103,18 @@ impl<D: Disk> Replica<D> {
         frame: Incoming,
         now: Millis,
     ) -> Result<(), Violation> {
+        self.handle_frame_unless(peer, frame, &|| false, now).map(drop)
+    }
+
+    /// As [`Replica::handle_frame`], but if `is_interrupted` while a pack is being read, nothing has
+    /// changed and the frame is given back. It must come again before the peer's next.
+    pub fn handle_frame_unless(
+        &mut self,
+        peer: Key,
+        frame: Incoming,
+        is_interrupted: &dyn Fn() -> bool,
+        now: Millis,
+    ) -> Result<Option<Incoming>, Violation> {
         let session = self
             .sessions
             .get(&peer)
@@ -104,7 +126,16 @@ impl<D: Disk> Replica<D> {
             }
             (Content::Other(Message::Hello(_)), true) | (_, false) => Err(Violation::OutOfTurn),
             (Content::Pack { epoch, spare, pack }, true) => {
-                self.handle_pack(peer, epoch, spare, pack, frame.work, now)
+                match self.take(&pack, self.origin(peer, spare), is_interrupted, now) {
+                    Err(NotTaken::Refused(Refusal::Interrupted)) => {
+                        let content = Content::Pack { epoch, spare, pack };
+                        return Ok(Some(Incoming { content, ..frame }));
+                    }
+                    outcome => {
+                        let arrival = Arrival { peer, epoch, spare, pack, checking: frame.work };
+                        self.follow_up(arrival, outcome, now)
+                    }
+                }
             }
             (Content::Other(message), true) => {
                 Ok(frame.work + self.handle_message(peer, message, now))
@@ -116,7 +147,7 @@ impl<D: Disk> Replica<D> {
             Err(_) => self.handle_bad_frame(peer, now),
         }
         self.pull_news(now);
-        work.map(drop)
+        work.map(|_| None)
     }
 
     /// Charges a peer for a frame that failed its [check](Incoming::check), before its stream closes.
@@ -276,23 +307,24 @@ impl<D: Disk> Replica<D> {
         0
     }
 
-    /// Returns the work to charge for: all of it if the pack was wasted, and little if it was new.
-    fn handle_pack(
-        &mut self,
-        peer: Key,
-        epoch: u32,
-        spare: Option<Key>,
-        pack: VerifiedPack,
-        checking: u64,
-        now: Millis,
-    ) -> Result<u64, Violation> {
-        let origin = if self.is_copying_from(peer) && spare.is_none() {
+    /// Who answers for a peer's pack.
+    fn origin(&self, peer: Key, spare: Option<Key>) -> Origin {
+        if self.is_copying_from(peer) && spare.is_none() {
             Origin::Trusted
         } else {
             Origin::Peer { sender: peer, needed: spare.is_none() }
-        };
+        }
+    }
+
+    /// Tells a session what became of its pack. Returns the work to charge for: all of it if the
+    /// pack was wasted, and little if it was new.
+    fn follow_up(
+        &mut self,
+        Arrival { peer, epoch, spare, pack, checking }: Arrival,
+        outcome: Result<u32, NotTaken<D::Error>>,
+        now: Millis,
+    ) -> Result<u64, Violation> {
         let wasted = checking + pack.operations() as u64 / cost::OPERATIONS_A_MICROSECOND;
-        let outcome = self.take(&pack, origin, now);
         let penned: usize = self.sessions.values().map(|session| session.pen.size_bytes()).sum();
         let graph = self.dossier.graph();
         let Some(session) = self.sessions.get_mut(&peer) else { return Ok(0) };

@@ -259,7 +259,7 @@ impl<D: Disk> Replica<D> {
     /// than held for want of an ancestor.
     pub fn import(&mut self, pack: &[u8], now: Millis) -> Result<bool, SaveError<D::Error>> {
         let pack = Pack::decode(pack).map_err(Refusal::from)?.verify()?;
-        match self.take(&pack, Origin::Trusted, now) {
+        match self.take(&pack, Origin::Trusted, &|| false, now) {
             Ok(_) => self.release_held(now),
             Err(NotTaken::Refused(Refusal::MissingAncestor)) if self.imported.hold(pack) => {
                 return Ok(false);
@@ -305,6 +305,7 @@ impl<D: Disk> Replica<D> {
         &mut self,
         pack: &VerifiedPack,
         origin: Origin,
+        is_interrupted: &dyn Fn() -> bool,
         now: Millis,
     ) -> Result<u32, NotTaken<D::Error>> {
         let (mut account, was_member) = match origin {
@@ -313,7 +314,7 @@ impl<D: Disk> Replica<D> {
             }
             Origin::Trusted => (Account::default(), false),
         };
-        let batch = self.dossier.stage(pack).map_err(NotTaken::Refused)?;
+        let batch = self.dossier.stage_unless(pack, is_interrupted).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
         if count == 0 {
             return Ok(0);
@@ -340,7 +341,7 @@ impl<D: Disk> Replica<D> {
     /// Applies whatever was held and now has its ancestors.
     pub(crate) fn release_held(&mut self, now: Millis) {
         for (position, pack) in std::mem::take(&mut self.index.stranded) {
-            if self.take(&pack, Origin::Trusted, now).is_ok() {
+            if self.take(&pack, Origin::Trusted, &|| false, now).is_ok() {
                 // It has been stored afresh. If the old block stays, it is only met twice.
                 _ = self.disk.remove(position);
             } else {
@@ -353,7 +354,7 @@ impl<D: Disk> Replica<D> {
     }
 
     pub(crate) fn release(&mut self, pen: &mut Pen, origin: Origin, now: Millis) {
-        pen.release(|pack| match self.take(pack, origin, now) {
+        pen.release(|pack| match self.take(pack, origin, &|| false, now) {
             Ok(_) => Fate::Applied,
             Err(NotTaken::Refused(Refusal::MissingAncestor) | NotTaken::Disk(_)) => Fate::Held,
             Err(NotTaken::Refused(_) | NotTaken::Declined(_)) => Fate::Dropped,

@@ -8,6 +8,7 @@ mod names;
 mod office;
 mod rule;
 mod signatures;
+mod staging;
 mod text;
 mod traces;
 mod writer;

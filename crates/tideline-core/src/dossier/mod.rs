@@ -142,7 +142,17 @@ impl Dossier {
 
     /// Checks a pack against the graph. Its operations take effect only if the batch is committed.
     pub fn stage(&mut self, pack: &VerifiedPack) -> Result<Batch<'_>, Refusal> {
-        self.read(pack, Ids::Computed)
+        self.stage_unless(pack, &|| false)
+    }
+
+    /// As [`Dossier::stage`], but gives up as soon as `is_interrupted`. Staging is the longest part of
+    /// taking a pack, and this spares a keystroke from waiting for it.
+    pub fn stage_unless(
+        &mut self,
+        pack: &VerifiedPack,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<Batch<'_>, Refusal> {
+        self.read(pack, Ids::Computed, is_interrupted)
     }
 
     /// Decodes, verifies, stages and commits a pack, for a host with nothing to do in between.
@@ -179,12 +189,17 @@ impl Dossier {
         if ids.len() != pack.operations() || !ragged.is_empty() {
             return Err(Malformed::Invalid("a block must hold an id for each operation").into());
         }
-        self.read(&pack, Ids::Stored(ids))
+        self.read(&pack, Ids::Stored(ids), &|| false)
     }
 
-    fn read(&mut self, pack: &Pack, ids: Ids) -> Result<Batch<'_>, Refusal> {
+    fn read(
+        &mut self,
+        pack: &Pack,
+        ids: Ids,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<Batch<'_>, Refusal> {
         let mut draft = self.draft();
-        pack.read_into(&mut draft, ids)?;
+        pack.read_into(&mut draft, ids, is_interrupted)?;
         draft.seal(|_, _| None)
     }
 

@@ -31,8 +31,13 @@ impl<'a> Ids<'a> {
 
 impl Pack {
     /// Adds the pack's operations to `draft` with their proofs, and ends it with a seam.
-    pub(crate) fn read_into(&self, draft: &mut Draft, ids: Ids) -> Result<(), Refusal> {
-        self.read_records(draft, ids)?;
+    pub(crate) fn read_into(
+        &self,
+        draft: &mut Draft,
+        ids: Ids,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<(), Refusal> {
+        self.read_records(draft, ids, is_interrupted)?;
         let graph = draft.graph();
         let mut proofs = BTreeMap::new();
         for witness in &self.witnesses {
@@ -45,7 +50,12 @@ impl Pack {
         draft.seam(|_, op| proofs.get(&op).copied())
     }
 
-    fn read_records(&self, draft: &mut Draft, ids: Ids) -> Result<(), Refusal> {
+    fn read_records(
+        &self,
+        draft: &mut Draft,
+        ids: Ids,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<(), Refusal> {
         let mut reading = Reading {
             draft,
             lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
@@ -56,6 +66,9 @@ impl Pack {
         };
         let from = &mut Reader::new(&self.records);
         while !from.rest().is_empty() {
+            if is_interrupted() {
+                return Err(Refusal::Interrupted);
+            }
             reading.record(from)?;
         }
         let whole = reading.operations_left == 0 && reading.typed.is_empty();
@@ -67,7 +80,7 @@ impl Draft<'_> {
     /// Adds a pack's operations and ignores its signatures, so whoever seals the draft must supply
     /// them. After a refusal, some of the operations may have been added.
     pub fn add_unproven(&mut self, pack: &Pack) -> Result<(), Refusal> {
-        pack.read_records(self, Ids::Computed)
+        pack.read_records(self, Ids::Computed, &|| false)
     }
 }
 
