@@ -2,7 +2,8 @@
 //!
 //! Left alone, it learns from one dossier's tables that large blocks are common, keeps the next
 //! ones on its heaps, and returns few of them: a peer whose dossiers had all closed still held
-//! 155 MB. No safe interface reaches these settings, so this is the program's only `unsafe`.
+//! 57 MB, and now holds 28. No safe interface reaches these settings, so this is the program's only
+//! `unsafe`.
 #![allow(unsafe_code)]
 
 use std::time::Duration;
