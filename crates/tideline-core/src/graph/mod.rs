@@ -10,6 +10,7 @@
 mod append;
 mod branch;
 mod cut;
+mod fetch;
 mod name;
 mod past;
 mod piece;
@@ -25,6 +26,7 @@ use std::{
 pub(crate) use append::{Mark, Place};
 pub use branch::{Branch, BranchId};
 pub use cut::Cut;
+pub(crate) use fetch::FETCH_LINKS;
 pub use name::Name;
 pub use piece::{Effect, Piece};
 pub(crate) use snapshot::Regrowth;

@@ -11,6 +11,7 @@
 
 mod pen;
 mod read;
+mod scout;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{LaneStart, Pack, tag};
+use super::{LaneStart, Pack, scout::scout, tag};
 use crate::{
     Anchor, Char, Draft, Edit, Key, LinkSet, Links, Malformed, Op, OpId, Permission, Refusal,
     codec::Reader,
@@ -65,9 +65,13 @@ impl Pack {
             operations_left: self.operations,
         };
         let from = &mut Reader::new(&self.records);
+        let mut unscouted_bytes = self.records.len();
         while !from.rest().is_empty() {
             if is_interrupted() {
                 return Err(Refusal::Interrupted);
+            }
+            if from.rest().len() <= unscouted_bytes {
+                unscouted_bytes = scout(reading.draft.graph(), &reading.lanes.heads, from.rest());
             }
             reading.record(from)?;
         }
@@ -86,10 +90,10 @@ impl Draft<'_> {
 
 /// How far a lane has come.
 #[derive(Clone, Copy)]
-struct Head {
+pub(super) struct Head {
     op: Op,
-    branch: BranchId,
-    seq: u32,
+    pub branch: BranchId,
+    pub seq: u32,
 }
 
 struct Lanes<'a> {

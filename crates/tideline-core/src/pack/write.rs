@@ -7,7 +7,7 @@ use crate::{
     Char, Log, Op,
     bits::Bits,
     codec::Put,
-    graph::{BranchId, Cut, Effect, Graph, Piece, SetId},
+    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece, SetId},
     limits,
     operation::LinkWriter,
 };
@@ -90,8 +90,11 @@ impl Graph {
         let witnesses = needed.map(witness).collect::<Option<Vec<_>>>()?;
         let mut writer = Writer::new(self, have);
         let mut records = Vec::new();
-        for piece in pieces {
-            writer.piece(piece, &mut records);
+        for few in pieces.chunks(FETCH_LINKS) {
+            self.fetch_origins(few.iter().filter_map(linked_char));
+            for piece in few {
+                writer.piece(piece, &mut records);
+            }
         }
 
         let mut out = vec![VERSION];
@@ -101,6 +104,15 @@ impl Graph {
         out.put_bytes(writer.typed.as_bytes());
         out.put(&records);
         Some(out)
+    }
+}
+
+/// The character that keystrokes hang from, or one that they erase.
+fn linked_char(piece: &Piece) -> Option<Char> {
+    match piece.effect() {
+        Effect::Typed { anchor, .. } => Some(anchor.char),
+        Effect::Erased { chars, .. } => Some(chars.start),
+        _ => None,
     }
 }
 
