@@ -36,6 +36,11 @@ impl Span {
         self.start..self.start + u32::from(self.length)
     }
 
+    /// One comparison: of the usual two, the processor would guess the first wrongly half the time.
+    fn holds(&self, char: Char) -> bool {
+        char.wrapping_sub(self.start) < u32::from(self.length)
+    }
+
     fn depth_of(&self, char: Char) -> Depth {
         self.depth.down(Side::After, char - self.start)
     }
@@ -251,7 +256,7 @@ impl Order {
 
     fn locate(&self, char: Char) -> (u32, usize) {
         let leaf = self.leaf_of[char as usize];
-        (leaf, self.spans(leaf).iter().take_while(|span| !span.chars().contains(&char)).count())
+        (leaf, self.spans(leaf).iter().take_while(|span| !span.holds(char)).count())
     }
 
     /// Each node above a leaf, lowest first, with the slot that leads to the leaf.
