@@ -102,7 +102,13 @@ impl<'a> Piece<'a> {
 
     /// The grants that its first operation names. The others name none.
     pub fn claims(&self) -> &'a [Op] {
-        self.graph.claims.get(&self.first()).map_or(&[], |claims| claims)
+        // Every new operation is asked this, and few come before the last that names a grant.
+        match self.graph.claims.last_key_value() {
+            Some((&last, _)) if self.first() <= last => {
+                self.graph.claims.get(&self.first()).map_or(&[], |claims| claims)
+            }
+            _ => &[],
+        }
     }
 
     /// What it does.

@@ -107,15 +107,13 @@ impl Text {
         // If the neighbour on that side is deeper, it is a descendant. The child is then the first
         // character that way which has no more edges of the other kind above it than its parent.
         let (order, parent) = (&self.order, anchor.char);
+        let neighbour = order.depth_beside(parent, anchor.side)?;
         match anchor.side {
-            Side::After => order
-                .next(parent)
-                .filter(|&next| order.depth(next).right > right)
-                .and_then(|_| order.next_within(parent, Side::Before, left)),
-            Side::Before => order
-                .previous(parent)
-                .filter(|&previous| order.depth(previous).left > left)
-                .and_then(|_| order.previous_within(parent, Side::After, right)),
+            Side::After if neighbour.right > right => order.next_within(parent, Side::Before, left),
+            Side::Before if neighbour.left > left => {
+                order.previous_within(parent, Side::After, right)
+            }
+            _ => None,
         }
     }
 

@@ -189,6 +189,23 @@ impl Order {
         self.previous_within(from, Side::After, u32::MAX)
     }
 
+    /// The depth of the character next to `char`. That is nearly always in the same leaf, and to look
+    /// it up by its handle would mean another wait on memory.
+    pub fn depth_beside(&self, char: Char, side: Side) -> Option<Depth> {
+        let (leaf, slot) = self.locate(char);
+        let spans = self.spans(leaf);
+        let in_leaf = match side {
+            Side::After if spans[slot].holds(char + 1) => Some(spans[slot].depth_of(char + 1)),
+            Side::After => spans.get(slot + 1).map(|next| next.depth),
+            Side::Before if char > spans[slot].start => Some(spans[slot].depth_of(char - 1)),
+            Side::Before => spans[..slot].last().map(|span| span.depth_of(span.chars().end - 1)),
+        };
+        in_leaf.or_else(|| match side {
+            Side::After => self.next(char).map(|next| self.depth(next)),
+            Side::Before => self.previous(char).map(|previous| self.depth(previous)),
+        })
+    }
+
     /// The first character after `from` that is at most `limit` deep on one side.
     pub fn next_within(&self, from: Char, side: Side, limit: u32) -> Option<Char> {
         let (leaf, slot) = self.locate(from);
