@@ -400,7 +400,8 @@ impl<D: Disk> Replica<D> {
             let ahead = sessions().filter(|other| session.must_wait_for(other));
             !session.must_wait_for(session) && ahead.count() < limits::PULLS_AT_ONCE
         });
-        // Once in step, we must not stand still for each new partner: it may never answer.
+        // On a return, any newer edit would bring all that was missed again. Once in step, we must
+        // not stand still for each new partner: it may never answer.
         let is_returning = !sessions().any(Session::has_brought_us_up_to_date);
         let offers = ready.map(|session| {
             let is_coming = |name: &Name| {

@@ -305,9 +305,9 @@ impl Session {
         self.is_dependable() && self.epoch.knowledge.unknown.get(name) == Some(&true)
     }
 
-    /// Whether we have asked for everything, and have yet to hear what that is.
+    /// Whether we chose this peer and asked it for everything, which has yet to come.
     pub fn may_bring_all(&self) -> bool {
-        self.opening == Opening::Chosen && self.is_catching_up() && !self.epoch.has_their_tips
+        self.opening == Opening::Chosen && self.is_catching_up()
     }
 
     pub fn has_brought_us_up_to_date(&self) -> bool {

@@ -50,3 +50,26 @@ fn a_new_partner_that_never_answers_does_not_hold_up_edits_from_the_others() -> 
     assert!(office.converge(&["ann", "cy"], 3 * ROUND_TRIP)?.is_some());
     Ok(())
 }
+
+#[test]
+fn a_laptop_that_returns_to_a_busy_dossier_is_sent_what_it_missed_once() -> Result<()> {
+    const MISSED: usize = 20_000;
+    let partners = ["ann", "bob", "cy"];
+    let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
+    office.type_keys("ann", 'a', MISSED)?;
+    ["bob", "cy"].iter().try_for_each(|name| office.sync(name, "ann").map(drop))?;
+    for partner in partners {
+        // So each has a tip that the others lack, and whose past is all that was missed.
+        office.fleet.isolate(key(partner));
+        office.write(partner, "x")?;
+    }
+    // The text is one letter, so a very slow link stands in for a large difference.
+    let link = Link { delay: 40, bytes_per_ms: 3 };
+    for partner in partners {
+        office.fleet.connect(key("dee"), key(partner), Opening::Chosen, link)?;
+    }
+    assert!(office.converge(&["ann", "bob", "cy", "dee"], 5000)?.is_some());
+    let duplicates = partners.map(|partner| office.progress("dee", partner).duplicates);
+    assert!(duplicates.iter().sum::<u64>() < MISSED as u64, "{duplicates:?}");
+    Ok(())
+}
