@@ -192,6 +192,12 @@ impl Peer {
     }
 
     async fn serve(self, link: Link) {
+        // While any connection to a key lasts, dials go where it leads. So even one that never
+        // brings a stream must be known here, to be closed when its peer turns out to have moved.
+        let is_named = self.state().names(Key(link.connection.remote_key()));
+        if is_named {
+            self.adopt(&link);
+        }
         while let Ok(halves) = link.connection.accept_stream().await {
             tokio::spawn(stream::answer(self.clone(), link.clone(), halves));
         }

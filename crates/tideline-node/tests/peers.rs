@@ -240,3 +240,18 @@ async fn only_a_roaming_peer_fetches_the_work_at_hand_before_a_removal() {
     timeout(PATIENCE, refreshed).await.unwrap();
     assert_eq!(ann.text(id).await, "start late");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_that_has_moved_is_found_though_an_idle_connection_leads_to_where_it_was() {
+    let (_homes, id, mut laptops) = newsroom(2, false).await;
+    let (dee, ann) = (laptops.remove(1).stop().await, laptops.remove(0));
+    let secret = Home::open(&dee).unwrap().seed().unwrap();
+    let former = Endpoint::bind(Config::new(secret, "127.0.0.1:0".parse().unwrap())).await.unwrap();
+    let idle = former.dial(ann.peer.key().0, &ann.peer.addresses()).await.unwrap();
+
+    let dee = Laptop::start(dee, false).await;
+    dee.append(id, " elsewhere").await;
+    ann.sync_with(id, &dee).await.unwrap();
+    assert_eq!(ann.text(id).await, "start elsewhere");
+    drop(idle);
+}
