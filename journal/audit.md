@@ -43,6 +43,10 @@ Three changes to the audit followed a failure. Someone who had not made them uph
 | Peers describe a revocation differently | `keep` is a set, listed in any order | The audit sorted it | The peer was at fault. `log` sorts it, and the audit does not. |
 | A peer would not start | Twelve flips in a tiny home hit both copies of the key | One copy was always spared | That weakened the fault. The store now pieces a key together from two damaged copies, and the flips go anywhere again. |
 
+A fourth came with the next run of seed 4: two removed peers "did not know". Each had been revoked by several admins at once, and so
+may read only the past that those revocations share, which lets it apply none of them. Both showed the warning that is meant for
+that case, which the check had never heard of. It now accepts that warning only from a peer with concurrent revocations.
+
 It was also too kind in two ways, neither found by a failure. Members were said to converge in 20 ms, less than a round trip:
 the clock had started only when the last reader came back from a request, up to 1.5 s after the last fault. And convergence
 compared text and members, but not digests. Both were tightened, and the seeds run again.

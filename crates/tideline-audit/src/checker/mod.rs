@@ -100,7 +100,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Held, state::held(&evidence)),
         (Promise::Authentic, authentic::check(&evidence)),
         (Promise::Secrecy, secrecy::check(&evidence, &graph)),
-        (Promise::Told, convergence::told(&evidence)),
+        (Promise::Told, convergence::told(&evidence, &graph)),
         (Promise::Convergence, convergence),
     ]);
     Ok(Report { promises, converged_ms, events: census(entries)? })

@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
-    record::{Entry, Event, Fault, Reading, Request, short},
+    record::{Alert, Entry, Event, Fault, Reading, Request, short},
 };
 use tideline_model::scenario::{Act, Operation, Removal, Role};
 
@@ -239,6 +239,20 @@ fn a_removed_peer_that_was_never_told_is_caught() {
         stage.leave_only_inventions();
     };
     assert!(breaches(Promise::Told, hush) > 0);
+}
+
+#[test]
+fn a_mere_warning_of_a_removal_that_could_have_been_applied_is_caught() {
+    let hint = |stage: &mut Stage| {
+        let (grant, revocation) = stage.hire_and_fire("ann");
+        stage.show("ann", &[&grant]);
+        if let Some(Event::Read(reading)) = stage.0.last_mut().map(|entry| &mut entry.event) {
+            reading.status.alerts = vec![Alert { concern: "removal_expected".into() }];
+        }
+        stage.show("bob", &[&grant, &revocation]);
+        stage.leave_only_inventions();
+    };
+    assert!(breaches(Promise::Told, hint) > 0);
 }
 
 #[test]
