@@ -50,7 +50,7 @@ found no limit, time or seed of a kept script changed.
 ## Scripts that nobody wrote for us
 
 Our own scripts all passed, and shared our habits. About a thousand random ones, drawn from the words alone with no expectation
-but agreement, failed in five ways that were the lab's fault. `scripts/small/corners.jsonl` keeps all but the first.
+but agreement, and a few written to be odd, failed in six ways that were the lab's fault. `scripts/small/corners.jsonl` keeps all but the first.
 
 | Failure | Cause |
 |---|---|
@@ -58,6 +58,7 @@ but agreement, failed in five ways that were the lab's fault. `scripts/small/cor
 | A home that would not load | A token typed `inside` another was anchored in text that its typist had not seen |
 | Waiting for a removed peer to catch up | The lab had not looked at what a backdated revocation did |
 | Two peers never dialled | The lab did not know that one had joined by ticket meanwhile (found by hand) |
+| A peer that two admins removed at once "has not learnt" | It may not read the past of either revocation, so a warning is all that it can show. Only then is that enough. (Found by the audit.) |
 | Never identical at one instant | A withholder who was a member kept writing, faster than the link was long. No system could pass that, so by default only its first edit changes the text. The siege scripts still ask for all. |
 
 What still fails is at a documented limit: megabytes of a member's forks take over 10 s on the field link, 20 MB of one person's

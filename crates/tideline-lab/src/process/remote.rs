@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
-use tideline_api::{Excluded, Signed, Status, bundle::Bundle, spell};
+use tideline_api::{Concern, Excluded, Signed, Status, bundle::Bundle, spell};
 use tideline_core::{Key, OpId, codec::Reader, graph::Name};
 
 use super::{Api, Refused};
@@ -35,6 +35,15 @@ pub struct Holdings {
 pub struct Members {
     pub members: BTreeMap<String, String>,
     pub removed: BTreeMap<String, String>,
+}
+
+/// How much a peer knows of its user's removal, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Awareness {
+    Unaware,
+    /// It holds the revocation, but not all of its past.
+    Warned,
+    Removed,
 }
 
 /// A character, named so that every replica can find it wherever the text has moved to.
@@ -142,9 +151,15 @@ impl Remote {
         unless_absent(self.ask(|api| api.get(&format!("/dossiers/{dossier}/members"))))
     }
 
-    /// Whether it tells its user that they belong.
-    pub fn claims_membership(&self, dossier: OpId) -> Result<bool> {
-        Ok(self.members(dossier)?.members.contains_key(&self.key.to_string()))
+    /// What it tells its user of their removal.
+    pub fn awareness(&self, dossier: OpId) -> Result<Awareness> {
+        if !self.members(dossier)?.members.contains_key(&self.key.to_string()) {
+            return Ok(Awareness::Removed);
+        }
+        let path = format!("/dossiers/{dossier}/status?digest=false");
+        let Status { alerts, .. } = self.ask(|api| api.get(&path))?;
+        let is_warned = alerts.iter().any(|alert| alert.concern == Concern::RemovalExpected);
+        Ok(if is_warned { Awareness::Warned } else { Awareness::Unaware })
     }
 
     /// The most requests that it has made in a present session with one of `partners`.

@@ -14,13 +14,13 @@ use std::{
 use anyhow::Result;
 use parking_lot::RwLock;
 use tideline_core::{
-    OpId,
+    Key, OpId, View,
     graph::{Cut, Name},
 };
 use tideline_emulator::{Host, Network};
 
 use crate::{
-    process::remote::Remote,
+    process::remote::{Awareness, Remote},
     run::{
         Run,
         era::Era,
@@ -40,10 +40,13 @@ const SHORT_POLL: Duration = Duration::from_millis(10);
 /// The timers of the checks to come, by line.
 pub type Timers = BTreeMap<usize, Timer>;
 
+/// Peers who are no members, each with what it must come to know.
+pub type Outsiders = BTreeMap<String, Awareness>;
+
 /// Watches the peers of one check until each has all the honest work that any held at the start.
 pub struct Timer {
     /// Listed peers who are no members, and so need only learn that.
-    pub outsiders: Arc<RwLock<Vec<String>>>,
+    pub outsiders: Arc<RwLock<Outsiders>>,
     timing: mpsc::Receiver<Timing>,
     _watchers: Lease,
 }
@@ -62,7 +65,7 @@ pub struct Survey {
     /// The tips of all the honest work that any of them holds.
     wanted: Vec<Name>,
     members: Vec<String>,
-    pub outsiders: Vec<String>,
+    pub outsiders: Outsiders,
 }
 
 impl Check {
@@ -187,13 +190,18 @@ impl Run<'_> {
     }
 
     /// Sorts the peers of a check by what the rule makes of `held`.
-    pub fn members_and_outsiders(&self, check: &Check, held: &Cut) -> (Vec<String>, Vec<String>) {
+    pub fn members_and_outsiders(&self, check: &Check, held: &Cut) -> (Vec<String>, Outsiders) {
         let seen = self.stage.case(&check.dossier).world.seen(held);
-        check
-            .peers
-            .iter()
-            .cloned()
-            .partition(|name| seen.roster().role(self.stage.key(name)).is_some())
+        let (mut members, mut outsiders) = (Vec::new(), Outsiders::new());
+        for name in check.peers.iter().cloned() {
+            let key = self.stage.key(&name);
+            if seen.roster().role(key).is_some() {
+                members.push(name);
+            } else {
+                outsiders.insert(name, awareness_due(&seen, key));
+            }
+        }
+        (members, outsiders)
     }
 
     fn meter(&self, check: &Check) -> Meter {
@@ -207,11 +215,27 @@ impl Run<'_> {
     }
 }
 
+/// A removed peer may read only the past that its revocations share. It can apply one that all the
+/// others follow. If there is none, it can only be warned.
+fn awareness_due(view: &View, who: Key) -> Awareness {
+    let ledger = view.ledger();
+    let has_a_first = |seat| {
+        let all = view.behind_closure(seat);
+        let is_first = |&one| all.iter().all(|&other| one == other || ledger.in_past(one, other));
+        all.is_empty() || all.iter().any(is_first)
+    };
+    if ledger.seats_of(who).iter().all(has_a_first) {
+        Awareness::Removed
+    } else {
+        Awareness::Warned
+    }
+}
+
 struct Watch {
     remote: Remote,
     dossier: OpId,
     wanted: Arc<Vec<Name>>,
-    outsiders: Arc<RwLock<Vec<String>>>,
+    outsiders: Arc<RwLock<Outsiders>>,
 }
 
 impl Watch {
@@ -227,8 +251,9 @@ impl Watch {
     }
 
     fn has_arrived(&self) -> Result<bool> {
-        if self.outsiders.read().contains(&self.remote.name) {
-            return Ok(!self.remote.claims_membership(self.dossier)?);
+        let due = self.outsiders.read().get(&self.remote.name).copied();
+        if let Some(due) = due {
+            return Ok(self.remote.awareness(self.dossier)? >= due);
         }
         self.remote.awaits(self.dossier, &self.wanted, LONG_POLL)
     }

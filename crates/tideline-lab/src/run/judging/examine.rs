@@ -53,13 +53,16 @@ impl Run<'_> {
         let digests = listed.iter().zip(holdings).filter(|(it, _)| members.contains(&it.name));
         let digests = Vec::from_iter(digests.map(|(remote, it)| (remote.name.clone(), it.digest)));
         self.require_identical(check, &held_by_members, &digests)?;
-        for remote in self.era.running(&outsiders) {
-            ensure!(
-                !remote.claims_membership(id)?,
-                "{} has not learnt of its removal",
-                remote.name
-            );
+        for remote in &listed {
+            if let Some(&due) = outsiders.get(&remote.name) {
+                ensure!(
+                    remote.awareness(id)? >= due,
+                    "{} has not learnt of its removal",
+                    remote.name
+                );
+            }
         }
+        let outsiders = Vec::from_iter(outsiders.into_keys());
 
         // A removed peer's text stops where it was removed, so it speaks only if no member is listed.
         let judged = self.era.running(if members.is_empty() { &outsiders } else { &members });
