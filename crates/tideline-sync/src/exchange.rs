@@ -1,6 +1,6 @@
 //! A replica's side of its streams. Inputs are `handle_*`, outputs are `poll_*`, time is an argument.
 
-use tideline_core::{Key, Op, Refusal, VerifiedPack, graph::Name};
+use tideline_core::{Key, Op, Refusal, VerifiedPack};
 
 use crate::{
     Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
@@ -244,7 +244,8 @@ impl<D: Disk> Replica<D> {
         }
         let reply = (session.opening == Opening::Accepted).then(|| self.hello_to(session.access));
         let Some(session) = self.sessions.get_mut(&peer) else { return Ok(()) };
-        (session.has_hello, session.introducer) = (true, introducer);
+        session.has_hello = true;
+        session.introducer = introducer;
         // A dormant peer that answers has compared the digests. One that asks leaves that to us.
         let agrees = match &reply {
             Some(Message::Hello(ours)) => ours.digest.is_some() && ours.digest == hello.digest,
@@ -353,65 +354,5 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Disk(_)) => session.decline(spare, Decline::Disk),
         }
         Ok(wasted + cost::EPOCH)
-    }
-
-    /// Whether a peer is bringing our first copy, and is not known to be a former member.
-    fn is_copying_from(&self, peer: Key) -> bool {
-        let is_fit =
-            |session: &Session| session.access == Access::Member || !self.lineage.names(peer);
-        !self.is_complete
-            && self.sessions.get(&peer).is_some_and(|session| session.is_source && is_fit(session))
-    }
-
-    /// Who is bringing a first copy, or all that follows a damaged block. Any operation asked of
-    /// another meanwhile would bring its whole past a second time.
-    fn bulk_source(&self) -> Option<Key> {
-        let is_bulk =
-            |session: &&Session| !self.is_complete || (session.is_source && self.stranded() > 0);
-        self.sessions
-            .values()
-            .filter(|session| session.is_catching_up())
-            .find(is_bulk)
-            .map(|session| session.peer)
-    }
-
-    /// Asks for whatever is on offer and is not already on its way from elsewhere.
-    fn pull_news(&mut self, now: Millis) {
-        if self.bulk_source().is_some() {
-            return;
-        } else if !self.is_complete
-            && let Some(next) = self.sessions.values_mut().find(|session| session.is_in_reserve())
-        {
-            // Only asking for everything can complete a copy.
-            return next.restart(self.dossier.graph(), false, now);
-        }
-        while let Some((peer, names)) = self.next_pull() {
-            let graph = self.dossier.graph();
-            self.sessions.entry(peer).and_modify(|session| session.pull(graph, names, now));
-        }
-    }
-
-    /// A pull brings the past of what it names, so many at once would bring much of it many times.
-    /// Partners take turns instead, and what is offered meanwhile comes in one pack.
-    fn next_pull(&self) -> Option<(Key, Vec<Name>)> {
-        let sessions = || self.sessions.values();
-        let offering = sessions().filter(|session| session.on_offer().next().is_some());
-        let ready = offering.filter(|session| {
-            let ahead = sessions().filter(|other| session.must_wait_for(other));
-            !session.must_wait_for(session) && ahead.count() < limits::PULLS_AT_ONCE
-        });
-        // On a return, any newer edit would bring all that was missed again. Once in step, we must
-        // not stand still for each new partner: it may never answer.
-        let is_returning = !sessions().any(Session::has_brought_us_up_to_date);
-        let offers = ready.map(|session| {
-            let is_coming = |name: &Name| {
-                let mut others = sessions().filter(|other| other.peer != session.peer);
-                others.any(|other| other.is_fetching(name) || is_returning && other.may_bring_all())
-            };
-            (session, Vec::from_iter(session.on_offer().filter(|name| !is_coming(name)).copied()))
-        });
-        let offers = offers.filter(|(_, names)| !names.is_empty());
-        let (session, names) = offers.min_by_key(|(session, _)| session.place_in_line())?;
-        Some((session.peer, names))
     }
 }

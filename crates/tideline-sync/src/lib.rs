@@ -25,6 +25,7 @@ mod notice;
 mod replica;
 mod session;
 mod shelf;
+mod sources;
 
 pub use access::{Access, credentials};
 pub use admission::Flood;

@@ -17,20 +17,28 @@ pub const NAMES: usize = 32_768;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 
-/// The packs, and their bytes, that one session may have waiting for ancestors.
-pub(crate) const PEN: (usize, usize) = (16, MIB as usize);
+/// The packs that one session may have waiting for ancestors.
+pub(crate) const PEN_PACKS: usize = 16;
+/// Their bytes.
+pub(crate) const PEN_BYTES: usize = MIB as usize;
 /// The bytes that all of a dossier's sessions may have waiting.
 pub(crate) const PENS_BYTES: usize = 8 * MIB as usize;
-/// The same as [`PEN`], for bundles that the user imports.
-pub(crate) const IMPORT_PEN: (usize, usize) = (1024, 64 * MIB as usize);
-/// The permission operations, and their bytes, that are held from one peer ahead of their content.
-pub(crate) const NOTICES: (usize, usize) = (4096, MIB as usize);
+/// The packs that may wait from bundles that the user imports.
+pub(crate) const IMPORT_PEN_PACKS: usize = 1024;
+/// Their bytes.
+pub(crate) const IMPORT_PEN_BYTES: usize = 64 * MIB as usize;
+/// The permission operations that are held from one peer ahead of their content.
+pub(crate) const NOTICES: usize = 4096;
+/// Their bytes.
+pub(crate) const NOTICES_BYTES: usize = MIB as usize;
 /// How many sponsors' notices are held at once.
 pub(crate) const NOTICE_SENDERS: usize = 8;
 /// How many peers with no seat that passed are heard at once on one sponsor's word.
 pub(crate) const GUESTS: usize = 8;
-/// The messages that may wait for a peer that does not read, and the names that count as one more.
-pub(crate) const UNREAD: (usize, usize) = (256, 1024);
+/// The messages that may wait for a peer that does not read.
+pub(crate) const UNREAD_MESSAGES: usize = 256;
+/// Among those, so many names count as one more.
+pub(crate) const NAMES_A_MESSAGE: usize = 1024;
 
 /// The weight that a peer may bring in its own name, or on its own word that it is needed.
 pub(crate) const OWN_WEIGHT: Rate = Rate { burst: 24 * MIB, per_second: MIB / 4 };

@@ -214,11 +214,11 @@ impl Message {
             tag::DECLINED => {
                 Self::Declined { spare: from.option(Key::decode)?, why: Decline::decode(from)? }
             }
-            tag::NOTICES if frame.len() > 2 * limits::NOTICES.1 => {
+            tag::NOTICES if frame.len() > 2 * limits::NOTICES_BYTES => {
                 return Err(Malformed::TooLarge("a list of notices"));
             }
             tag::NOTICES => {
-                Self::Notices(from.list(limits::NOTICES.0, "a list of notices", Notice::decode)?)
+                Self::Notices(from.list(limits::NOTICES, "a list of notices", Notice::decode)?)
             }
             tag::FLUSHED => Self::Flushed { epoch: from.number()?, in_full: from.flag()? },
             tag::STORED => Self::Stored(from.number()?),

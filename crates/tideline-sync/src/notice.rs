@@ -146,11 +146,11 @@ impl Outlook {
 
 /// How many of `notices`, from the first, fit the limit on one sender's.
 pub(crate) fn fitting(notices: &[Notice]) -> usize {
-    let (most, mut room) = limits::NOTICES;
+    let mut room = limits::NOTICES_BYTES;
     let fits = |notice: &&Notice| {
         let fits = notice.size_bytes() <= room;
         room = room.saturating_sub(notice.size_bytes());
         fits
     };
-    notices.iter().take(most).take_while(fits).count()
+    notices.iter().take(limits::NOTICES).take_while(fits).count()
 }

@@ -102,7 +102,7 @@ impl<D: Disk> Replica<D> {
             outlook: Outlook::default(),
             sessions: BTreeMap::new(),
             accounts: BTreeMap::new(),
-            imported: Pen::new(limits::IMPORT_PEN.0, limits::IMPORT_PEN.1),
+            imported: Pen::new(limits::IMPORT_PEN_PACKS, limits::IMPORT_PEN_BYTES),
             events: VecDeque::new(),
         };
         replica.release_held(now);
@@ -274,7 +274,8 @@ impl<D: Disk> Replica<D> {
     /// Declares the copy complete: the user made the dossier, or brought all of it in a bundle.
     pub fn complete(&mut self) {
         if !self.is_complete && !self.dossier.graph().ledger().is_empty() {
-            (self.is_complete, self.shared) = (true, self.dossier.graph().end());
+            self.is_complete = true;
+            self.shared = self.dossier.graph().end();
             self.events.push_back(Event::Completed);
         }
     }

@@ -50,10 +50,9 @@ impl Session {
     }
 
     pub fn on_pull(&mut self, graph: &Graph, names: &[Name]) {
-        names
-            .iter()
-            .filter_map(|name| graph.locate(name))
-            .for_each(|op| self.epoch.requested.insert(graph, op));
+        for op in names.iter().filter_map(|name| graph.locate(name)) {
+            self.epoch.requested.insert(graph, op);
+        }
     }
 
     pub fn on_declined(&mut self, graph: &Graph, spare: Option<Key>, why: Decline, now: Millis) {

@@ -1,19 +1,24 @@
-//! One peer's stream about one dossier. `hear` takes messages in, and `send` gives them out.
+//! One peer's stream about one dossier. Its state is here, with how it begins and begins again.
+//! `hear` takes messages in, `send` gives them out, and `knowledge` is what the peer is known to hold.
 
 mod early;
 mod hear;
 mod knowledge;
 mod pace;
+mod progress;
+mod pull;
 mod send;
+mod timers;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use knowledge::Knowledge;
 use pace::Pace;
+pub use progress::Progress;
 pub(crate) use send::Outgoing;
 use tideline_core::{
     Digest, Key, Op, Pack, Pen,
-    graph::{Branch, Cut, Graph, Name},
+    graph::{Branch, Cut, Graph},
 };
 
 use crate::{Access, Decline, Hello, Message, Millis, Query, Tips, limits};
@@ -29,35 +34,6 @@ pub enum Opening {
     Chosen,
     /// Hellos were exchanged while the dossier was closed here.
     Woken,
-}
-
-/// How a session is going.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Progress {
-    /// With whom.
-    pub peer: Key,
-    /// How we treat them.
-    pub access: Access,
-    /// Whether they treat us as a member, once they have said.
-    pub is_welcome: Option<bool>,
-    /// Each side has stored all that the other had to send when they compared tips.
-    pub is_caught_up: bool,
-    /// That, and the digests of the essentials match.
-    pub is_in_sync: bool,
-    /// How many of our operations they are not known to hold.
-    pub lacks: usize,
-    /// How many operations they have sent that were new.
-    pub received: u64,
-    /// How many that were not.
-    pub duplicates: u64,
-    /// About how many more they have.
-    pub expected: u64,
-    /// How many requests we have made.
-    pub rounds: u32,
-    /// Why they last declined a pack of ours, unless that has passed.
-    pub declined_by_them: Option<Decline>,
-    /// Why we last declined one of theirs, likewise.
-    pub declined_by_us: Option<Decline>,
 }
 
 /// What starts afresh whenever the two compare tips.
@@ -140,7 +116,7 @@ impl Session {
             has_hello: opening == Opening::Woken,
             introducer: None,
             walked: 0,
-            pen: Pen::new(limits::PEN.0, limits::PEN.1),
+            pen: Pen::new(limits::PEN_PACKS, limits::PEN_BYTES),
             round_trip,
             epoch: Epoch::default(),
             outbox: VecDeque::new(),
@@ -182,8 +158,8 @@ impl Session {
             }
             _ => 0,
         };
-        self.outbox.len() + self.outbox.iter().map(names).sum::<usize>() / limits::UNREAD.1
-            > limits::UNREAD.0
+        let names: usize = self.outbox.iter().map(names).sum();
+        self.outbox.len() + names / limits::NAMES_A_MESSAGE > limits::UNREAD_MESSAGES
     }
 
     /// Sends our tips for the present epoch.
@@ -235,9 +211,11 @@ impl Session {
             they_stored: true,
             ..Epoch::default()
         };
-        (self.is_welcome, self.pull_due) = (Some(hello.digest.is_some()), None);
+        self.is_welcome = Some(hello.digest.is_some());
+        self.pull_due = None;
         if self.epoch.announced.covers(&graph.whole()) {
-            (self.their_digest, self.our_digest) = (Some(essentials), Some(essentials));
+            self.their_digest = Some(essentials);
+            self.our_digest = Some(essentials);
         }
     }
 }
@@ -251,14 +229,17 @@ impl Session {
         if self.epoch.they_flushed
             && !self.epoch.knowledge.unknown.values().any(|&is_asked| is_asked)
         {
-            (self.pull_due, self.is_slow) = (None, self.is_slow && self.pull_due.is_none());
+            // All that was asked for has come. If that was in time, they are no longer slow.
+            if self.pull_due.take().is_some() {
+                self.is_slow = false;
+            }
         }
     }
 
     pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u64, duplicates: u64, now: Millis) {
-        pack.signed()
-            .filter_map(|name| graph.locate(&name))
-            .for_each(|op| self.epoch.knowledge.confirmed.insert(graph, op));
+        for op in pack.signed().filter_map(|name| graph.locate(&name)) {
+            self.epoch.knowledge.confirmed.insert(graph, op);
+        }
         if new >= limits::BULK_OPERATIONS as u64 && self.is_catching_up() {
             self.pull_due = Some(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
         }
@@ -297,142 +278,6 @@ impl Session {
             && access == Access::Member;
         if is_promoted && self.rounds > 0 {
             self.restart(graph, false, now);
-        }
-    }
-
-    /// Whether others may leave it to this session to fetch `name`.
-    pub fn is_fetching(&self, name: &Name) -> bool {
-        self.is_dependable() && self.epoch.knowledge.unknown.get(name) == Some(&true)
-    }
-
-    /// Whether we chose this peer and asked it for everything, which has yet to come.
-    pub fn may_bring_all(&self) -> bool {
-        self.opening == Opening::Chosen && self.is_catching_up()
-    }
-
-    pub fn has_brought_us_up_to_date(&self) -> bool {
-        self.epoch.they_flushed && self.has_brought_all()
-    }
-
-    pub fn is_catching_up(&self) -> bool {
-        self.is_dependable() && self.epoch.we_pulled && !self.epoch.they_flushed
-    }
-
-    pub fn is_dependable(&self) -> bool {
-        self.pull_due.is_some() && !self.is_slow
-    }
-
-    /// What they hold, we lack, and we have not asked them for.
-    pub fn on_offer(&self) -> impl Iterator<Item = &Name> {
-        self.epoch
-            .knowledge
-            .unknown
-            .iter()
-            .filter(|(_, is_asked)| !**is_asked)
-            .map(|(name, _)| name)
-    }
-
-    /// Whether a pull from `other` is ahead of this one's. Nobody who answers promptly waits for
-    /// someone who does not.
-    pub fn must_wait_for(&self, other: &Self) -> bool {
-        other.turn_ends().is_some() && (self.is_slow || !other.is_slow)
-    }
-
-    /// Of those that have something on offer, the lowest is pulled from.
-    pub fn place_in_line(&self) -> Millis {
-        self.pace.pulled_at + limits::DISTANCE_PENALTY * self.round_trip
-    }
-
-    fn turn_ends(&self) -> Option<Millis> {
-        self.pull_due.and(self.pace.turn_ends)
-    }
-
-    pub fn pull(&mut self, graph: &Graph, names: Vec<Name>, now: Millis) {
-        // They must first hear what we hold, or they would send that too.
-        let news = self.epoch.has_their_tips.then(|| self.news(graph)).flatten();
-        self.say_all(news);
-        self.pace.pulled(now);
-        names.iter().for_each(|name| _ = self.epoch.knowledge.unknown.insert(*name, true));
-        self.pull_due.get_or_insert(now + limits::PULL_PATIENCE + 2 * self.round_trip);
-        self.rounds += 1;
-        self.say(Message::Pull(names));
-    }
-
-    /// When [`Session::tick`] next has something to do.
-    pub fn next_tick(&self, essentials: Digest) -> Option<Millis> {
-        let paced = [self.turn_ends(), self.pace.news_due];
-        let timers = [self.paused_until, self.pull_due, self.digest_due(essentials)];
-        timers.into_iter().chain(paced).flatten().min()
-    }
-
-    pub fn tick(&mut self, graph: &Graph, essentials: Digest, now: Millis) {
-        self.pace.tick(now);
-        if self.pull_due.take_if(|due| *due <= now).is_some() {
-            self.is_slow = true;
-        }
-        if self.paused_until.take_if(|until| *until <= now).is_some() {
-            self.declined_by_them = None;
-            self.restart(graph, false, now);
-        }
-        if self.digest_due(essentials).is_some_and(|due| due <= now) {
-            if self.our_digest.replace(essentials) == Some(essentials) {
-                self.repair_backoff = (2 * self.repair_backoff).min(limits::REPAIR_BACKOFF);
-                self.restart(graph, true, now);
-            } else {
-                self.last_active = now;
-                self.say(Message::Digest(essentials));
-            }
-        }
-    }
-
-    /// When to send our digest; or, if theirs differs from the one sent, to compare tips again.
-    fn digest_due(&self, essentials: Digest) -> Option<Millis> {
-        if !self.is_caught_up() || self.access != Access::Member || self.is_welcome != Some(true) {
-            None
-        } else if self.our_digest != Some(essentials) {
-            Some(self.last_active + limits::STILLNESS)
-        } else {
-            let differs = self.their_digest.is_some_and(|theirs| theirs != essentials);
-            differs.then_some(
-                self.last_active + limits::STILLNESS + self.repair_backoff + 2 * self.round_trip,
-            )
-        }
-    }
-
-    pub fn is_caught_up(&self) -> bool {
-        self.epoch.they_flushed && self.epoch.they_stored
-    }
-
-    /// Whether this is a member whom we have not asked for everything.
-    pub fn is_in_reserve(&self) -> bool {
-        self.access == Access::Member && self.epoch.has_their_tips && !self.epoch.we_pulled
-    }
-
-    /// Whether we asked for everything in this epoch, and took all that came.
-    pub fn has_brought_all(&self) -> bool {
-        self.epoch.we_pulled && self.epoch.we_declined.is_none()
-    }
-
-    pub fn holdings(&self) -> &Cut {
-        &self.epoch.knowledge.confirmed
-    }
-
-    pub fn progress(&self, graph: &Graph, essentials: Digest) -> Progress {
-        let ahead =
-            |name: &Name| u64::from(name.seq.saturating_sub(graph.longest_log_like(name))) + 1;
-        Progress {
-            peer: self.peer,
-            access: self.access,
-            is_welcome: self.is_welcome,
-            is_caught_up: self.is_caught_up(),
-            is_in_sync: self.is_caught_up() && self.their_digest == Some(essentials),
-            lacks: graph.whole().count_beyond(graph, &self.epoch.knowledge.confirmed),
-            received: self.received,
-            duplicates: self.duplicates,
-            expected: self.epoch.knowledge.unknown.keys().map(ahead).sum(),
-            rounds: self.rounds,
-            declined_by_them: self.declined_by_them,
-            declined_by_us: self.epoch.we_declined,
         }
     }
 }

@@ -25,7 +25,8 @@ impl Pace {
     }
 
     pub fn pulled(&mut self, now: Millis) {
-        (self.pulled_at, self.turn_ends) = (now, Some(now + limits::PULL_TURN));
+        self.pulled_at = now;
+        self.turn_ends = Some(now + limits::PULL_TURN);
     }
 
     pub fn announced(&mut self, partners: usize, now: Millis) {

@@ -1,5 +1,7 @@
 //! What to send next. A pack is made only when the link can take one, so a slow reader costs nothing.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{
     Digest, Dossier, Key, Op,
     graph::{Cut, Graph},
@@ -52,7 +54,7 @@ impl Session {
         }
         let from = std::mem::replace(&mut self.epoch.noticed, graph.ledger().len());
         // A notice is of no use without the permission operations in its past, essential or not.
-        let (ledger, mut wanted) = (graph.ledger(), std::collections::BTreeSet::new());
+        let (ledger, mut wanted) = (graph.ledger(), BTreeSet::new());
         for (entry, op) in ledger.entries().rev().map(|entry| (entry, graph.op_of(entry))) {
             let is_news = entry.0 as usize >= from && replica.essentials.contains(graph, op);
             if knowledge.confirmed.contains(graph, op) {
@@ -145,7 +147,9 @@ impl Session {
             }
             return None;
         }
-        self.news(graph).inspect(|_| self.pace.announced(replica.partners, replica.now))
+        let news = self.news(graph)?;
+        self.pace.announced(replica.partners, replica.now);
+        Some(news)
     }
 
     /// Tells a member what we have gained. For its sender that is the receipt, and for the others an
