@@ -80,29 +80,22 @@
 //!
 //! A closure given to [`Peer::with`] runs on that thread, and holds up the dossier until it returns.
 
-mod addresses;
-mod delivery;
-mod disk;
+mod dossier;
 mod error;
-mod gossip;
 mod limits;
 mod network;
-mod open;
-mod outlet;
-mod partners;
 mod peer;
-mod request;
-mod stream;
-mod summary;
-mod ticket;
-mod worker;
 
+pub use dossier::{
+    open::{Event, OpenDossier, Report},
+    summary::Summary,
+};
 pub use error::Error;
-pub use network::Network;
-pub use open::{Event, OpenDossier, Report};
+pub use network::{
+    connections::Network,
+    ticket::{BadTicket, Ticket},
+};
 pub use peer::Peer;
-pub use summary::Summary;
-pub use ticket::{BadTicket, Ticket};
 pub use tideline_net::Traffic;
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{Access, Decline, Flood, Progress};

@@ -14,11 +14,12 @@ use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::{
     Error, OpenDossier, Summary,
-    addresses::AddressBook,
-    disk, limits,
-    network::Contact,
-    stream::Stream,
-    worker::{Job, Urgency, Worker},
+    dossier::{
+        disk,
+        worker::{Job, Urgency, Worker},
+    },
+    limits,
+    network::{addresses::AddressBook, connections::Contact, stream::Stream},
 };
 
 const ADDRESSES: &str = "addresses";

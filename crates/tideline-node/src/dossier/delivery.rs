@@ -4,7 +4,8 @@ use tideline_core::{Key, Refusal};
 use tideline_sync::{Incoming, Millis};
 use tokio::sync::oneshot;
 
-use crate::{OpenDossier, outlet::Outlet, worker::Worker};
+use super::worker::Worker;
+use crate::{OpenDossier, network::outlet::Outlet};
 
 /// All that goes with one frame.
 pub(crate) struct Delivery {

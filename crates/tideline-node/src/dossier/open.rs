@@ -9,7 +9,8 @@ use tideline_store::{Durability, Records};
 use tideline_sync::{Flood, Loader, Progress, Replica};
 use tokio::sync::broadcast;
 
-use crate::{Error, Peer, Summary, disk::LogDisk, limits, outlet::Outlet};
+use super::disk::LogDisk;
+use crate::{Error, Peer, Summary, limits, network::outlet::Outlet};
 
 /// A record that exists from before a dossier's first block is stored until its last is.
 const INCOMPLETE: &str = "incomplete";

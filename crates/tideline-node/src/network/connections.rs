@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Instant};
 use tideline_core::Key;
 use tideline_net::{Config, Connection, Endpoint, Traffic};
 
-use crate::{Error, Peer, limits, partners, peer::unix_seconds, stream};
+use super::{partners, stream};
+use crate::{Error, Peer, limits, peer::unix_seconds};
 
 /// How to go online.
 #[derive(Clone, Debug)]

@@ -13,7 +13,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Peer, addresses::Record, limits};
+use super::addresses::Record;
+use crate::{Peer, limits};
 
 /// The first byte of a frame of gossip, which no message of the sync protocol begins with.
 const TAG: u8 = 0x80;

@@ -14,11 +14,13 @@ use tideline_core::{Key, OpId};
 use tideline_sync::Opening;
 use tokio::time::{sleep, timeout};
 
+use super::{
+    connections::{Contact, Link},
+    stream::{self, Stream},
+};
 use crate::{
     Peer, Summary, limits,
-    network::{Contact, Link},
     peer::{Slot, State},
-    stream::{self, Stream},
 };
 
 /// How long the choice stands if nothing happens.

@@ -10,10 +10,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{
-    Error, OpenDossier, Peer, Ticket, limits,
-    stream::{self, Ending},
-};
+use super::stream::{self, Ending};
+use crate::{Error, OpenDossier, Peer, Ticket, limits};
 
 /// Told how a sync is going, on the dossier's thread.
 type Observer = Arc<dyn Fn(&Progress) + Send + Sync>;

@@ -14,9 +14,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use super::{connections::Link, gossip::Gossip, outlet::Outlet};
 use crate::{
-    Peer, delivery::Delivery, gossip::Gossip, limits, network::Link, outlet::Outlet, peer::Slot,
-    worker::Worker,
+    Peer,
+    dossier::{delivery::Delivery, worker::Worker},
+    limits,
+    peer::Slot,
 };
 
 /// All that a stranger is ever sent, and all that anyone is about a dossier that is not here.

@@ -7,7 +7,7 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 
-use crate::addresses::{decode_addresses, encode_addresses};
+use super::addresses::{decode_addresses, encode_addresses};
 
 const PREFIX: &str = "tideline1";
 const CHECK_BYTES: usize = 4;

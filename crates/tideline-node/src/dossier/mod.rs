@@ -1,0 +1,7 @@
+//! One dossier on this peer: its thread and its log while it is open, and its summary while not.
+
+pub(crate) mod delivery;
+pub(crate) mod disk;
+pub(crate) mod open;
+pub(crate) mod summary;
+pub(crate) mod worker;

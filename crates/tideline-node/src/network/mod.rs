@@ -1,0 +1,10 @@
+//! Other peers: where they are, which to talk to, and the connections and streams to them.
+
+pub(crate) mod addresses;
+pub(crate) mod connections;
+mod gossip;
+pub(crate) mod outlet;
+pub(crate) mod partners;
+mod request;
+pub(crate) mod stream;
+pub(crate) mod ticket;
