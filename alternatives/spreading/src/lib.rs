@@ -35,18 +35,23 @@ pub struct Summary {
 
 /// Spreads edits by random authors over so many random networks, which are the same for every way.
 pub fn measure(way: Way, setting: Setting, networks: u64) -> Summary {
-    let (mut times, mut copies, mut messages, mut receivers) = (Vec::new(), 0, 0, 0);
+    let mut times = Vec::new();
+    let mut copies = 0;
+    let mut messages = 0;
+    let mut receivers = 0;
     for seed in 0..networks {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let network = Network::draw(setting, random);
-        let (honest, mut spreader) = (network.honest(), Spreader::new(way, &network));
+        let honest = network.honest();
+        let mut spreader = Spreader::new(way, &network);
         // Withholders behave until they have their places in the tree.
         for edit in 0..WARM_UP + EDITS {
             let Some(&author) = honest.choose(random) else { break };
             let outcome = spreader.spread(author, edit >= WARM_UP);
             if edit >= WARM_UP {
                 times.push(outcome.reached_all_ms);
-                (copies, messages) = (copies + outcome.copies, messages + outcome.messages);
+                copies += outcome.copies;
+                messages += outcome.messages;
                 receivers += honest.len() - 1;
             }
         }

@@ -301,7 +301,8 @@ impl Peer {
 
     /// A dossier's thread has closed it.
     pub(crate) fn closed(&self, summary: Summary, has_log: bool) {
-        let (id, mut state) = (summary.id, self.state());
+        let id = summary.id;
+        let mut state = self.state();
         let Some(slot) = state.dossiers.get_mut(&id).filter(|slot| slot.open_worker().is_none())
         else {
             return;

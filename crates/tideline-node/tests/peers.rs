@@ -62,7 +62,8 @@ fn text(open: &OpenDossier) -> String {
 
 /// The first laptop makes a dossier, and the others join it as editors.
 async fn newsroom(count: usize, roaming: bool) -> (TempDir, OpId, Vec<Laptop>) {
-    let (homes, mut laptops) = (tempfile::tempdir().unwrap(), Vec::new());
+    let homes = tempfile::tempdir().unwrap();
+    let mut laptops = Vec::new();
     for index in 0..count {
         laptops.push(Laptop::start(homes.path().join(index.to_string()), roaming).await);
     }
@@ -185,11 +186,13 @@ async fn a_lost_block_is_fetched_again_and_the_unsent_edit_after_it_survives() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_copy_cut_off_after_its_last_operation_is_completed_by_a_closed_dossier() {
     let (_homes, id, mut laptops) = newsroom(2, false).await;
-    let (dee, ann) = (laptops.remove(1).stop().await, laptops.remove(0).stop().await);
+    let dee = laptops.remove(1).stop().await;
+    let ann = laptops.remove(0).stop().await;
     let records = Home::open(&dee).unwrap().dossier_records(&id.0);
     records.put("incomplete", &[], Durability::Durable).unwrap();
 
-    let (ann, dee) = (Laptop::start(ann, false).await, Laptop::start(dee, false).await);
+    let ann = Laptop::start(ann, false).await;
+    let dee = Laptop::start(dee, false).await;
     assert_eq!(dee.peer.join(&ann.peer.ticket(id), |_| {}).await.unwrap(), id);
     dee.append(id, " at last").await;
 }

@@ -172,7 +172,8 @@ impl Fleet {
         patience: Millis,
         mut is_done: impl FnMut(&Self) -> bool,
     ) -> Result<Option<Millis>> {
-        let (start, mut events_at_once) = (self.now, 0);
+        let start = self.now;
+        let mut events_at_once = 0;
         while !is_done(self) {
             while let Some(who) = self.stirred.pop_first() {
                 self.flush(who)?;

@@ -164,13 +164,16 @@ impl<D: Disk> Replica<D> {
     /// The next message for a peer. Call this only when its stream can take one.
     pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
         let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
-        let (dossier, essentials, digest, is_complete) =
-            (&self.dossier, &self.essentials, self.digest, self.is_complete);
+        let dossier = &self.dossier;
+        let essentials = &self.essentials;
+        let digest = self.digest;
+        let is_complete = self.is_complete;
         let partners = self.sessions.len();
         let outgoing =
             Outgoing { dossier, essentials, digest, is_complete, may_serve, partners, now };
         let session = self.sessions.get_mut(&peer)?;
-        let (next, walked) = (session.next_message(&outgoing), std::mem::take(&mut session.walked));
+        let next = session.next_message(&outgoing);
+        let walked = std::mem::take(&mut session.walked);
         let whole = u64::from(dossier.graph().end().0).max(limits::SERVED_LEAST_OPERATIONS);
         if walked > 0 {
             self.account(peer).work.spend(
@@ -271,8 +274,8 @@ impl<D: Disk> Replica<D> {
 
     /// Returns the work that it caused.
     fn handle_message(&mut self, peer: Key, message: Message, now: Millis) -> u64 {
-        let (graph, pull) =
-            (self.dossier.graph(), self.bulk_source().is_none_or(|source| source == peer));
+        let graph = self.dossier.graph();
+        let pull = self.bulk_source().is_none_or(|source| source == peer);
         let Some(session) = self.sessions.get_mut(&peer) else { return 0 };
         match message {
             Message::Tips(tips) => {

@@ -186,8 +186,8 @@ impl<D: Disk> Replica<D> {
     pub fn hello(&self) -> Hello {
         let graph = self.dossier.graph();
         let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
-        let (digest, credentials) =
-            (self.is_complete.then_some(digest), credentials(&self.dossier, self.me));
+        let digest = self.is_complete.then_some(digest);
+        let credentials = credentials(&self.dossier, self.me);
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }
 

@@ -88,8 +88,8 @@ impl Commentary {
         let view = dossier.now();
         Ok(match self {
             Self::Comment { document, operations, from, to, text } => {
-                let (root, then) =
-                    (find_document(&view, &document)?.root, view_after(dossier, operations));
+                let root = find_document(&view, &document)?.root;
+                let then = view_after(dossier, operations);
                 let chars = then.shown_chars(root).flatten();
                 let mut chars = chars.take(to as usize).skip(from as usize);
                 let nothing = || Kind::Invalid.because("nothing is selected", "select some text");
@@ -114,7 +114,8 @@ fn find_thread<'a>(view: &View<'a>, id: &str) -> Result<core::Thread<'a>, Proble
 
 fn describe(dossier: &Dossier, thread: &core::Thread) -> Thread {
     let (view, graph) = (dossier.now(), dossier.graph());
-    let (root, at) = (dossier.root_of(thread.first), dossier.position_of(thread.first));
+    let root = dossier.root_of(thread.first);
+    let at = dossier.position_of(thread.first);
     let positions = at..position_after(dossier, thread.last).min(at + QUOTE_CHARS);
     let quoted = positions.map_while(|position| dossier.char_at(root, position));
     let remark = |remark: &core::Remark| Remark {

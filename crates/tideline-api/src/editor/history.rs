@@ -116,7 +116,8 @@ pub(super) async fn evidence(
 }
 
 fn provable(dossier: &Dossier, version: u32) -> Cut {
-    let (graph, mut history) = (dossier.graph(), Cut::default());
+    let graph = dossier.graph();
+    let mut history = Cut::default();
     let tips = graph.before(Op(version.clamp(1, graph.end().0))).tips(graph);
     graph.add_provable_history(&mut history, tips);
     history
@@ -129,8 +130,11 @@ fn compare(old: &View, new: &View, root: Char) -> Comparison {
         let (at, length) = (difference.at as usize, difference.chars.len());
         comparison.is_cut_short |=
             runs >= LISTED_RUNS || comparison.added + comparison.removed >= LISTED_CHARS;
-        *if difference.is_added { &mut comparison.added } else { &mut comparison.removed } +=
-            length;
+        if difference.is_added {
+            comparison.added += length;
+        } else {
+            comparison.removed += length;
+        }
         if !comparison.is_cut_short {
             comparison.bridge(&text, end, at);
             runs += usize::from(comparison.push(Run::of(new, difference)));

@@ -96,7 +96,8 @@ impl Marker {
     }
 
     fn spans(&self, desk: &Desk, left: Char, length: usize) -> (Vec<Span>, Vec<String>) {
-        let (view, mut reckoner) = (desk.dossier().now(), self.receipts.reckoner(desk));
+        let view = desk.dossier().now();
+        let mut reckoner = self.receipts.reckoner(desk);
         let (mut spans, mut authors) = (Vec::<Span>::new(), Vec::new());
         let mut indices = BTreeMap::<Key, usize>::new();
         for char in view.shown_chars(left).flatten().take(length) {

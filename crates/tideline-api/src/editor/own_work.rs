@@ -25,7 +25,9 @@ pub(super) async fn own_work(
                 passages.push(std::mem::take(&mut passage));
             }
         }
-        passages.extend((!passage.is_empty()).then_some(passage));
+        if !passage.is_empty() {
+            passages.push(passage);
+        }
         Ok(Json(passages))
     };
     service.with(&dossier, read).await

@@ -59,8 +59,8 @@ pub(super) async fn permissions(
 
 fn describe(view: &View, entry: Entry) -> Deed {
     let (ledger, op) = (view.ledger(), view.graph().op_of(entry));
-    let (permission, subject) =
-        (ledger.get(entry), ledger.get(ledger.motion(entry).unwrap_or(entry)));
+    let permission = ledger.get(entry);
+    let subject = ledger.get(ledger.motion(entry).unwrap_or(entry));
     Deed {
         id: ledger.id(entry).to_string(),
         kind: match permission.action {

@@ -45,7 +45,8 @@ impl Company {
             bytes.put_number(char - chars.start);
         }
         if bytes != self.own {
-            (self.own, self.shared_at) = (bytes, None);
+            self.own = bytes;
+            self.shared_at = None;
         }
     }
 

@@ -51,7 +51,9 @@ impl Receipts {
         let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
         let (from, mut said) = (&mut Reader::new(&bytes), BTreeMap::<Key, Cut>::new());
         while let (Ok(key), Ok(name)) = (Key::decode(from), Name::decode(from)) {
-            graph.locate(&name).inspect(|&op| said.entry(key).or_default().insert(graph, op));
+            if let Some(op) = graph.locate(&name) {
+                said.entry(key).or_default().insert(graph, op);
+            }
         }
         Self { said, built_on: BTreeMap::new(), records, record: bytes, unsaved_since: None }
     }
@@ -61,7 +63,8 @@ impl Receipts {
             self.said.entry(key).or_default().merge(held);
         }
         let started = Instant::now();
-        let (graph, members) = (desk.dossier().graph(), desk.dossier().roster().members());
+        let graph = desk.dossier().graph();
+        let members = desk.dossier().roster().members();
         for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != desk.me()) {
             let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(admin, log));
             let tips = logs.into_iter().flatten().map(|&branch| graph.branch(branch).tip());

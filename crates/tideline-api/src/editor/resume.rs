@@ -23,7 +23,8 @@ pub(super) fn recognize(
     since: Op,
     unconfirmed: &[Vec<Step>],
 ) -> (usize, Cut) {
-    let (graph, mut saved) = (dossier.graph(), 0);
+    let graph = dossier.graph();
+    let mut saved = 0;
     let mut version = graph.before(since);
     let mut signed = own_ops(dossier, me, since).filter_map(|op| Stroke::of(dossier, root, op));
     for steps in unconfirmed {
@@ -37,7 +38,8 @@ pub(super) fn recognize(
                 break;
             }
         }
-        (saved, version) = (saved + 1, next);
+        saved += 1;
+        version = next;
     }
     (saved, version)
 }

@@ -55,7 +55,8 @@ pub(super) async fn last_excluded(
     Path((dossier, who)): Path<(String, String)>,
 ) -> Answer<String> {
     let read = move |desk: &mut Desk| {
-        let (view, mut text) = (desk.dossier().now(), String::new());
+        let view = desk.dossier().now();
+        let mut text = String::new();
         let mut pieces = view.excluded_edits(lookup::key(&who)?);
         while let Some(piece) = pieces.pop().filter(|_| text.len() < STINT_CHARS / 2) {
             text.insert_str(0, &work(&view, &piece).0);
@@ -66,9 +67,11 @@ pub(super) async fn last_excluded(
 }
 
 fn latest(view: &View, who: Key) -> Vec<Stint> {
-    let (graph, mut stints) = (view.graph(), Vec::<(Op, String, usize)>::new());
+    let graph = view.graph();
+    let mut stints = Vec::<(Op, String, usize)>::new();
     for &branch in graph.branches_of(who, Log::Edits) {
-        let (oldest, first) = (graph.branch(branch).seqs.end.saturating_sub(DEPTH), stints.len());
+        let oldest = graph.branch(branch).seqs.end.saturating_sub(DEPTH);
+        let first = stints.len();
         for seq in view.counted(branch).flat_map(|seqs| seqs.start.max(oldest)..seqs.end) {
             let op = graph.branch(branch).op_at(seq);
             let (inserted, deleted) = work(view, &graph.piece(op));

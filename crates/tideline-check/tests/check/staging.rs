@@ -14,7 +14,8 @@ fn a_pack_that_is_interrupted_anywhere_leaves_no_trace_and_can_come_again() -> R
     for seed in seeds(10) {
         let source = Enactment::new(&random::history(seed, 30), [0; 32])?.dossier;
         let bytes = packs(source.graph(), &mut Cut::default(), &source.graph().whole()).remove(0);
-        let (pack, mut replica) = (Pack::decode(&bytes)?.verify()?, Dossier::new(source.id()));
+        let pack = Pack::decode(&bytes)?.verify()?;
+        let mut replica = Dossier::new(source.id());
         for allowed in 0.. {
             let records = Cell::new(0);
             let is_interrupted = || records.replace(records.get() + 1) == allowed;

@@ -52,7 +52,8 @@ fn kill_under_load(laptop: &mut Laptop, round: usize, random: &mut impl Rng) -> 
 
 #[test]
 fn a_peer_that_loses_power_at_random_moments_loses_no_acknowledged_edit() -> Result<()> {
-    let (sandbox, mut random) = (Sandbox::new()?, ChaCha8Rng::seed_from_u64(1));
+    let sandbox = Sandbox::new()?;
+    let mut random = ChaCha8Rng::seed_from_u64(1);
     let (mut ann, mut acknowledged) = (founder(&sandbox)?, Vec::new());
     let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
     for round in 0..12 {
@@ -68,7 +69,8 @@ fn a_peer_that_loses_power_at_random_moments_loses_no_acknowledged_edit() -> Res
 
 #[test]
 fn commands_carry_on_while_the_peer_is_killed_and_restarted() -> Result<()> {
-    let (sandbox, mut random) = (Sandbox::new()?, ChaCha8Rng::seed_from_u64(2));
+    let sandbox = Sandbox::new()?;
+    let mut random = ChaCha8Rng::seed_from_u64(2);
     let (mut ann, mut acknowledged) = (founder(&sandbox)?, Vec::new());
     for round in 0..12 {
         ann.up()?;
@@ -90,8 +92,10 @@ fn commands_carry_on_while_the_peer_is_killed_and_restarted() -> Result<()> {
 
 #[test]
 fn an_offline_command_that_is_killed_at_a_random_moment_harms_nothing() -> Result<()> {
-    let (sandbox, mut random) = (Sandbox::new()?, ChaCha8Rng::seed_from_u64(3));
-    let (ann, mut acknowledged) = (founder(&sandbox)?, Vec::new());
+    let sandbox = Sandbox::new()?;
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    let ann = founder(&sandbox)?;
+    let mut acknowledged = Vec::new();
     let started = std::time::Instant::now();
     ann.run(&insert("[timed]"))?;
     let lifetime = started.elapsed();

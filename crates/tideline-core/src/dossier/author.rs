@@ -189,7 +189,8 @@ impl<'a> Author<'a> {
                 .keep_proof(edit, self.signer.prove(self.graph().id(edit), self.claimed_at_s));
         }
         let Footing { heads, basis, last_permission, .. } = &self.footing;
-        let (graph, mut past) = (self.graph(), Cut::default());
+        let graph = self.graph();
+        let mut past = Cut::default();
         graph.add_provable_history(
             &mut past,
             heads.iter().chain(basis).chain(last_permission).chain(keep).copied(),

@@ -210,7 +210,8 @@ impl<'a> Reading<'a, '_> {
 
     fn permission(&mut self, from: &mut Reader) -> Result<(), Refusal> {
         let permission = Permission::decode(from)?;
-        let (after, kept_edits) = (self.resolver().ops(from)?, self.resolver().ops(from)?);
+        let after = self.resolver().ops(from)?;
+        let kept_edits = self.resolver().ops(from)?;
         self.begin(1)?;
         self.draft.permission(permission, &after, &kept_edits)?;
         self.draft.check_weight()

@@ -17,19 +17,23 @@ type Echo = (Time, Option<(usize, Time)>);
 
 /// Calls other machines at random, and answers their calls, until the audit.
 pub fn measure(machine: &Machine) -> Result<()> {
-    let (plan, socket) = (&machine.plan, UdpSocket::bind(machine.socket(machine.port))?);
+    let plan = &machine.plan;
+    let socket = UdpSocket::bind(machine.socket(machine.port))?;
     socket.set_read_timeout(Some(Duration::from_millis(INTERVAL.into())))?;
     machine.sleep_until(0);
     let (mut next_call, mut heard_across) = (0, None);
     for (phase, span) in plan.timetable.phases().iter().filter(|it| it.1.end > machine.now()) {
-        let (mut sent, mut round_trips, mut gaps) = (0, Histogram::default(), Vec::new());
+        let mut sent = 0;
+        let mut round_trips = Histogram::default();
+        let mut gaps = Vec::new();
         while machine.now() < span.end {
             if machine.now() >= next_call {
                 let host = machine.hosts[rand::rng().random_range(0..machine.hosts.len())];
                 let call: Echo = (machine.now(), None);
                 // A datagram that cannot be sent counts as lost.
                 _ = socket.send_to(&serde_json::to_vec(&call)?, (host, machine.port));
-                (sent, next_call) = (sent + 1, machine.now() + INTERVAL);
+                sent += 1;
+                next_call = machine.now() + INTERVAL;
             }
             let Some((sent_at, Some((other, answered_at)))) = listen(machine, &socket) else {
                 continue;

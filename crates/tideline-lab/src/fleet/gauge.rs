@@ -38,7 +38,8 @@ fn ticks() -> Option<(f64, f64)> {
     let stat = fs::read_to_string("/proc/stat").ok()?;
     let fields = stat.split_whitespace().skip(1).take(8).map(|field| field.parse().ok());
     let fields: Vec<f64> = fields.collect::<Option<_>>()?;
-    let (total, idle) = (fields.iter().sum::<f64>(), fields.get(3..5)?.iter().sum::<f64>());
+    let total = fields.iter().sum::<f64>();
+    let idle = fields.get(3..5)?.iter().sum::<f64>();
     Some((total - idle, total))
 }
 

@@ -30,7 +30,8 @@ impl Histogram {
 
     /// The least delay that this share of them do not exceed.
     pub fn quantile(&self, share: f64) -> Option<Time> {
-        let (wanted, mut passed) = ((self.total() as f64 * share).ceil() as u64, 0);
+        let wanted = (self.total() as f64 * share).ceil() as u64;
+        let mut passed = 0;
         let reached = self.0.iter().find(|(_, count)| {
             passed += count;
             passed >= wanted

@@ -35,14 +35,16 @@ impl Plan {
 
     /// A dossier as the morning begins, and as the closed laptops last saw it.
     pub(super) fn history(&self, dossier: usize) -> Result<(World, Cut)> {
-        let (shape, mut world) = (&self.cast.dossiers[dossier], self.found(dossier)?);
+        let shape = &self.cast.dossiers[dossier];
+        let mut world = self.found(dossier)?;
         let enrol = |&member: &Person| world.enrol(self.workload.secret(member));
         let keys = Vec::from_iter(shape.members.iter().map(enrol));
         for (&member, &key) in shape.members.iter().zip(&keys).skip(1) {
             let is_admin = self.removals_in(dossier).any(|(_, removal)| removal.by == member);
             world.grant(keys[0], key, if is_admin { Role::Admin } else { Role::Editor })?;
         }
-        let (missed, mut earlier) = (shape.operations / MISSED, Cut::default());
+        let missed = shape.operations / MISSED;
+        let mut earlier = Cut::default();
         for ops in [shape.operations - missed, missed] {
             earlier = world.graph().whole();
             world.deliver(&earlier, &keys);

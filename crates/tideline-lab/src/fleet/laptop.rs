@@ -24,8 +24,9 @@ use crate::{
 
 /// A peer stays for this long after the audit begins, for the sake of slower ones.
 const LINGER: Time = 3 * SECOND;
-/// Digests are taken this long before their phase ends, and to this many digits.
-const DIGEST: (Time, usize) = (SECOND, 16);
+/// Digests are taken this long before their phase ends.
+const DIGEST_LEAD: Time = SECOND;
+const DIGEST_DIGITS: usize = 16;
 /// A history has at least one character for every so many operations.
 const OPERATIONS_PER_CHARACTER: usize = 4;
 
@@ -56,7 +57,8 @@ pub fn live(machine: &Machine, person: Person) -> Result<()> {
         Ok(Replica { dossier, path, changed_at: AtomicU32::new(0) })
     };
     let replicas = plan.cast.dossiers_of[person].iter().map(replica).collect::<Result<Vec<_>>>()?;
-    let (agenda, colleagues) = (agenda(machine, person, &replicas), colleagues(machine, person));
+    let agenda = agenda(machine, person, &replicas);
+    let colleagues = colleagues(machine, person);
     let resumed_at = machine.now();
     for stay in plan.stays[person].iter().filter(|stay| stay.end > resumed_at) {
         let stay = stay.start.max(resumed_at)..stay.end.min(plan.timetable.audit() + LINGER);
@@ -76,7 +78,9 @@ fn colleagues(machine: &Machine, person: Person) -> Value {
 }
 
 fn agenda<'a>(machine: &Machine, me: Person, replicas: &'a [Replica]) -> Vec<(Time, Chore<'a>)> {
-    let (plan, timetable, mut agenda) = (&machine.plan, &machine.plan.timetable, Vec::new());
+    let plan = &machine.plan;
+    let timetable = &machine.plan.timetable;
+    let mut agenda = Vec::new();
     for replica in replicas {
         let edits = plan.keystrokes[replica.dossier].iter().enumerate();
         let edits = edits.filter(|(_, edit)| edit.author == me);
@@ -88,7 +92,8 @@ fn agenda<'a>(machine: &Machine, me: Person, replicas: &'a [Replica]) -> Vec<(Ti
             agenda.push((at, Chore::CountCopies(replica, phase)));
         }
         for phase in [Phase::Healing, Phase::Drain] {
-            agenda.push((timetable.span(phase).end - DIGEST.0, Chore::TakeDigest(replica, phase)));
+            agenda
+                .push((timetable.span(phase).end - DIGEST_LEAD, Chore::TakeDigest(replica, phase)));
         }
         agenda.push((timetable.audit(), Chore::Audit(replica)));
     }
@@ -106,7 +111,8 @@ fn agenda<'a>(machine: &Machine, me: Person, replicas: &'a [Replica]) -> Vec<(Ti
 
 impl<'a> Laptop<'a> {
     fn open(machine: &'a Machine, person: Person, colleagues: &Value) -> Result<Self> {
-        let (home, address) = (machine.homes.join(person.to_string()), machine.address_of(person));
+        let home = machine.homes.join(person.to_string());
+        let address = machine.address_of(person);
         let mut command = process::up_on(&home, machine.socket(address.port()))?;
         machine.sandbox.enclose(&mut command).args(["--advertise", &address.to_string()]);
         let process = Process::start(&mut command, &home.with_extension("log"))?;
@@ -116,7 +122,9 @@ impl<'a> Laptop<'a> {
 
     /// Ends by killing the peer: a laptop that is closed says no goodbyes.
     fn stay(mut self, stay: Range<Time>, replicas: &[Replica], agenda: &[(Time, Chore)]) {
-        let (machine, person, api) = (self.machine, self.person, self.process.api().clone());
+        let machine = self.machine;
+        let person = self.person;
+        let api = self.process.api().clone();
         thread::scope(|scope| {
             for replica in replicas {
                 let watcher = Watcher::new(machine, &api, person, replica, stay.clone());
@@ -149,7 +157,9 @@ impl<'a> Laptop<'a> {
             Chore::MeasureCost => self.cost(),
             Chore::Audit(replica) => Some(self.audit(replica)?),
         };
-        record.inspect(|record| self.machine.recorder.write(record));
+        if let Some(record) = record {
+            self.machine.recorder.write(&record);
+        }
         Ok(())
     }
 
@@ -168,7 +178,8 @@ impl<'a> Laptop<'a> {
     }
 
     fn remove(&self, replica: &Replica, removal: usize) -> Result<()> {
-        let (plan, removal) = (&self.machine.plan, self.machine.plan.removals[removal]);
+        let plan = &self.machine.plan;
+        let removal = self.machine.plan.removals[removal];
         let who = self.machine.key_of(removal.who).to_string();
         match self.post(replica, "revoke", &json!({"who": who})) {
             // Where no split was made, the other duellist may have been quicker.
@@ -193,7 +204,7 @@ impl<'a> Laptop<'a> {
             phase,
             dossier: replica.dossier,
             person: self.person,
-            digest: is_member.then(|| digest.chars().take(DIGEST.1).collect()),
+            digest: is_member.then(|| digest.chars().take(DIGEST_DIGITS).collect()),
             operations: status["operations"].as_u64().unwrap_or_default(),
             changed_at: replica.changed_at.load(Ordering::Relaxed),
         }))
@@ -216,7 +227,9 @@ impl<'a> Laptop<'a> {
         let (plan, dossier) = (&self.machine.plan, replica.dossier);
         let mut mine = self.machine.recorder.saved_in(dossier);
         mine.retain(|&(edit, _)| plan.keystrokes[dossier][edit].author == self.person);
-        let (acknowledged, mut lost, mut hidden) = (mine.len(), 0, 0);
+        let acknowledged = mine.len();
+        let mut lost = 0;
+        let mut hidden = 0;
         let shown = BTreeSet::from_iter(numbers_in(&replica.text(self.process.api())?));
         for (_, name) in mine.into_iter().filter(|(edit, _)| !shown.contains(edit)) {
             let answer = self.post(replica, "await", &json!({"names": [name], "timeout_ms": 0}))?;

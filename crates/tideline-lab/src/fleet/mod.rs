@@ -73,7 +73,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     ensure!(hosts.len() == 1 || start.is_some() || *prepare, "several machines need a --start");
     let last_port = usize::from(*port) + workload.people.div_ceil(hosts.len());
     ensure!(last_port <= u16::MAX.into(), "--port leaves too few ports for the peers");
-    let (plan, sandbox) = (Plan::new(workload.clone(), hosts.len())?, Sandbox::new()?);
+    let plan = Plan::new(workload.clone(), hosts.len())?;
+    let sandbox = Sandbox::new()?;
     let homes = homes.clone().unwrap_or_else(|| sandbox.path().into());
     let people = Vec::from_iter((*index..workload.people).step_by(hosts.len()));
     homes::prepare(&plan, &people, &homes)?;

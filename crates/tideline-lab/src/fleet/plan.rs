@@ -17,8 +17,10 @@ use crate::world::zipf;
 /// The share of laptops that are closed, and the share that opens each second as others close.
 const CLOSED: f64 = 0.3;
 const TURNOVER: f64 = 0.0025;
-/// The Zipf exponents of traffic over dossiers, and over a dossier's members.
-const SKEWS: (f64, f64) = (1.0, 1.1);
+/// The Zipf exponent of traffic over dossiers.
+const DOSSIER_SKEW: f64 = 1.0;
+/// That over a dossier's members.
+const AUTHOR_SKEW: f64 = 1.1;
 /// An author's laptop is open for this long on each side of an edit that is timed.
 const MARGIN: Time = 3 * SECOND;
 /// About this many edits a second are followed to every collaborator.
@@ -213,8 +215,8 @@ impl Plan {
     }
 
     fn plan_keystrokes(&mut self, random: &mut impl Rng) -> Result<()> {
-        let dossiers = zipf(self.workload.dossiers, SKEWS.0)?;
-        let authors = self.cast.dossiers.iter().map(|shape| zipf(shape.members.len(), SKEWS.1));
+        let dossiers = zipf(self.workload.dossiers, DOSSIER_SKEW)?;
+        let authors = self.cast.dossiers.iter().map(|shape| zipf(shape.members.len(), AUTHOR_SKEW));
         let authors = authors.collect::<Result<Vec<_>>>()?;
         let mut owed = 0.0;
         for at in 0..self.timetable.audit() {
@@ -222,7 +224,9 @@ impl Plan {
             owed += per_second / f64::from(SECOND);
             let mut due = Vec::from_iter(random.sample_iter(&dossiers).take(owed as usize));
             owed = owed.fract();
-            due.extend((per_second > 0.0 && at % SECOND == 0).then_some(self.workload.dossiers));
+            if per_second > 0.0 && at % SECOND == 0 {
+                due.push(self.workload.dossiers);
+            }
             for dossier in due {
                 let is_traced = random.random_bool((TRACED_PER_SECOND / per_second).min(1.0));
                 if let Some(author) = self.draw_author(dossier, at, &authors[dossier], random) {
@@ -251,7 +255,8 @@ impl Plan {
         ranks: &WeightedIndex<f64>,
         random: &mut impl Rng,
     ) -> Option<Person> {
-        let (members, freeze) = (&self.cast.dossiers[dossier].members, self.timetable.freeze());
+        let members = &self.cast.dossiers[dossier].members;
+        let freeze = self.timetable.freeze();
         let is_freezing = (freeze.start.saturating_sub(SECOND)..freeze.end).contains(&at);
         let drawn = random.sample_iter(ranks).take(members.len()).map(|rank| members[rank]);
         drawn.chain([members[0]]).find(|&author| {

@@ -11,8 +11,9 @@ pub type Time = u32;
 pub const SECOND: Time = 1000;
 /// The peak has this many times the ordinary traffic.
 const PEAK: f64 = 10.0;
-/// At the peak, traffic doubles for the first two seconds of every ten.
-const BURSTS: (Time, Time) = (2 * SECOND, 10 * SECOND);
+/// At the peak, traffic doubles for this long at the start of each period.
+const BURST: Time = 2 * SECOND;
+const BURST_PERIOD: Time = 10 * SECOND;
 /// However short the run, the fleet has this long to fall quiet before it is audited.
 const LEAST_DRAIN: Time = 15 * SECOND;
 
@@ -122,7 +123,7 @@ impl Timetable {
         match self.phase_at(time) {
             Phase::Waking | Phase::Healing | Phase::Drain => 0.0,
             Phase::Morning | Phase::Withheld | Phase::Split | Phase::Rush => 1.0,
-            Phase::Peak if time % BURSTS.1 < BURSTS.0 => 2.0 * PEAK,
+            Phase::Peak if time % BURST_PERIOD < BURST => 2.0 * PEAK,
             Phase::Peak | Phase::Outage => PEAK,
             Phase::Ramp(times) => f64::from(times) * PEAK,
         }

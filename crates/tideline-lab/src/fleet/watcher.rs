@@ -107,7 +107,9 @@ impl<'a> Watcher<'a> {
     }
 
     fn follow(&mut self) -> Result<()> {
-        let (host, path, token) = (self.api.host(), &self.replica.path, self.api.token());
+        let host = self.api.host();
+        let path = &self.replica.path;
+        let token = self.api.token();
         let url = format!("ws://{host}/api{path}/changes?token={token}");
         let (mut socket, _) = tungstenite::client(url, TcpStream::connect(host)?)?;
         loop {
@@ -146,7 +148,8 @@ impl<'a> Watcher<'a> {
     }
 
     fn check_members(&mut self, now: Time) -> Result<()> {
-        let (machine, path) = (self.machine, format!("{}/members", self.replica.path));
+        let machine = self.machine;
+        let path = format!("{}/members", self.replica.path);
         let roster: Value = self.api.get(&path)?;
         for number in std::mem::take(&mut self.unenforced) {
             let removal = machine.plan.removals[number];

@@ -12,14 +12,18 @@ use crate::world;
 /// A person, and their one laptop, by number.
 pub type Person = usize;
 
-/// Beyond the full dossiers, collaborators and operations fall off with these powers of the rank.
-const SKEWS: (f64, f64) = (0.7, 1.5);
+/// Beyond the full dossiers, collaborators fall off with this power of the rank.
+const COLLABORATOR_SKEW: f64 = 0.7;
+/// Operations fall off with this one.
+const OPERATION_SKEW: f64 = 1.5;
 const FEWEST_COLLABORATORS: usize = 6;
 const FEWEST_OPERATIONS: usize = 200;
 /// One person in this many is an adversary.
 const PEOPLE_PER_ADVERSARY: usize = 100;
-/// One in this many is in that many dossiers.
-const BUSY: (usize, usize) = (200, 22);
+/// One person in this many is busy.
+const PEOPLE_PER_BUSY: usize = 200;
+/// A busy person is in this many dossiers.
+const BUSY_DOSSIERS: usize = 22;
 /// The operations of the yardstick.
 const YARDSTICK_OPERATIONS: usize = 20_000;
 
@@ -94,10 +98,10 @@ impl Workload {
         let seats_of = |rank| std::iter::repeat_n(rank, self.size(rank).0);
         let mut seats = Vec::from_iter((0..self.dossiers).flat_map(seats_of));
         seats.shuffle(random);
-        for &busy in people.iter().skip(1).step_by(BUSY.0) {
+        for &busy in people.iter().skip(1).step_by(PEOPLE_PER_BUSY) {
             let mut taken = 0;
             seats.retain(|&rank| {
-                let takes = taken < BUSY.1 && seated[rank].insert(busy);
+                let takes = taken < BUSY_DOSSIERS && seated[rank].insert(busy);
                 taken += usize::from(takes);
                 !takes
             });
@@ -139,8 +143,8 @@ impl Workload {
         let share = (self.full as f64 / (rank + 1) as f64).min(1.0);
         let scale = |most: usize, skew| (most as f64 * share.powf(skew)) as usize;
         (
-            scale(self.collaborators, SKEWS.0).max(FEWEST_COLLABORATORS),
-            scale(self.operations, SKEWS.1).max(FEWEST_OPERATIONS),
+            scale(self.collaborators, COLLABORATOR_SKEW).max(FEWEST_COLLABORATORS),
+            scale(self.operations, OPERATION_SKEW).max(FEWEST_OPERATIONS),
         )
     }
 }

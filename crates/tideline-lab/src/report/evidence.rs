@@ -76,8 +76,10 @@ impl Evidence {
             let keystroke = plan.keystrokes.get(dossier).and_then(|edits| edits.get(edit));
             Ok::<_, anyhow::Error>((keystroke.context(OTHER_PLAN)?.at, (dossier, edit)))
         };
-        let (mut saves, mut spreads, mut removals, mut catch_ups) =
-            (vec![], vec![], vec![], vec![]);
+        let mut saves = vec![];
+        let mut spreads = vec![];
+        let mut removals = vec![];
+        let mut catch_ups = vec![];
         let (mut arrivals, mut others) = (BTreeMap::<_, Histogram>::new(), Vec::new());
         for record in records {
             match record {
@@ -111,7 +113,8 @@ impl Evidence {
 
     /// Every arrival of the edits that were typed in a span.
     pub fn arrivals(&self, span: &Range<Time>) -> Histogram {
-        let (seconds, mut all) = (span.start / SECOND..span.end / SECOND, Histogram::default());
+        let seconds = span.start / SECOND..span.end / SECOND;
+        let mut all = Histogram::default();
         self.arrivals.range(seconds).for_each(|(_, delays)| all.merge(delays));
         all
     }

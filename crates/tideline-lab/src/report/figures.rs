@@ -32,7 +32,8 @@ pub fn of_fleet(evidence: &Evidence) -> Value {
 /// Delays are in milliseconds, and loads in percent of a machine.
 pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
     let span = evidence.plan.timetable.span(phase);
-    let (saves, (processors, memory)) = (evidence.saves.during(&span), evidence.load(&span));
+    let saves = evidence.saves.during(&span);
+    let (processors, memory) = evidence.load(&span);
     json!({
         "phase": phase.to_string(),
         "edits_a_minute": saves.total() * u64::from(60 * SECOND) / span.len() as u64,
@@ -61,7 +62,8 @@ fn network(evidence: &Evidence, during: Phase) -> Value {
             && *phase == during
         {
             answers.merge(round_trips);
-            (calls, worst_gap) = (calls + sent, worst_gap.max(*clock_gap));
+            calls += sent;
+            worst_gap = worst_gap.max(*clock_gap);
         }
     }
     json!({"calls": calls, "round_trip": spread(&answers), "worst_clock_gap": worst_gap})

@@ -17,7 +17,8 @@ pub struct Outcome {
 pub fn judge(evidence: &Evidence) -> Vec<Outcome> {
     let mut outcomes = Vec::new();
     let mut aim = |target: &str, phase: Phase, limit: f64, measured: Option<f64>| {
-        let (target, met) = (format!("{phase}: {target}"), measured.map(|it| it <= limit));
+        let target = format!("{phase}: {target}");
+        let met = measured.map(|it| it <= limit);
         outcomes.push(Outcome { target, limit, measured, met });
     };
     let quantile = |delays: &Delays, phase, share| {

@@ -68,7 +68,8 @@ pub struct OpenDossier {
 impl OpenDossier {
     /// Reads a dossier's log. If it has none, this is the start of a first copy.
     pub(crate) fn load(peer: Peer, id: OpId) -> Result<Self, Error> {
-        let (mut log, records) = (peer.home().log(&id.0)?, peer.home().dossier_records(&id.0));
+        let mut log = peer.home().log(&id.0)?;
+        let records = peer.home().dossier_records(&id.0);
         let mut read = |mut loader: Loader| {
             let damage = log.load(|position, block| loader.block(position, block.pack, block.ids));
             damage.map(|damage| (loader, damage))

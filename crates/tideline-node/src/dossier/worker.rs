@@ -114,7 +114,8 @@ impl Worker {
     fn fail(&self, first: Error, mut again: impl FnMut() -> Option<Error>) {
         tracing::warn!(error = %first, "a dossier could not be opened");
         self.stop();
-        let (jobs, mut first) = (std::mem::take(&mut self.queue().user), Some(first));
+        let jobs = std::mem::take(&mut self.queue().user);
+        let mut first = Some(first);
         for mut job in jobs {
             job(Err(first.take().or_else(&mut again).unwrap_or(Error::Interrupted)));
         }

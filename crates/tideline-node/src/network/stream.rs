@@ -197,7 +197,9 @@ impl Task {
                 None => (opening, hello),
             };
         let worker = self.peer.background_worker(self.dossier).await.ok()?;
-        let (remote, outlet, round_trip) = (self.remote, self.outlet.clone(), self.round_trip);
+        let remote = self.remote;
+        let outlet = self.outlet.clone();
+        let round_trip = self.round_trip;
         worker.post(move |open| {
             if let Some(replaced) = open.outlets.insert(remote, outlet) {
                 replaced.close();
@@ -264,7 +266,8 @@ impl Task {
                     self.next_frame(if self.has_heard { FRAME_BYTES } else { HELLO_BYTES }).await?
                 }
             };
-            let (dossier, is_heavy) = (self.dossier, frame.len() >= limits::HEAVY_FRAME_BYTES);
+            let dossier = self.dossier;
+            let is_heavy = frame.len() >= limits::HEAVY_FRAME_BYTES;
             let checked = if is_heavy {
                 tokio::task::spawn_blocking(move || Incoming::check(dossier, &frame)).await.ok()?
             } else {
@@ -364,7 +367,8 @@ mod tests {
         dee.join(&ann.ticket(id), |_| {}).await.unwrap();
 
         // A job that waits keeps the dossier closing for as long as it takes a new stream to come.
-        let (worker, (release, released)) = (ann.worker(id, ()).unwrap(), oneshot::channel::<()>());
+        let worker = ann.worker(id, ()).unwrap();
+        let (release, released) = oneshot::channel::<()>();
         worker.post(|_| _ = released.blocking_recv());
         worker.stop();
         let (link, began) = (dee.connect(ann.key()).await.unwrap(), Instant::now());

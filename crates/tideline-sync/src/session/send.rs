@@ -54,7 +54,8 @@ impl Session {
         }
         let from = std::mem::replace(&mut self.epoch.noticed, graph.ledger().len());
         // A notice is of no use without the permission operations in its past, essential or not.
-        let (ledger, mut wanted) = (graph.ledger(), BTreeSet::new());
+        let ledger = graph.ledger();
+        let mut wanted = BTreeSet::new();
         for (entry, op) in ledger.entries().rev().map(|entry| (entry, graph.op_of(entry))) {
             let is_news = entry.0 as usize >= from && replica.essentials.contains(graph, op);
             if knowledge.confirmed.contains(graph, op) {

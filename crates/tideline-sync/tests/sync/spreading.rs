@@ -32,7 +32,8 @@ fn a_busy_dossier_costs_few_copies_and_few_messages_for_each_edit() -> Result<()
     let sessions = replicas.flat_map(|it| it.peers().filter_map(|peer| it.progress(peer)));
     let duplicates: u64 = sessions.map(|progress| progress.duplicates).sum();
     let is_news = |(_, message): &&(_, Message)| matches!(message, Message::Got(_));
-    let (news, deliveries) = (record.borrow().iter().filter(is_news).count(), EDITS * (PEERS - 1));
+    let news = record.borrow().iter().filter(is_news).count();
+    let deliveries = EDITS * (PEERS - 1);
     assert!(duplicates < deliveries as u64 / 2, "{duplicates} duplicates in {deliveries}");
     assert!(news < deliveries, "{news} announcements for {deliveries} deliveries");
     Ok(())
