@@ -13,7 +13,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Ids](hashes.md) | Stored beside each block and kept in memory, not recomputed at load |
 | [Reconciliation](reconciliation.md) | Peers compare authors' tips, and probe only where there is a fork |
 | [Admission](admission.md) | Budgets delay and never decide, and the sender pays |
-| [Spreading](spreading.md) | How an edit reaches every member, and how often each hears it |
+| [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
