@@ -258,3 +258,26 @@ async fn a_peer_that_has_moved_is_found_though_an_idle_connection_leads_to_where
     assert_eq!(ann.text(id).await, "start elsewhere");
     drop(idle);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sync_whose_dials_go_astray_goes_ahead_when_the_other_peer_calls() {
+    let (homes, id, laptops) = newsroom(1, false).await;
+    let (ann, dee) = (&laptops[0], Laptop::start(homes.path().join("dee"), false).await);
+    let (secret, addresses) = (dee.peer.home().seed().unwrap(), ann.peer.addresses());
+    let anns_key = ann.peer.key();
+    // Dee once called from elsewhere, as a stranger, on a runtime that then stands still.
+    let call_and_freeze = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let config = Config::new(secret, "127.0.0.1:0".parse().unwrap());
+        let former = runtime.block_on(Endpoint::bind(config)).unwrap();
+        let connection = runtime.block_on(former.dial(anns_key.0, &addresses)).unwrap();
+        runtime.block_on(async { sleep(Duration::from_millis(200)).await });
+        std::mem::forget((runtime, former, connection));
+    };
+    std::thread::spawn(call_and_freeze).join().unwrap();
+    let grant = Deed::Grant(dee.peer.key(), Role::Editor);
+    ann.peer.with(id, move |open| open.sign(|author| author.deed(&grant))).await.unwrap().unwrap();
+
+    let (dialling, calling) = tokio::join!(ann.sync_with(id, &dee), dee.sync_with(id, ann));
+    assert!(dialling.is_ok() && calling.is_ok(), "{dialling:?}, {calling:?}");
+}

@@ -10,7 +10,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::stream::{self, Ending};
+use super::{
+    connections::Link,
+    stream::{self, Ending},
+};
 use crate::{Error, OpenDossier, Peer, Ticket, limits};
 
 /// Told how a sync is going, on the dossier's thread.
@@ -141,7 +144,7 @@ impl Peer {
     }
 
     async fn sync_once(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
-        let link = self.connect(key).await?;
+        let link = self.meet(key).await?;
         let existing = self.stream_ending(id, key);
         let has_stream = existing.is_some();
         // A session left over from an earlier stream must not be mistaken for the new one.
@@ -173,6 +176,31 @@ impl Peer {
         };
         self.open_shared_streams(&link, key);
         Ok(progress)
+    }
+
+    /// A connection to a peer, whichever end makes it. If the peer has moved, and calls just as its
+    /// old connection is closed, the transport sends every dial to the old address for as long as
+    /// that call lasts.
+    async fn meet(&self, key: Key) -> Result<Link, Error> {
+        // The dial is left to finish, or two peers could each drop theirs for the other's.
+        let peer = self.clone();
+        let dial = tokio::spawn(async move { peer.connect(key).await });
+        let call = async {
+            loop {
+                sleep(limits::SYNC_RETRY).await;
+                if let Some(link) = self.link_to(key) {
+                    return link;
+                }
+            }
+        };
+        tokio::select! {
+            dialled = dial => dialled.unwrap_or(Err(Error::Interrupted)),
+            link = call => Ok(link),
+        }
+    }
+
+    fn link_to(&self, key: Key) -> Option<Link> {
+        self.state().contacts.get(&key)?.connections.last().cloned()
     }
 
     /// Resolves when the present stream to a peer ends, if there is one.
