@@ -101,7 +101,7 @@ async function measureLoads(page: Page, laptop: Laptop) {
 }
 
 /** Keys go down on a schedule, as a person's do, whether or not the page has kept up. */
-async function type(page: Page, text: string) {
+async function type(page: Page, text: Iterable<string>) {
   await page.evaluate(() => Object.assign(stopwatch, { paints: [], saves: [] }));
   const [keyboard, presses] = [await page.context().newCDPSession(page), [] as Promise<unknown>[]];
   for (const key of text) {
@@ -125,12 +125,35 @@ async function measureFloor(page: Page) {
   report("keystroke to paint, in an empty text box", await page.evaluate(() => stopwatch.paints));
 }
 
-async function measureTyping(page: Page, what: string, text: string) {
+async function measureTyping(page: Page, what: string, text: Iterable<string>) {
   await type(page, text);
   await expect(truth(page)).toHaveText(/^Saved/);
   const { paints, saves } = await page.evaluate(() => stopwatch);
-  report(`keystroke to durable, ${what}`, saves);
+  report(`edit sent to confirmed durable, ${what}`, saves);
   report(`keystroke to paint, ${what}`, paints);
+}
+
+/** Types from before a removal arrives until after its notice is shown, and returns what it typed. */
+async function measureRemoval(office: Office, page: Page, writer: Laptop, admin: Laptop) {
+  let [typed, isOver] = ["", false];
+  function* keys() {
+    while (!isOver) {
+      typed += SENTENCE;
+      yield* SENTENCE;
+    }
+  }
+  async function remove() {
+    await page.waitForTimeout(300);
+    const start = Date.now();
+    await Promise.all([office.sync(writer, admin), page.getByText("50,000 edits").waitFor()]);
+    report("sync begun to notice shown", [Date.now() - start]);
+    await page.waitForTimeout(1000);
+  }
+  await Promise.all([
+    measureTyping(page, "while 50,000 operations are excluded", keys()),
+    remove().finally(() => (isOver = true)),
+  ]);
+  return typed;
 }
 
 /** The whole cooperative's peak of edits, all in this one document. */
@@ -211,13 +234,10 @@ test("two million operations", async ({ office }) => {
   await page.keyboard.insertText("🌊");
   await measureTyping(page, "at rest", SENTENCE.repeat(5));
 
-  const removal = page.waitForTimeout(300).then(() => office.sync(writer, admin));
-  await measureTyping(page, "while 50,000 operations are excluded", SENTENCE);
-  await removal;
-  await expect(page.locator(".notice")).toContainText("50,000 edits");
+  const typedMeanwhile = await measureRemoval(office, page, writer, admin);
   await measureInCompany(office, page, admin);
   const text = await office.text(writer, "notes");
-  expect(text.includes(`🌊${SENTENCE.repeat(9)}`)).toBe(true);
+  expect(text.includes(`🌊${SENTENCE.repeat(5)}${typedMeanwhile}${SENTENCE.repeat(3)}`)).toBe(true);
   await press(page, "File");
   expect(String(await downloaded(page, "Export as Markdown")) === text).toBe(true);
 
