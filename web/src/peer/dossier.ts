@@ -39,7 +39,7 @@ export class Dossier {
     readonly me: string,
   ) {
     request(this.path("focus"), {}).catch((problem) => (this.failure.value = problem.message));
-    this.line = new Line(this.path("changes?typing=false"), {
+    this.line = new Line(this.path("changes?text=false"), {
       heard: (update) => this.hear(update),
       closed: () => (this.isReachable.value = false),
     });

@@ -63,13 +63,17 @@ struct TextChange {
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Interest {
-    /// `false` folds updates that change nothing but text into the occasional `sync` message.
-    typing: Option<bool>,
+    /// `false` leaves out the text, and folds updates that change nothing else into `sync`.
+    text: Option<bool>,
 }
 
 impl Interest {
+    fn wants_text(self) -> bool {
+        self.text != Some(false)
+    }
+
     fn covers(self, update: &Update) -> bool {
-        self.typing != Some(false) || update.permissions || update.catalogue
+        self.wants_text() || update.permissions || update.catalogue
     }
 }
 
@@ -108,7 +112,7 @@ async fn tell(
         tokio::select! {
             event = events.recv() => match event.ok()? {
                 Event::Updated(update) if interest.covers(&update) => {
-                    next = Some(Notice::of(&update));
+                    next = Some(Notice::of(&update, interest));
                 }
                 Event::Updated(_) | Event::Sync => has_stirred = true,
                 Event::Presence { .. } => {}
@@ -123,11 +127,12 @@ async fn tell(
 }
 
 impl Notice {
-    fn of(update: &Update) -> Self {
+    fn of(update: &Update, interest: Interest) -> Self {
         let by_author = |counts: &BTreeMap<Key, u64>| {
             counts.iter().map(|(author, &count)| (author.to_string(), count)).collect()
         };
-        let text = update.text.iter().map(|change| TextChange {
+        let changes = if interest.wants_text() { &update.text[..] } else { &[] };
+        let text = changes.iter().map(|change| TextChange {
             document: change.document.to_string(),
             at: change.at,
             delete: change.delete,
