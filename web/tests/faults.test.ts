@@ -1,7 +1,16 @@
 import { cpSync, rmSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
 import { dice } from "./support/dice";
-import { DOCUMENT, type Office, sheet, shown, test, truth, visit } from "./support/office";
+import {
+  DOCUMENT,
+  inputMethod,
+  type Office,
+  sheet,
+  shown,
+  test,
+  truth,
+  visit,
+} from "./support/office";
 import type { Laptop } from "./support/laptop";
 
 const saved = (page: Page) => expect(truth(page)).toHaveText(/^Saved/);
@@ -246,21 +255,15 @@ test("text kept for a version that a backup has undone comes back as it was type
 test("an input method composes through the peer's death and return", async ({ office }) => {
   const [ann] = await office.found("start ");
   const page = await office.open(ann);
-  const method = await page.context().newCDPSession(page);
-  const compose = (text: string) =>
-    method.send("Input.imeSetComposition", {
-      text,
-      selectionStart: text.length,
-      selectionEnd: text.length,
-    });
-  await compose("う");
+  const method = await inputMethod(page);
+  await method.compose("う");
   await ann.kill();
-  await compose("うし");
+  await method.compose("うし");
   await expect(truth(page)).toContainText("not saved");
-  await compose("うしお");
+  await method.compose("うしお");
   await ann.up();
   await saved(page);
-  await method.send("Input.insertText", { text: "潮" });
+  await method.commit("潮");
   await page.keyboard.type("!");
   await expect.poll(() => office.text(ann)).toBe("start 潮!");
   expect(await shown(page)).toBe("start 潮!");

@@ -3,6 +3,7 @@ import {
   agree,
   dialog,
   downloaded,
+  inputMethod,
   manage,
   press,
   sheet,
@@ -55,6 +56,31 @@ test("a removal in mid-edit keeps the cursor, says what went, and can be restore
   );
   await press(bens, "Restore");
   await expect.poll(() => office.text(ann)).toMatch(/^The mayor 🖋 signed. Seen./);
+});
+
+test("a word being composed survives the exclusion of the text on both sides of it", async ({
+  office,
+}) => {
+  const [ann, ben, dee] = await office.found("Seen. ", { Ben: "editor", Dee: "editor" });
+  const page = await office.open(ben);
+  await ann.disconnect();
+  await office.insert(dee, 6, "Not seen.");
+  await office.sync(ben, dee);
+  await expect(sheet(page)).toHaveText("Seen. Not seen.");
+  await page.keyboard.press("Control+End");
+  for (const _ of "seen.") await page.keyboard.press("ArrowLeft");
+
+  const method = await inputMethod(page);
+  await method.compose("うし");
+  await office.ask(ann, "revoke", { who: dee.key });
+  await office.sync(ben, ann);
+  await expect(page.locator(".notice")).toBeVisible();
+  // Time enough for the text to change, if it were going to.
+  await page.waitForTimeout(500);
+  await method.compose("うしお");
+  await method.commit("潮");
+  await page.keyboard.type("!");
+  await expect.poll(() => office.text(ann)).toBe("Seen. 潮!");
 });
 
 test("what a removed author had not yet saved stays on screen, and in their export", async ({

@@ -1,6 +1,6 @@
 import { expect } from "@playwright/test";
 import { dice } from "./support/dice";
-import { press, sheet, shown, test, truth } from "./support/office";
+import { inputMethod, press, sheet, shown, test, truth } from "./support/office";
 
 test("two people type at once in any script, and every keystroke is one operation", async ({
   office,
@@ -35,17 +35,13 @@ test("an input method composes undisturbed while a colleague types on the same l
 }) => {
   const [ann, ben] = await office.found("start ", { Ben: "editor" });
   const page = await office.open(ann);
-  const method = await page.context().newCDPSession(page);
+  const method = await inputMethod(page);
   for (const [round, text] of ["う", "うし", "うしお"].entries()) {
-    await method.send("Input.imeSetComposition", {
-      text,
-      selectionStart: text.length,
-      selectionEnd: text.length,
-    });
+    await method.compose(text);
     await office.insert(ben, 0, "😀");
     await expect.poll(() => shown(page)).toBe(`${"😀".repeat(round + 1)}start ${text}`);
   }
-  await method.send("Input.insertText", { text: "潮" });
+  await method.commit("潮");
   await page.keyboard.type("!");
   await expect.poll(() => office.text(ben)).toBe("😀😀😀start 潮!");
   expect(await shown(page)).toBe("😀😀😀start 潮!");
@@ -135,4 +131,23 @@ test("formatting needs no knowledge of Markdown, and its marks show only at the 
   await page.getByText("price").click();
   await expect(stars).toBeVisible();
   expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
+});
+
+test("a word being composed is not doubled by a colleague's typing on either side of it", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("start ", { Ben: "editor" });
+  const page = await office.open(ann);
+  const method = await inputMethod(page);
+  await method.compose("うし");
+  await expect.poll(() => office.text(ben)).toBe("start うし");
+  await office.insert(ben, 8, ">");
+  await office.insert(ben, 6, "<");
+  await expect.poll(() => office.text(ann)).toBe("start <うし>");
+  // Time enough for the text to change, if it were going to.
+  await page.waitForTimeout(500);
+  await method.compose("うしお");
+  await method.commit("潮");
+  await expect.poll(() => office.text(ben)).toMatch(/^start (<潮|潮<)>$/);
+  await expect.poll(() => shown(page)).toBe(await office.text(ben));
 });

@@ -20,6 +20,7 @@ import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
 import { bold, italic, newLine } from "./commands";
+import { composition, disturbsComposition } from "./composition";
 import { authorship, drawMarks, layers, markUnsaved, threads, unsaved } from "./marks";
 import { reading } from "./reader";
 
@@ -137,6 +138,10 @@ export class Editor implements Screen {
     this.isOpen.value = true;
   }
 
+  isDisturbedBy(changes: ChangeSet): boolean {
+    return !!this.view && disturbsComposition(this.view, changes);
+  }
+
   change(changes: ChangeSet) {
     this.view?.dispatch({ changes, annotations: notTyped, filter: false });
   }
@@ -169,6 +174,7 @@ export class Editor implements Screen {
     return [
       reading("Document text"),
       history(),
+      composition,
       keymap.of([
         { key: "Mod-b", run: bold },
         { key: "Mod-i", run: italic, preventDefault: true },

@@ -12,6 +12,7 @@ import { compose, difference, textOf, toPoints } from "./units";
 /** So many steps are applied in a few milliseconds, after which keystrokes get their turn. */
 const STEPS_AT_ONCE = 48;
 const KEEP_PAUSE_MS = 100;
+const COMPOSITION_POLL_MS = 50;
 const LINGER_MS = 400;
 const RETRY_MS = 2000;
 /** A peer that has said nothing of an edit for this long is as good as gone. */
@@ -20,6 +21,8 @@ const PATIENCE_MS = 1500;
 export interface Screen {
   /** The first text, and the edits on top of it that an earlier page left unsaved. */
   open(text: Text, unsaved: ChangeSet): void;
+  /** Whether a change had better wait, because it touches a word that is being composed. */
+  isDisturbedBy(changes: ChangeSet): boolean;
   change(changes: ChangeSet): void;
   mark(marks: Marks, locate: (points: number) => number): void;
   /** These edits are not being saved. */
@@ -163,13 +166,21 @@ export class Writer {
   }
 
   private async catchUp({ version, steps }: News) {
-    this.version = undefined;
+    const queue = this.queue!;
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask();
-      this.applyChanges(compose(this.queue!.confirmed, steps.slice(done, done + STEPS_AT_ONCE)));
+      const theirs = compose(queue.confirmed, steps.slice(done, done + STEPS_AT_ONCE));
+      while (this.screen?.isDisturbedBy(theirs.map(queue.changes))) {
+        // The peer's answers are queued behind this, so its silence means nothing.
+        clearTimeout(this.waiting);
+        await new Promise((wake) => setTimeout(wake, COMPOSITION_POLL_MS));
+      }
+      if (this.hasEnded) return;
+      this.version = undefined;
+      this.applyChanges(theirs);
     }
     [this.version, this.isLive] = [version, true];
-    if (this.obstacle.value === "unreachable" || !this.queue!.length) this.obstacle.value = null;
+    if (this.obstacle.value === "unreachable" || !queue.length) this.obstacle.value = null;
     this.proceed();
   }
 

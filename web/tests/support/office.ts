@@ -150,3 +150,15 @@ export async function downloaded(page: Page, button: string): Promise<Buffer> {
   const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
   return readFile(await download.path());
 }
+
+/** Types as an input method does: a word that keeps changing, until it is committed. */
+export async function inputMethod(page: Page) {
+  const browser = await page.context().newCDPSession(page);
+  return {
+    compose(text: string) {
+      const selection = { selectionStart: text.length, selectionEnd: text.length };
+      return browser.send("Input.imeSetComposition", { text, ...selection });
+    },
+    commit: (text: string) => browser.send("Input.insertText", { text }),
+  };
+}
