@@ -2,7 +2,7 @@
 //!
 //! The machines never coordinate. Each is given the same [`Workload`], list of hosts and start, works
 //! out the same [`Plan`], plays its own people's parts, and writes [`Record`]s for
-//! [`report`](crate::report). Delays between sites, the split and real power cuts are for whoever
+//! [`report`](mod@crate::report). Delays between sites, the split and real power cuts are for whoever
 //! runs the machines to make, at the times that `--prepare` prints. After a power cut the same
 //! command takes up the plan again.
 
