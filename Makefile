@@ -63,7 +63,10 @@ scripts: build
 
 # The editor is built first, and Cargo then puts it inside the program.
 .PHONY: editor
-editor: web/node_modules
+editor: web/dist/index.html
+
+# Building it needlessly would have Cargo compile the program again.
+web/dist/index.html: web/node_modules web/index.html web/vite.config.ts $(shell find web/src web/public)
 	npm --prefix web run build
 
 web/node_modules: web/package-lock.json
