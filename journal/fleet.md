@@ -10,7 +10,7 @@ have been cheaper, and would have shared the sockets, threads and allocator whos
 The machines never talk about the test. Each works out the whole morning from the seed, which buys two things:
 
 - **A slow fleet cannot slow its own load.** An edit is timed from when it was due, not from when a busy peer got round
-  to it. A driver that waits for each answer would have reported every collapse below as a mild slowdown.
+  to it. A driver that waits for each answer would have reported a collapse as a mild slowdown.
 - **A receiver knows what it is owed.** Each edit inserts a character that numbers it. What has not come when a laptop
   closes counts as that late, and a replica that reports nothing fails the run.
 
@@ -37,7 +37,7 @@ pacing, by `perf`, in percent of its busy time:
 | SQLite | 0.5 | 0.5 |
 
 An edit costs what its **announcements** cost: a packet to each partner, its acknowledgement, and the threads that wake
-for both. Pacing caps that in a busy dossier, where a delivery now takes 0.7 ms, everything on the machine included. It
+for both. Pacing caps that in a busy dossier, where a delivery now takes 0.8 ms, everything on the machine included. It
 does nothing for the long tail of dossiers with an edit or two a second, so a mixed fleet still pays about 7 ms. We had
 hoped for more. What changed is the shape: five times the peak now makes for delay, and it drains when the load stops.
 
@@ -52,8 +52,9 @@ peer and not for a dossier. [Large dossiers now have more partners](spreading.md
 
 ## The cure's side effect
 
-With six partners, copies at the peak went from 1.46 to 1.86, and to 1.99 in the next run. The first guess was the live
-traffic. Counting the laptops that had been open all morning apart gave 1.33 for them, so it was the ones that return.
+With six partners, copies at the peak went from 1.46 to 1.86, and to 1.99 in the next run. Counting apart the laptops
+that had been open all morning gave 1.33 for them, so it was the ones that return. The first guess was to blame those who
+dial them, which would have needed a change to the protocol. A simpler cause came first.
 
 A returning laptop asks one partner for everything, and left the others alone only until it had heard that one's tips.
 But in a busy dossier every partner has a tip that the first lacks, and pulling that one edit brings its whole past: the

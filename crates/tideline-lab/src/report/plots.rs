@@ -11,6 +11,8 @@ use crate::fleet::{Histogram, SECOND, Time};
 const SIZE: (u32, u32) = (960, 340);
 const WINDOW: Time = 2 * SECOND;
 const FONT: (&str, u32) = ("sans-serif", 13);
+/// Small enough for the name of the shortest phase to fit above it.
+const PHASE_FONT: (&str, u32) = ("sans-serif", 10);
 /// These can be told apart with any common colour blindness.
 const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
 const SHADE: RGBColor = RGBColor(240, 240, 240);
@@ -67,7 +69,7 @@ fn plot(evidence: &Evidence, path: &Path, unit: &str, lines: &[Line]) -> Result<
         let corners = [(seconds(span.start), high), (seconds(span.end), low)];
         let shade = if index % 2 == 0 { WHITE } else { SHADE };
         chart.draw_series([Rectangle::new(corners, shade.filled())])?;
-        chart.draw_series([Text::new(phase.to_string(), corners[0], FONT)])?;
+        chart.draw_series([Text::new(phase.to_string(), corners[0], PHASE_FONT)])?;
     }
     let whole = |value: &f64| format!("{value:.0}");
     let mut mesh = chart.configure_mesh();
