@@ -95,7 +95,7 @@ impl Plan {
     pub fn new(workload: Workload, machines: usize) -> Result<Self> {
         let random = &mut ChaCha8Rng::seed_from_u64(workload.seed);
         let mut plan = Self {
-            timetable: Timetable::new(workload.pace, &workload.ramp),
+            timetable: Timetable::new(&workload),
             cast: workload.cast(random)?,
             stays: vec![Vec::new(); workload.people],
             keystrokes: vec![Vec::new(); workload.dossiers + 1],

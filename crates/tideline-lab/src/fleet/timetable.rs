@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::Workload;
+
 /// Milliseconds since the start that all machines were given.
 pub type Time = u32;
 
@@ -59,10 +61,10 @@ pub struct Timetable {
 }
 
 impl Timetable {
-    /// `pace` multiplies every length, and `ramp` lists the steps beyond the peak.
-    pub fn new(pace: f64, ramp: &[u32]) -> Self {
+    /// Lays the phases end to end.
+    pub fn new(&Workload { waking_s, pace, ref ramp, .. }: &Workload) -> Self {
         use Phase::*;
-        let before = [(Waking, 20), (Morning, 30), (Peak, 30), (Withheld, 10), (Outage, 30)];
+        let before = [(Waking, waking_s), (Morning, 30), (Peak, 30), (Withheld, 10), (Outage, 30)];
         let after = [(Split, 20), (Healing, 20), (Rush, 30)];
         let steps = ramp.iter().map(|&times| (Ramp(times), 10));
         let (mut phases, mut end) = (Vec::new(), 0);

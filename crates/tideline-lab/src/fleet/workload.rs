@@ -57,6 +57,9 @@ pub struct Workload {
     /// The multiples of the peak to try at the end, in search of the limit
     #[arg(long, value_delimiter = ',')]
     pub ramp: Vec<u32>,
+    /// The seconds that the laptops have to start, before the morning. Crowded machines need more
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=3600))]
+    pub waking_s: u32,
     /// Multiplies the length of every phase
     #[arg(long, default_value_t = 1.0)]
     pub pace: f64,

@@ -55,7 +55,8 @@ fn plot(evidence: &Evidence, path: &Path, unit: &str, lines: &[Line]) -> Result<
         Vec::from_iter(windows().map(|span| point(span).map(|(y, x)| (seconds(x.start), y))))
     }));
     let values = || points.iter().flatten().flatten().map(|&(_, value)| value);
-    let low = values().fold(10.0, f64::min);
+    // There must be room for the legend below the lines, and for the phases' names above.
+    let low = values().fold(10.0, f64::min) / 3.0;
     let high = 2.0 * values().fold(10.0, f64::max);
 
     let canvas = SVGBackend::new(path, SIZE).into_drawing_area();
