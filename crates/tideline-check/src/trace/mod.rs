@@ -1,21 +1,18 @@
 //! Replays a recorded editing session as signed operations.
 
+mod concurrent;
+mod ruler;
+
 use std::{collections::BTreeMap, io::Read, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::{Deserialize, de::IgnoredAny};
-use tideline_core::{Char, Charter, Deed, Dossier, Op, Role, Signer, graph::Cut};
+use tideline_core::{Char, Charter, Deed, Dossier, Role, Signer};
 
-use crate::{
-    delivery::{copy, packs},
-    signer_named,
-};
+use crate::{delivery::copy, signer_named};
 
 const DOCUMENT: &str = "trace";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-
-/// How many replicas a concurrent replay keeps. Any more are made afresh when they are needed.
-const MOST_REPLICAS: usize = 16;
 
 /// A session in the format of the `editing-traces` collection. Positions count code points.
 #[derive(Clone, Debug, Deserialize)]
@@ -63,7 +60,7 @@ impl Trace {
         }
         let mut dossier = self.start(signers.values())?;
         if self.transactions.iter().any(|transaction| transaction.parents.is_some()) {
-            dossier = self.replay_concurrently(dossier, &signers)?;
+            concurrent::replay(&self.transactions, &mut dossier, &signers)?;
         } else {
             let root = root(&dossier)?;
             for (index, transaction) in self.transactions.iter().enumerate() {
@@ -88,32 +85,6 @@ impl Trace {
         author.seal()?.commit();
         Ok(dossier)
     }
-
-    /// Signs each transaction on a replica that holds exactly its parents' history, and gathers
-    /// them all in `hub`. Versions are cuts of the hub's graph.
-    fn replay_concurrently(&self, mut hub: Dossier, signers: &Signers) -> Result<Dossier> {
-        let start = hub.graph().whole();
-        let mut versions: Vec<Cut> = Vec::new();
-        let mut replicas: Vec<Replica> = Vec::new();
-        for (index, transaction) in self.transactions.iter().enumerate() {
-            let mut version = start.clone();
-            let previous = Vec::from_iter(index.checked_sub(1));
-            for &parent in transaction.parents.as_ref().unwrap_or(&previous) {
-                ensure!(parent < index, "transaction {index} has a parent that is not before it");
-                version.merge(&versions[parent]);
-            }
-            let mut replica = Replica::at(&version, &hub, &mut replicas)?;
-            let seen = replica.dossier.graph().whole();
-            transaction.sign(index, &mut replica.dossier, replica.root, signers)?;
-            replica.report(seen, &mut hub)?;
-            versions.push(replica.version.clone());
-            replicas.push(replica);
-            if replicas.len() > MOST_REPLICAS {
-                replicas.remove(0);
-            }
-        }
-        Ok(hub)
-    }
 }
 
 type Signers = BTreeMap<u64, Signer>;
@@ -134,41 +105,6 @@ impl Transaction {
             author.replace(&splice, insert)?;
             author.seal()?.commit();
         }
-        Ok(())
-    }
-}
-
-struct Replica {
-    dossier: Dossier,
-    root: Char,
-    /// What it holds, as a cut of the hub's graph.
-    version: Cut,
-}
-
-impl Replica {
-    /// Brings the nearest replica that holds nothing beyond `version` up to it, or makes a new one.
-    fn at(version: &Cut, hub: &Dossier, idle: &mut Vec<Self>) -> Result<Self> {
-        let behind = (0..idle.len()).filter(|&place| version.covers(&idle[place].version));
-        let Some(nearest) = behind.max_by_key(|&place| idle[place].version.count(hub.graph()))
-        else {
-            let dossier = copy(hub, version)?;
-            return Ok(Self { root: root(&dossier)?, dossier, version: version.clone() });
-        };
-        let mut replica = idle.remove(nearest);
-        for pack in packs(hub.graph(), &mut replica.version, version) {
-            replica.dossier.receive(&pack)?;
-        }
-        Ok(replica)
-    }
-
-    /// Sends the hub what was signed here beyond `seen`, a cut of this replica's own graph.
-    fn report(&mut self, mut seen: Cut, hub: &mut Dossier) -> Result<()> {
-        let graph = self.dossier.graph();
-        for pack in packs(graph, &mut seen, &graph.whole()) {
-            hub.receive(&pack)?;
-        }
-        let last = hub.graph().locate(&graph.name(Op(graph.end().0 - 1)));
-        self.version.insert(hub.graph(), last.context("an operation did not reach the hub")?);
         Ok(())
     }
 }
