@@ -3,12 +3,15 @@
 //! The engine gives each author two logs, and has an operation name the grants and permission heads
 //! that it relies on. The scenario form has one `prev` and leaves the rest implicit. The links
 //! supplied here add nothing to any operation's past, so the outcome must be the same.
+//!
+//! The scenario form has no limits either. Links that are too many for one operation are handed to
+//! unlabelled edits just before it, which nothing else links and which change no verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_core::{
-    Charter, Deed, Dossier, Draft, Edit, Key, LinkSet, Links, Op, Role, Signer, graph::Graph,
+    Charter, Deed, Dossier, Draft, Edit, Key, Links, Op, Role, Signer, graph::Graph, limits,
 };
 use tideline_model::scenario::{self, Act, History, Label, Name, Operation};
 
@@ -112,21 +115,31 @@ impl Enactment {
         let mut basis = heads(self.dossier.graph(), linked.iter().flat_map(|link| &link.basis));
         let deed = self.deed(&operation.act)?;
         let filler = self.cast.key("");
-        let mut after = links.clone();
 
         let mut draft = self.dossier.draft();
+        let mut after = bundle(&mut draft, filler, &links)?;
+        let mut claims = Vec::new();
+        if deed.is_none() {
+            claims = new_claims(draft.graph(), author, &logs, &basis);
+            while claims.len() > limits::CLAIMS {
+                let surplus = claims.split_off(claims.len() - limits::CLAIMS);
+                logs.edit = Some(add_blank(&mut draft, author, logs.edit, &[], &surplus)?);
+            }
+        }
         let op = loop {
             let next = draft.graph().end();
             let op = if let Some(deed) = &deed {
                 draft.deed(author, logs.permission, &basis, &after, deed)?
             } else {
                 let edit = content(draft.graph(), &links);
-                add_edit(&mut draft, author, &logs, &basis, &after, &edit)?
+                add_edit(&mut draft, author, logs.edit, &after, &claims, &edit)?
             };
             if op == next {
                 break op;
             }
-            after.push(add_filler(&mut draft, filler)?);
+            // Two labels can describe the very same bytes, and yet one be kept and the other not. To
+            // tell them apart the second also links an edit by a stranger, with no past.
+            after.push(add_blank(&mut draft, filler, None, &[], &[])?);
         };
         let people = &self.cast.people;
         draft.seal(|graph, op| Some(people[&graph.author(op)].1.prove(graph.id(op), 0)))?.commit();
@@ -162,7 +175,12 @@ impl Enactment {
                     let logs = self.logs_of(last, who, "keep")?;
                     kept.extend(logs.edit.into_iter().chain(logs.permission));
                 }
-                Deed::Revoke(who, Vec::from_iter(kept))
+                let graph = self.dossier.graph();
+                // What another kept operation reaches by `prev` is kept without being named.
+                let is_too_wide = kept.len() > limits::LINKS;
+                let kept =
+                    if is_too_wide { graph.cut_of(kept).tips(graph) } else { Vec::from_iter(kept) };
+                Deed::Revoke(who, kept)
             }
         }))
     }
@@ -192,34 +210,55 @@ fn reaches(graph: &Graph, later: Op, earlier: Op) -> bool {
 }
 
 fn heads<'a>(graph: &Graph, permissions: impl Iterator<Item = &'a Op>) -> Vec<Op> {
-    let all = BTreeSet::from_iter(permissions.copied());
-    let is_head = |&op: &Op| !all.iter().any(|&other| other != op && reaches(graph, other, op));
-    all.iter().copied().filter(is_head).collect()
+    let all = BTreeSet::from_iter(permissions.filter_map(|&op| graph.entry_of(op)));
+    let mut heads = Vec::new();
+    // Latest first, as only a later operation can reach an earlier one.
+    for entry in all.into_iter().rev() {
+        if !heads.iter().any(|&head| graph.ledger().in_past(entry, head)) {
+            heads.push(entry);
+        }
+    }
+    heads.into_iter().map(|head| graph.op_of(head)).collect()
 }
 
-/// Adds an edit that claims each grant to its author in its past, unless `prev` already has.
-fn add_edit(
-    draft: &mut Draft,
-    author: Key,
-    logs: &Logs,
-    basis: &[Op],
-    after: &[Op],
-    edit: &Edit,
-) -> Result<Op> {
-    let graph = draft.graph();
+/// The grants to an edit's author that are in its past and not in that of its `prev`, by id.
+fn new_claims(graph: &Graph, author: Key, logs: &Logs, basis: &[Op]) -> Vec<Op> {
     let grants = graph.ledger().seats_of(author).iter().map(|seat| graph.op_of(seat.grant));
     let saw = |basis: &[Op], grant| basis.iter().any(|&head| reaches(graph, head, grant));
     let is_new = |&grant: &Op| saw(basis, grant) && !saw(&logs.basis_of_edit, grant);
-    let prev = logs.edit;
     let mut claims = Vec::from_iter(grants.filter(is_new));
     claims.sort_unstable_by_key(|&grant| graph.id(grant));
-    let after = draft.link_set(after.iter().copied().filter(|&op| Some(op) != prev).collect())?;
-    Ok(draft.edit(Links { author, prev, after, claims: &claims }, edit)?)
+    claims
 }
 
-/// Two labels can describe the very same bytes, and yet one be kept and the other not. To tell them
-/// apart the second also links this: an edit by a stranger, with no past and no effect.
-fn add_filler(draft: &mut Draft, author: Key) -> Result<Op> {
+/// An `after` that reaches all of `links` and has room for one more.
+fn bundle(draft: &mut Draft, stranger: Key, links: &[Op]) -> Result<Vec<Op>> {
+    if links.len() < limits::LINKS {
+        return Ok(links.to_vec());
+    }
+    links.chunks(limits::LINKS).map(|some| add_blank(draft, stranger, None, some, &[])).collect()
+}
+
+fn add_edit(
+    draft: &mut Draft,
+    author: Key,
+    prev: Option<Op>,
+    after: &[Op],
+    claims: &[Op],
+    edit: &Edit,
+) -> Result<Op> {
+    let after = draft.link_set(after.iter().copied().filter(|&op| Some(op) != prev).collect())?;
+    Ok(draft.edit(Links { author, prev, after, claims }, edit)?)
+}
+
+/// Adds an edit that is unlike any other, and is there only for its links.
+fn add_blank(
+    draft: &mut Draft,
+    author: Key,
+    prev: Option<Op>,
+    after: &[Op],
+    claims: &[Op],
+) -> Result<Op> {
     let edit = Edit::NewDocument { name: format!("filler {}", draft.graph().end().0) };
-    Ok(draft.edit(Links { author, prev: None, after: LinkSet::EMPTY, claims: &[] }, &edit)?)
+    add_edit(draft, author, prev, after, claims, &edit)
 }

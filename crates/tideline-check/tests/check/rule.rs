@@ -8,7 +8,7 @@ use tideline_check::{
     enact::Enactment,
     judge::{Judgement, judge},
 };
-use tideline_core::{Op, Reason};
+use tideline_core::{Op, Reason, limits};
 use tideline_model::{
     attack::{Target, attack, build_unaware, ousting},
     graph::Graph,
@@ -40,6 +40,62 @@ fn every_vector_has_its_expected_outcome() -> Result<()> {
 fn unruly_histories_get_the_models_verdicts_in_every_order() -> Result<()> {
     for seed in seeds(500) {
         judge_as_the_model_does(&random::history(seed, 8 + seed as usize % 50), 2, seed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edit_holds_every_seat_in_its_past_even_more_than_one_edit_can_claim() -> Result<()> {
+    // Only one of the grants stands, and its id decides which of the claiming edits names it.
+    let mut ops = vec![
+        json!({"id": "root", "by": "ann", "do": "create"}),
+        json!({"id": "0", "by": "ann", "do": "grant", "who": "dee", "role": "editor", "prev": "root"}),
+    ];
+    let last = 2 * limits::CLAIMS + 100;
+    ops.extend((1..=last).map(|number| {
+        json!({"id": number.to_string(), "by": "eve", "do": "grant", "who": "dee", "role": "editor",
+            "after": [(number - 1).to_string()]})
+    }));
+    ops.extend([
+        json!({"id": "kept", "by": "dee", "do": "edit", "after": [last.to_string()]}),
+        json!({"id": "late", "by": "dee", "do": "edit", "prev": "kept"}),
+        json!({"id": "out", "by": "ann", "do": "revoke", "who": "dee", "keep": ["kept"]}),
+    ]);
+    let history = serde_json::from_value(json!({"ops": ops}))?;
+    for seed in 0..6 {
+        let excluded = judge_as_the_model_does(&history, 1, seed)?.outcome.excluded;
+        assert_eq!(excluded[last..], ["late"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn after_and_keep_may_list_more_than_one_operation_can_link() -> Result<()> {
+    let mut ops = vec![
+        json!({"id": "root", "by": "ann", "do": "create"}),
+        json!({"id": "dee", "by": "ann", "do": "grant", "who": "dee", "role": "editor", "prev": "root"}),
+        json!({"id": "0", "by": "dee", "do": "edit", "after": ["dee"]}),
+    ];
+    let seen = Vec::from_iter((0..=limits::LINKS).map(|number| number.to_string()));
+    ops.extend(
+        seen.windows(2)
+            .map(|pair| json!({"id": pair[1], "by": "dee", "do": "edit", "prev": pair[0]})),
+    );
+    ops.push(json!({"id": "late", "by": "dee", "do": "edit", "prev": seen.last()}));
+
+    // The edits are kept by being listed, or else by being in the past of the remover's appointment.
+    let listed =
+        vec![json!({"id": "out", "by": "ann", "do": "revoke", "who": "dee", "keep": seen})];
+    let appointed = vec![
+        json!({"id": "bob", "by": "ann", "do": "grant", "who": "bob", "role": "admin", "after": seen}),
+        json!({"id": "out", "by": "bob", "do": "revoke", "who": "dee", "after": ["bob"]}),
+    ];
+    for ending in [listed, appointed] {
+        let history = serde_json::from_value(json!({"ops": ([ops.clone(), ending].concat())}))?;
+        // The model keeps every past as a set, which is too much here.
+        let judgement = judge(&history, 1, 0)?;
+        assert_eq!(judgement.outcome.excluded, ["late"]);
+        assert!(judgement.orders_agree);
     }
     Ok(())
 }
