@@ -41,6 +41,32 @@ The engine passed the 336 vectors and the three traces at the first attempt. It 
 One wrong guess was ours: that ZIP-215 refuses every signature made with a re-encoded key or R. With a key of small
 order the hash does not matter, so 58 such cases are valid, alone and in a batch. Grants refuse those keys.
 
+## Large traces and histories
+
+A reviewer's concurrent trace with 200 agents did not finish in 100 seconds. The fault was the replay's: it kept 16
+replicas, and made a fresh copy of the whole history for any version that none of them was behind. More replicas only
+move that cliff. Now everything is signed in one dossier, and `trace/ruler.rs` finds what a version's positions mean by
+counting along the engine's own order, at a cost of the difference between one version and the next. A test holds it to
+what a real replica of that version finds, and the text still comes from a fresh replica that verified everything.
+
+These generated traces have a known ending, and the new replay gave it each time. Each figure is one run on a busy machine.
+
+| Trace | Before | After |
+|---|---|---|
+| 200 agents, 20 branches, 3,000 transactions, 1.8 million characters inserted or deleted | 22 s, 317 MB | 1.3 s, 74 MB |
+| 400 agents, 100 branches, 10,000 transactions, 3.6 million characters | Stopped at 150 s | 5.5 s, 177 MB |
+| 200 agents who merge at random, 50,000 keystrokes | Stopped at 100 s | 2.0 s, 63 MB |
+| 3 agents, 300,000 keystrokes | 40 s, 376 MB | 8.9 s, 217 MB |
+
+It also mended a wrong answer: the same patch by one agent on the same parents was one operation, and so was typed once.
+Concurrent insertions at one place are ordered by id, so a trace whose ending depends on another order will not match.
+
+`judge` refused an edit with over 256 new grants in its past, and an `after` or `keep` of over 16,384. Unlabelled edits
+now carry the surplus, and a long `keep` is cut to its tips. With those limits lowered to 1 and 2 in the enacting code,
+the vectors and 3,000 unruly histories still got the model's verdicts. Judging 5,000 random operations by 60 people takes
+2.5 s, a thousand trustees 2.6 s, a chain of 3,000 admins 6.3 s, and 20,000 forks of one author 37 s. It still refuses
+what the format cannot say: over 1,024 founders, or over 16,384 kept forks or concurrent permission heads.
+
 ## Can the tests fail?
 
 `make mutants` breaks the engine in 17 ways. On the first run one survived: letting endorsements add to depth. The
