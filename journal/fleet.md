@@ -71,3 +71,19 @@ patience runs out and another partner is asked. When 30% return at once, each is
 of 925,000 arrivals took over a second. All were in bursts, and 284 were on three machines of the hundred, which were
 then over 90% busy. That was enough to put the p99 at 1.10 s. A real laptop does not share its cores with 77 others, but
 the target is reported as missed all the same.
+
+## The second collapse: 40,000 on too few cores
+
+The full size was planned for 256 machines of eight cores, the same share for each peer as in the smaller runs. They
+could not be had, and nor could 160. We got 100. The choice was between a smaller fleet that would have flattered us and
+the whole one at 50 peers to a core, which by the smaller runs needed more processor time at the peak than there was.
+We ran the whole, once, with longer to start and without the steps beyond the peak.
+
+It went as that sum said. The median machine was 92% busy at the peak, and an edit took 27 s at p99 to reach everyone.
+What it did show is what no smaller run could: a peer's cost is the same as among 400, and overload is only delay. No
+peer died, nothing was lost, and 3,001 dossiers each ended with one digest.
+
+One thing in it is not explained. Delay was not shared evenly: the median arrival took 2 s, while some peers got edits
+from the start of the peak only at its end. Peers in step also received 2.25 copies, where they had had 1.3. That looks
+like pulls running out of patience and being repeated, which adds work just when there is no time for it. If so, a
+patience that grows with the delays that a peer has seen would be the next thing to try. It has not been tried.
