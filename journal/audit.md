@@ -45,7 +45,21 @@ Three changes to the audit followed a failure. Someone who had not made them uph
 
 A fourth came with the next run of seed 4: two removed peers "did not know". Each had been revoked by several admins at once, and so
 may read only the past that those revocations share, which lets it apply none of them. Both showed the warning that is meant for
-that case, which the check had never heard of. It now accepts that warning only from a peer with concurrent revocations.
+that case, which the check had never heard of. It was changed to accept that warning from a peer with concurrent revocations.
+
+Someone who had not made that change found the old check wrong, and the new one too kind. It was wrong because a peer cannot both
+apply a revocation and be denied its past. But any two concurrent revocations now excused a peer: void ones, those of a seat that
+it had left long before, and two made on the same text, which it can apply. In a storm of duels and invitations back, that may be
+anyone. So they had the check take a warning only where no revocation of some seat fits in what the peer may read.
+
+**Seeds 38 and 41 then broke it.** Four removed admins were only warned, and still showed themselves as admins. The kinder check passes
+both records, by accident. Concurrency was not the cause: each peer had applied every revocation that it could, and was a member even so.
+What put three of them out was an endorsement, and the fourth a later revocation, and each of those followed text that they may not read.
+So that check asked the impossible too. The third version asks the model: given all that this peer has or may read, is it a member?
+Only then is a warning enough. Both records pass that, and a peer that could have applied its removal does not. The lab's check of
+scripts had the same two faults, and now asks the same question.
+
+The two records did show a fault in the peer: [the warning did not outlast a crash](../docs/PROMISES.md#failures).
 
 It was also too kind in two ways, neither found by a failure. Members were said to converge in 20 ms, less than a round trip:
 the clock had started only when the last reader came back from a request, up to 1.5 s after the last fault. And convergence

@@ -3,9 +3,7 @@
 //! Who is a member is decided from all that any honest peer holds in the end, the removed included.
 //! Otherwise two camps that each believed the other removed would both pass.
 
-use tideline_model::graph::Graph;
-
-use super::{Verdict, authority::revokes, evidence::Evidence};
+use super::{Verdict, evidence::Evidence};
 use crate::record::{Event, Key, Micros, Reading, Roster, short};
 
 const ALLOWED: Micros = 10_000_000;
@@ -41,36 +39,12 @@ pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
     (verdict, slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000))
 }
 
-/// Everyone who is removed in the end, and has a copy, is warned of it.
-pub fn told(evidence: &Evidence, graph: &Graph) -> Verdict {
-    let mut verdict = Verdict::default();
-    let Some(roster) = final_roster(evidence) else { return verdict };
-    for (peer, (entry, reading)) in evidence.last_words() {
-        let Some(reading) = reading.filter(|reading| reading.status.complete) else { continue };
-        if roster.removed.contains_key(peer) {
-            let alerts = |concern| reading.status.alerts.iter().any(|it| it.concern == concern);
-            let is_warned = alerts("removed")
-                || alerts("removal_expected") && is_revoked_concurrently(graph, peer);
-            verdict.require(is_warned, || format!("{} does not know", evidence.who(entry)));
-        }
-    }
-    verdict
-}
-
-/// Such a person may read only the past that the revocations share, and so may never apply either.
-fn is_revoked_concurrently(graph: &Graph, person: &str) -> bool {
-    let revocations = Vec::from_iter(graph.all().filter(|&x| revokes(graph.operation(x), person)));
-    // Ancestors come first, so each must have the one before in its past.
-    revocations.windows(2).any(|pair| !graph.past(pair[1]).contains(&pair[0]))
-}
-
 fn healed(evidence: &Evidence) -> Option<Micros> {
     evidence.entries.iter().rfind(|entry| matches!(entry.event, Event::Healed)).map(|it| it.to)
 }
 
 fn final_roster(evidence: &Evidence) -> Option<Roster> {
-    let finals = evidence.last_words().into_values().filter_map(|(_, reading)| reading);
-    Some(evidence.model(&evidence.union(finals)).ok()?.roster)
+    Some(evidence.model(&evidence.final_history()).ok()?.roster)
 }
 
 /// The end of the first reading after healing from which on a peer showed nothing but the goal.

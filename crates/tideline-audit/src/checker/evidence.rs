@@ -91,6 +91,11 @@ impl<'a> Evidence<'a> {
         self.history(self.listed.iter().map(|it| &it.id).filter(|id| held.contains(short(id))))
     }
 
+    /// All that any honest peer holds in the end.
+    pub fn final_history(&self) -> History {
+        self.union(self.last_words().into_values().filter_map(|(_, reading)| reading))
+    }
+
     pub fn model(&self, history: &History) -> Result<State, Malformed> {
         let outcome = rule::decide(&Graph::new(history)?).outcome();
         let mut text = Text::default();

@@ -8,6 +8,7 @@ mod evidence;
 mod saved;
 mod secrecy;
 mod state;
+mod told;
 
 use std::collections::BTreeMap;
 
@@ -100,7 +101,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Held, state::held(&evidence)),
         (Promise::Authentic, authentic::check(&evidence)),
         (Promise::Secrecy, secrecy::check(&evidence, &graph)),
-        (Promise::Told, convergence::told(&evidence, &graph)),
+        (Promise::Told, told::check(&evidence)),
         (Promise::Convergence, convergence),
     ]);
     Ok(Report { promises, converged_ms, events: census(entries)? })

@@ -241,18 +241,37 @@ fn a_removed_peer_that_was_never_told_is_caught() {
     assert!(breaches(Promise::Told, hush) > 0);
 }
 
+/// Ann is revoked concurrently, once for each flag, which says whether that revocation follows an
+/// edit that the others do not. She is only warned.
+fn merely_warn(stage: &mut Stage, follow_secrets: &[bool]) {
+    let (create, role) = (stage.create(), Role::Editor);
+    let grant = stage.invent("a", &create.by, &create.id, Act::Grant { who: "ann".into(), role });
+    let mut log = vec![grant.clone()];
+    for (&follows_a_secret, [edit, id]) in follow_secrets.iter().zip([["b", "c"], ["d", "e"]]) {
+        let secret = stage.invent(edit, &create.by, &grant, Act::Edit);
+        let after = if follows_a_secret { &secret } else { &grant };
+        let revoke = Act::Revoke { who: "ann".into(), keep: Vec::new() };
+        let revocation = stage.invent(id, &create.by, after, revoke);
+        log.extend([secret, revocation]);
+    }
+    stage.show("ann", &[&grant]);
+    if let Some(Event::Read(reading)) = stage.0.last_mut().map(|entry| &mut entry.event) {
+        reading.status.alerts = vec![Alert { concern: "removal_expected".into() }];
+    }
+    stage.show("bob", &Vec::from_iter(&log));
+    stage.leave_only_inventions();
+}
+
 #[test]
 fn a_mere_warning_of_a_removal_that_could_have_been_applied_is_caught() {
-    let hint = |stage: &mut Stage| {
-        let (grant, revocation) = stage.hire_and_fire("ann");
-        stage.show("ann", &[&grant]);
-        if let Some(Event::Read(reading)) = stage.0.last_mut().map(|entry| &mut entry.event) {
-            reading.status.alerts = vec![Alert { concern: "removal_expected".into() }];
-        }
-        stage.show("bob", &[&grant, &revocation]);
-        stage.leave_only_inventions();
-    };
-    assert!(breaches(Promise::Told, hint) > 0);
+    for flags in [&[true][..], &[false, false], &[true, false]] {
+        assert!(breaches(Promise::Told, |it| merely_warn(it, flags)) > 0, "{flags:?}");
+    }
+}
+
+#[test]
+fn a_warning_is_enough_where_each_revocation_follows_text_that_may_not_be_read() {
+    assert_eq!(breaches(Promise::Told, |it| merely_warn(it, &[true, true])), 0);
 }
 
 #[test]

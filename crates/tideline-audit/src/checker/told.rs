@@ -1,0 +1,70 @@
+//! Everyone who is removed in the end, and has a copy, knows it.
+//!
+//! A former member may read only the past that the revocations of a seat share. What removes them
+//! may follow an edit that is not in it, and so can never be applied. Only then is a warning enough.
+
+use std::collections::BTreeSet;
+
+use tideline_model::{
+    graph::{Graph, Index, Seat},
+    rule::{self, Decision},
+    scenario::{Act, History, Role},
+};
+
+use super::{Verdict, evidence::Evidence};
+use crate::record::short;
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    let mut verdict = Verdict::default();
+    let history = evidence.final_history();
+    let Ok(graph) = Graph::new(&history) else { return verdict };
+    let decision = rule::decide(&graph);
+    let removed = decision.outcome().removed;
+    for (peer, (entry, reading)) in evidence.last_words() {
+        let Some(reading) = reading.filter(|reading| reading.status.complete) else { continue };
+        if removed.contains_key(peer) {
+            let alerts = |concern| reading.status.alerts.iter().any(|it| it.concern == concern);
+            let can_only_be_warned = || {
+                let state = evidence.model(&within_reach(&graph, &decision, peer, &reading.log));
+                state.is_ok_and(|state| state.roster.members.contains_key(peer))
+            };
+            let knows = alerts("removed") || alerts("removal_expected") && can_only_be_warned();
+            verdict.require(knows, || format!("{} does not know", evidence.who(entry)));
+        }
+    }
+    verdict
+}
+
+/// What a former member has or may read, and the permission operations that need no more.
+fn within_reach(graph: &Graph, decision: &Decision, person: &str, log: &[String]) -> History {
+    let seats = graph.seats().into_iter().filter(|seat| seat.holder == person);
+    let closings = seats.map(|seat| behind_closing(graph, decision, seat));
+    let closings = Vec::from_iter(closings.filter(|revocations| !revocations.is_empty()));
+    let is_readable = |x: &Index| {
+        closings.iter().any(|revocations| revocations.iter().all(|&it| graph.past(it).contains(x)))
+    };
+    let log = BTreeSet::from_iter(log.iter().map(String::as_str));
+    let mut reached = BTreeSet::new();
+    for x in graph.all() {
+        let operation = graph.operation(x);
+        let needs_no_more = operation.act != Act::Edit && graph.past(x).is_subset(&reached);
+        if needs_no_more || is_readable(&x) || log.contains(short(&operation.id)) {
+            reached.insert(x);
+        }
+    }
+    let operations = reached.into_iter().map(|x| graph.operation(x).clone());
+    History { name: String::new(), operations: operations.collect() }
+}
+
+/// The standing revocations that close a seat or, if its grant has fallen, its sponsor's seats.
+fn behind_closing(graph: &Graph, decision: &Decision, seat: Seat) -> BTreeSet<Index> {
+    let closers = graph.all().filter(|&x| graph.closes(x, seat) && decision.takes_effect(x));
+    let mut revocations = BTreeSet::from_iter(closers);
+    if !decision.takes_effect(seat.grant) {
+        let is_sponsor = |other: &Seat| other.role == Role::Admin && graph.held(seat.grant, *other);
+        for sponsor in graph.seats().into_iter().filter(is_sponsor) {
+            revocations.extend(behind_closing(graph, decision, sponsor));
+        }
+    }
+    revocations
+}
