@@ -61,6 +61,12 @@ but agreement, and a few written to be odd, failed in six ways that were the lab
 | A peer that two admins removed at once "has not learnt" | It may not read the past of either revocation, so a warning is all that it can show. Only then is that enough. (Found by the audit.) |
 | Never identical at one instant | A withholder who was a member kept writing, faster than the link was long. No system could pass that, so by default only its first edit changes the text. The siege scripts still ask for all. |
 
+Someone who had made neither change checked the last two. Both tests had been wrong, and both replacements were weaker than they had
+to be. [The warning](audit.md#where-the-audit-was-wrong) was accepted too widely, and yet not from a founder whom the trustees
+outvoted after an edit. And a withholder's later operations no longer moved
+the digest, so nothing required them to spread: a member who had been cut off from them passed. Now every counted operation that a
+member holds at the first look must reach all the others within the 10 s, and that script fails as it should.
+
 What still fails is at a documented limit: megabytes of a member's forks take over 10 s on the field link, 20 MB of one person's
 pastes outrun their rate, excluded work beyond the allowance stays with its author, and so does the work of a removed peer that
 believes every member removed.

@@ -223,6 +223,22 @@ fn an_acknowledged_edit_that_a_power_cut_takes_fails_the_check() -> Result<()> {
 }
 
 #[test]
+fn a_withholders_later_operations_must_spread_though_they_change_no_text() -> Result<()> {
+    let report = Report::of_steps(&[
+        json!({"do": "peers", "prefix": "q", "count": 1}),
+        json!({"do": "grant", "dossier": "d", "by": "p0", "to": "q0", "role": "editor"}),
+        json!({"do": "share", "dossier": "d", "peers": ["p0", "p1", "q0"]}),
+        json!({"do": "attack", "kind": "withhold", "dossier": "d", "by": "q0", "targets": ["p0"],
+            "drip_s": 0.1, "writes": 0}),
+        json!({"do": "wait", "s": 3}),
+        check("never connected", &json!({})),
+    ])?;
+    let why = report.line("never connected")?["why"].as_str().unwrap_or_default();
+    assert!(why.contains("has not reached p1"), "{}", report.transcript);
+    Ok(())
+}
+
+#[test]
 fn a_failed_step_fails_the_checks_up_to_the_next_rewind() -> Result<()> {
     let report = Report::of_steps(&[
         json!({"do": "delete", "dossier": "d", "by": "p0", "mark": "late"}),

@@ -41,7 +41,7 @@ pub struct Members {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Awareness {
     Unaware,
-    /// It holds the revocation, but not all of its past.
+    /// It holds what removes it, but not all of its past.
     Warned,
     Removed,
 }

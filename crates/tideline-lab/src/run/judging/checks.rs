@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
+use tideline_core::graph::Cut;
 
 use super::clock::Timing;
 use crate::{
@@ -50,6 +51,8 @@ struct Trial<'a> {
     faults: Vec<String>,
     /// The latest look at the peers, if they got far enough to deserve one.
     finding: Option<Result<String>>,
+    /// What the members held between them at the first look.
+    first_held: Option<Cut>,
 }
 
 impl Run<'_> {
@@ -80,7 +83,8 @@ impl Run<'_> {
 
     fn time<'a>(&mut self, line: usize, check: &'a Check) -> Trial<'a> {
         let outcome = Outcome::failed(check, String::new());
-        let mut trial = Trial { check, outcome, faults: Vec::new(), finding: None };
+        let mut trial =
+            Trial { check, outcome, faults: Vec::new(), finding: None, first_held: None };
         if let Err(error) = self.read_clock(line, &mut trial) {
             trial.faults.push(format!("{error:#}"));
         }
@@ -131,7 +135,7 @@ impl Run<'_> {
         let is_unsettled = |trial: &Trial| matches!(trial.finding, Some(Err(_)));
         loop {
             for trial in trials.iter_mut().filter(|trial| is_unsettled(trial)) {
-                trial.finding = Some(self.examine(trial.check));
+                trial.finding = Some(self.examine(trial.check, &mut trial.first_held));
                 trial.outcome.settle_seconds = seconds(began.elapsed());
             }
             if !trials.iter().any(is_unsettled) || began.elapsed() + POLL > SETTLING {

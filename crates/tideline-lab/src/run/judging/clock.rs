@@ -14,11 +14,12 @@ use std::{
 use anyhow::Result;
 use parking_lot::RwLock;
 use tideline_core::{
-    Key, OpId, View,
+    OpId,
     graph::{Cut, Name},
 };
 use tideline_emulator::{Host, Network};
 
+use super::awareness::awareness_due;
 use crate::{
     process::remote::{Awareness, Remote},
     run::{
@@ -191,14 +192,15 @@ impl Run<'_> {
 
     /// Sorts the peers of a check by what the rule makes of `held`.
     pub fn members_and_outsiders(&self, check: &Check, held: &Cut) -> (Vec<String>, Outsiders) {
-        let seen = self.stage.case(&check.dossier).world.seen(held);
+        let world = &self.stage.case(&check.dossier).world;
+        let seen = world.seen(held);
         let (mut members, mut outsiders) = (Vec::new(), Outsiders::new());
         for name in check.peers.iter().cloned() {
             let key = self.stage.key(&name);
             if seen.roster().role(key).is_some() {
                 members.push(name);
             } else {
-                outsiders.insert(name, awareness_due(&seen, key));
+                outsiders.insert(name, awareness_due(world, &seen, held, key));
             }
         }
         (members, outsiders)
@@ -212,22 +214,6 @@ impl Run<'_> {
             from: wiring.peers.values().copied().collect(),
             to,
         }
-    }
-}
-
-/// A removed peer may read only the past that its revocations share. It can apply one that all the
-/// others follow. If there is none, it can only be warned.
-fn awareness_due(view: &View, who: Key) -> Awareness {
-    let ledger = view.ledger();
-    let has_a_first = |seat| {
-        let all = view.behind_closure(seat);
-        let is_first = |&one| all.iter().all(|&other| one == other || ledger.in_past(one, other));
-        all.is_empty() || all.iter().any(is_first)
-    };
-    if ledger.seats_of(who).iter().all(has_a_first) {
-        Awareness::Removed
-    } else {
-        Awareness::Warned
     }
 }
 

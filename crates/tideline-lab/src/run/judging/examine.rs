@@ -7,7 +7,7 @@ use tideline_core::{OpId, Role, graph::Cut};
 use super::checks::some_of;
 use crate::{
     attack,
-    process::remote::{Members, Remote},
+    process::remote::{Holdings, Members, Remote},
     run::{Run, parallel::in_parallel, people::token::Tokens},
     script::Check,
 };
@@ -36,8 +36,9 @@ impl Screen {
 }
 
 impl Run<'_> {
-    /// Fails with what is wrong, or returns what is worth remarking on.
-    pub fn examine(&mut self, check: &Check) -> Result<String> {
+    /// Fails with what is wrong, or returns what is worth remarking on. The first look at a check
+    /// fills in `first_held`.
+    pub fn examine(&mut self, check: &Check, first_held: &mut Option<Cut>) -> Result<String> {
         let id = self.stage.case(&check.dossier).id();
         let listed = self.era.running(&check.peers);
         let holdings = in_parallel(&listed, |remote| remote.holdings(id, true))?;
@@ -50,9 +51,10 @@ impl Run<'_> {
         let (members, outsiders) = self.members_and_outsiders(check, &held);
 
         let held_by_members = world.union(&self.stage.keys(&members));
-        let digests = listed.iter().zip(holdings).filter(|(it, _)| members.contains(&it.name));
-        let digests = Vec::from_iter(digests.map(|(remote, it)| (remote.name.clone(), it.digest)));
-        self.require_identical(check, &held_by_members, &digests)?;
+        let first_held = first_held.get_or_insert_with(|| held_by_members.clone());
+        let holdings = listed.iter().map(|remote| remote.name.clone()).zip(holdings);
+        let holdings = Vec::from_iter(holdings.filter(|(name, _)| members.contains(name)));
+        self.require_identical(check, &held_by_members, first_held, &holdings)?;
         for remote in &listed {
             if let Some(&due) = outsiders.get(&remote.name) {
                 ensure!(
@@ -90,20 +92,28 @@ impl Run<'_> {
         &self,
         check: &Check,
         held: &Cut,
-        digests: &[(String, Option<String>)],
+        first_held: &Cut,
+        members: &[(String, Holdings)],
     ) -> Result<()> {
-        let Some((first, digest)) = digests.first() else { return Ok(()) };
-        let others = digests.iter().filter(|(_, other)| other != digest);
+        let Some((first, Holdings { digest, .. })) = members.first() else { return Ok(()) };
+        let others = members.iter().filter(|(_, other)| other.digest != *digest);
         let others = Vec::from_iter(others.map(|(name, _)| name.clone()));
         ensure!(others.is_empty(), "the state of {first} is not that of {}", some_of(&others));
 
         let case = self.stage.case(&check.dossier);
-        let decided = case.world.seen(held).digest().to_string();
+        let (graph, view) = (case.world.graph(), case.world.seen(held));
         ensure!(
-            *digest == Some(decided),
+            *digest == Some(view.digest().to_string()),
             "the peers' state is not what the rule makes of all that they have held"
         );
-        for (name, _) in digests {
+        // An operation can count and leave the digest as it was, as a withholder's later ones do.
+        let owed = Vec::from_iter(first_held.tips(graph).into_iter().filter(|&op| view.counts(op)));
+        for (name, holdings) in members {
+            let (has, _) = case.locate(&holdings.tips);
+            ensure!(
+                owed.iter().all(|&op| has.contains(graph, op)),
+                "an operation that counts has not reached {name}"
+            );
             let (saved, is_all) = case.locate(&self.era.typists.acknowledged(&check.dossier, name));
             ensure!(is_all && held.covers(&saved), "an edit that {name} acknowledged is lost");
         }
