@@ -31,6 +31,11 @@ One fault test failed once for a reason outside the editor. A peer that was rest
 could not call back: the other side took the new stream to have crossed with its own, now dead, and the sync's six
 attempts lasted 0.3 s. They now outlast that second.
 
+The rule that an edit is never moved past its author's own broke the test of crossing with a colleague, which had made the
+"colleague's" edits on the typist's peer. It was given a real one. Someone who had not made the change upheld it: the test had not done
+what its name says, and it still counts seven crossings. But the old story does starve now, which is a known limit below, and a new test
+has each keystroke cross once with another window's. A helper that had come to accept a reader's status line from anyone is exact again.
+
 ## Speed
 
 `make bench-editor`: 2,050,000 operations by 300 authors, all in one document of 1.85 million characters, and a key every
@@ -69,6 +74,8 @@ layout, painting and CodeMirror. Skipping the parse for edits off screen made no
   text waits there until the old port is used again.
 - A page that was closed cannot know which of its edits it had sent. If another window then types the same words at the
   same place, they are taken for its own and appear once.
+- An edit that crosses with one of the same person's in that document is sent back and tried again. If a program of theirs edits
+  between every try, the typing stays unsaved, and red, until it stops.
 - If the home is put back from a backup under unsaved text, the text is kept but may land in the wrong place.
 - Cursors come only from the peers that one is connected to. An admin who is not among them is known to have seen an
   edit only once they sign something after it, so in a large dossier edits look provisional for longer than they are.

@@ -16,7 +16,7 @@ import type { Laptop } from "./support/laptop";
 const saved = (page: Page) => expect(truth(page)).toHaveText(/^Saved/);
 
 /** Once plugged, the page misses all that the peer says until it connects afresh. */
-async function earplugs(page: Page) {
+async function earplugs(page: Page, status = /^Saved/) {
   let connection = { isDeaf: false };
   const missed: unknown[] = [];
   await page.routeWebSocket(/\/live\//, (socket) => {
@@ -26,7 +26,7 @@ async function earplugs(page: Page) {
       .onMessage((message) => (own.isDeaf ? missed.push(message) : socket.send(message)));
   });
   await page.reload();
-  await expect(truth(page)).toHaveText(/^(Saved|You can read)/);
+  await expect(truth(page)).toHaveText(status);
   await page.keyboard.press("Control+End");
   return {
     plug: () => (connection.isDeaf = true),
@@ -159,6 +159,32 @@ test("typing is saved even though every keystroke crosses with a colleague's", a
   await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
 });
 
+test("typing is saved once though each keystroke crosses with another window's", async ({
+  office,
+}) => {
+  const [ann] = await office.found("Mine: ");
+  const page = await office.open(ann);
+  // An edit that crosses with its author's own is sent back, and its second try is let through.
+  let tries = 0;
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage(async (message) => {
+      if (String(message).includes('"edit"') && tries++ % 2 === 0) {
+        await office.insert(ann, 0, "🌊");
+      }
+      peer.send(message);
+    });
+  });
+  await page.reload();
+  await saved(page);
+  await page.keyboard.press("Control+End");
+  await page.keyboard.type("tidy");
+  await page.keyboard.press("Backspace");
+  await page.keyboard.type("e.");
+  await expect.poll(() => office.text(ann)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
+  await expect.poll(() => shown(page)).toBe(`${"🌊".repeat(7)}Mine: tide.`);
+});
+
 const CROSSINGS: Record<string, (office: Office, ann: Laptop, ben: Laptop) => Promise<unknown>> = {
   "a colleague's": (office, ann) => office.insert(ann, 0, ">"),
   "another window's": (office, _ann, ben) => office.insert(ben, 0, ">"),
@@ -185,7 +211,7 @@ for (const [what, cross] of Object.entries(CROSSINGS)) {
 test("a promoted reader's first keystroke, never confirmed, is saved once", async ({ office }) => {
   const [ann, ben] = await office.found("Tide", { Ben: "reader" });
   const page = await office.open(ben);
-  const ears = await earplugs(page);
+  const ears = await earplugs(page, /^You can read/);
   ears.plug();
   await office.ask(ann, "grant", { who: ben.key, role: "editor" });
   await saved(page);
