@@ -95,6 +95,13 @@ audit: build
 	cargo build --release --locked -p tideline-audit
 	target/release/tideline-audit run $(AUDIT_SEEDS)
 
+# Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes about an hour and a half.
+PROSE ?= /usr/share/common-licenses/GPL-3
+.PHONY: bench
+bench: build
+	sed 's|$$| --prose $(PROSE)|' scripts/benchmarks.txt | xargs -L 1 target/release/tideline-lab bench > target/bench.jsonl
+	target/release/tideline-lab bench plot target/bench.jsonl target/catch-up.svg
+
 # Measures Tideline against its rivals and against the designs that lost, on three fresh histories each.
 # It takes about half an hour. SIZE="--history 200000" takes a few minutes.
 RUNS ?= 1 2 3

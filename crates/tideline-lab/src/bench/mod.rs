@@ -4,6 +4,7 @@ mod engine;
 mod measure;
 mod newsroom;
 mod peers;
+mod plot;
 mod report;
 
 use anyhow::Result;
@@ -40,6 +41,8 @@ enum Benchmark {
     Idle(peers::shelf::IdleArguments),
     /// A real peer is days behind on many dossiers
     Laptop(peers::shelf::LaptopArguments),
+    /// Draws the results of catch-ups
+    Plot(plot::Arguments),
     #[command(hide = true)]
     Replay(engine::apply::Replay),
 }
@@ -57,6 +60,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Start(arguments) => peers::start::run(arguments),
         Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
+        Benchmark::Plot(arguments) => plot::run(arguments),
         Benchmark::Replay(arguments) => engine::apply::replay(arguments),
     }
 }

@@ -13,6 +13,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use evidence::Evidence;
+pub(crate) use plots::{COLOURS, FONT};
 
 use crate::output::print_line;
 

@@ -10,11 +10,12 @@ use crate::fleet::{Histogram, SECOND, Time};
 
 const SIZE: (u32, u32) = (960, 340);
 const WINDOW: Time = 2 * SECOND;
-const FONT: (&str, u32) = ("sans-serif", 13);
+pub(crate) const FONT: (&str, u32) = ("sans-serif", 13);
 /// Small enough for the name of the shortest phase to fit above it.
 const PHASE_FONT: (&str, u32) = ("sans-serif", 10);
 /// These can be told apart with any common colour blindness.
-const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
+pub(crate) const COLOURS: [RGBColor; 3] =
+    [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
 const SHADE: RGBColor = RGBColor(240, 240, 240);
 
 /// A name, and the value in each window of time that has one.

@@ -1,0 +1,83 @@
+//! Drawing the results of `bench catch-up`, a row for each.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use plotters::prelude::*;
+use serde::Deserialize;
+
+use crate::report::{COLOURS, FONT};
+
+const WIDTH: u32 = 860;
+const ROW_HEIGHT: u32 = 26;
+const MARGINS: u32 = 70;
+
+/// What to draw, and where.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// What benchmarks printed. Lines of other kinds are passed over.
+    results: PathBuf,
+    /// The SVG file to write
+    plot: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct CatchUp {
+    link: String,
+    cold: bool,
+    shape: String,
+    split: f64,
+    run: usize,
+    history: usize,
+    floor_ms: f64,
+    p50_ms: f64,
+    p99_ms: f64,
+}
+
+impl CatchUp {
+    /// The link, and however else it is not the standard case.
+    fn label(&self) -> String {
+        let traits = [
+            (true, self.link.clone()),
+            (self.cold, "just started".into()),
+            (self.shape != "spread", self.shape.replace('-', " ")),
+            (self.split != 0.5, format!("{:.0}% on the laptop", self.split * 100.0)),
+            (self.run != 20, format!("runs of {}", self.run)),
+            (self.history != 2_000_000, format!("history of {}", self.history)),
+        ];
+        let shown = traits.into_iter().filter_map(|(applies, text)| applies.then_some(text));
+        Vec::from_iter(shown).join(", ")
+    }
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let results = fs::read_to_string(&arguments.results)?;
+    let rows: Vec<CatchUp> =
+        results.lines().rev().filter_map(|line| serde_json::from_str(line).ok()).collect();
+    ensure!(!rows.is_empty(), "there is no catch-up in {}", arguments.results.display());
+    let longest = rows.iter().map(|row| row.p99_ms).fold(1.0, f64::max);
+
+    let size = (WIDTH, MARGINS + ROW_HEIGHT * rows.len() as u32);
+    let canvas = SVGBackend::new(&arguments.plot, size).into_drawing_area();
+    canvas.fill(&WHITE)?;
+    let mut chart = ChartBuilder::on(&canvas)
+        .margin(10)
+        .x_label_area_size(40)
+        .y_label_area_size(220)
+        .build_cartesian_2d((1.0..2.0 * longest).log_scale(), -1..rows.len() as i32)?;
+    let label = |&index: &i32| rows.get(index as usize).map(CatchUp::label).unwrap_or_default();
+    let mut mesh = chart.configure_mesh();
+    mesh.max_light_lines(0).label_style(FONT).x_desc("milliseconds").y_labels(rows.len() + 2);
+    mesh.x_label_formatter(&|ms| format!("{ms:.0}")).y_label_formatter(&label).draw()?;
+
+    let figures = |row: &CatchUp| [row.p50_ms, row.p99_ms, row.floor_ms];
+    for (nth, (name, colour)) in ["median", "p99", "floor"].into_iter().zip(COLOURS).enumerate() {
+        let dot = move |at| Circle::new(at, 4, colour.filled());
+        let dots = rows.iter().zip(0..).map(|(row, index)| dot((figures(row)[nth], index)));
+        chart.draw_series(dots)?.label(name).legend(move |at| Circle::new(at, 4, colour.filled()));
+    }
+    let mut legend = chart.configure_series_labels();
+    legend.position(SeriesLabelPosition::LowerRight).background_style(WHITE);
+    legend.label_font(FONT).draw()?;
+    Ok(canvas.present()?)
+}
