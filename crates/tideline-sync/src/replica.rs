@@ -25,6 +25,8 @@ pub enum Event {
     Updated(Update),
     /// The first copy is complete.
     Completed,
+    /// There is a [warning](Replica::warning) to keep. It may be the same as the last.
+    Warned,
     /// A member says where their cursor is.
     Presence(Key, Vec<u8>),
 }
@@ -153,9 +155,11 @@ impl<D: Disk> Replica<D> {
     /// If the notices that are held would remove the user: those, as a frame. They may never be
     /// applied, so a host keeps this for [`Replica::recall_warning`], or the user would not be told.
     pub fn warning(&self) -> Option<Vec<u8>> {
-        let is_foretold =
-            self.dossier.roster().role(self.me).is_some() && self.outlook().role(self.me).is_none();
-        is_foretold.then(|| Message::Notices(self.outlook.notices()).encode())
+        self.is_removal_foretold().then(|| Message::Notices(self.outlook.notices()).encode())
+    }
+
+    fn is_removal_foretold(&self) -> bool {
+        self.dossier.roster().role(self.me).is_some() && self.outlook().role(self.me).is_none()
     }
 
     /// Holds the notices of a warning again, if their signatures are good.
@@ -389,6 +393,9 @@ impl<D: Disk> Replica<D> {
 
     pub(crate) fn review_access(&mut self, now: Millis) {
         self.outlook.review(self.dossier.graph().ledger(), self.dossier.roster());
+        if self.is_removal_foretold() {
+            self.events.push_back(Event::Warned);
+        }
         let accesses =
             Vec::from_iter(self.sessions.values().map(|session| self.access(session.peer)));
         for (session, access) in self.sessions.values_mut().zip(accesses) {

@@ -200,12 +200,11 @@ fn admins_are_alerted_to_a_flood_of_forks_until_its_author_is_removed() -> Resul
     Ok(())
 }
 
-#[test]
-fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let mut ann = founder(&sandbox)?;
-    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
-    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+/// Ann, online, and Dee, who has yet to hear of a removal that she can never apply.
+fn removed_twice(sandbox: &Sandbox) -> Result<[Laptop<'_>; 2]> {
+    let mut ann = founder(sandbox)?;
+    let dee = colleague(sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(sandbox, &ann, "Ben", "admin")?;
     // Each revocation follows text that the other does not, and that Dee may therefore not read.
     for admin in [&ann, &ben] {
         admin.run("edit d notes --at 0 --insert Secret")?;
@@ -213,6 +212,26 @@ fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()
     }
     ann.receive("d", &ben)?;
     ann.up()?;
+    Ok([ann, dee])
+}
+
+#[test]
+fn a_warning_of_removal_outlasts_a_crash() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut dee] = removed_twice(&sandbox)?;
+    dee.up()?;
+    dee.sync("d", &ann)?;
+    assert_eq!(concerns(&dee)?, ["removal_expected"]);
+    let killed = dee.take_process();
+    drop(killed);
+    assert_eq!(concerns(&dee)?, ["removal_expected"]);
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, dee] = removed_twice(&sandbox)?;
     dee.sync("d", &ann)?;
     assert_eq!(dee.run("cat d notes")?, "The tide");
     assert_eq!(concerns(&dee)?, ["removal_expected"]);

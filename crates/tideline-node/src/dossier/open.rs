@@ -208,6 +208,10 @@ impl OpenDossier {
                     Event::Updated(Arc::new(update))
                 }
                 tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
+                tideline_sync::Event::Warned => {
+                    self.keep_warning();
+                    Event::Sync
+                }
                 tideline_sync::Event::Completed => {
                     is_outdated = true;
                     if let Err(error) = self.forget_incompleteness() {
@@ -225,13 +229,23 @@ impl OpenDossier {
         }
     }
 
+    /// Makes sure that a user who has been warned of their removal is still warned after a crash.
+    /// The record need never be removed: once its notices have been applied, it says nothing.
+    fn keep_warning(&self) {
+        let Some(warning) = self.replica.warning() else { return };
+        let records = self.records();
+        if records.get(WARNING).ok().flatten().is_none_or(|kept| kept != warning)
+            && let Err(error) = records.put(WARNING, &warning, Durability::Durable)
+        {
+            tracing::warn!(%error, "a warning of the user's removal could not be saved");
+        }
+    }
+
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
         _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
-        // Once its notices have been applied, an old warning says nothing.
-        if let Some(warning) = self.replica.warning() {
-            _ = self.records().put(WARNING, &warning, Durability::Cache);
-        }
+        // The disk may have been full when it came.
+        self.keep_warning();
         if self.needs_snapshot() {
             let save = self.take_snapshot();
             save();

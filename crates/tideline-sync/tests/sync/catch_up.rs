@@ -262,7 +262,8 @@ fn presence_reaches_members_only() -> Result<()> {
     office.fleet.run(1000)?;
     office.fleet.laptop(key("ann"))?.replica.share_presence(b"here");
     office.fleet.run(1000)?;
-    assert_eq!(office.fleet.events, [(key("bob"), Event::Presence(key("ann"), b"here".into()))]);
+    let presence = Event::Presence(key("ann"), b"here".into());
+    assert_eq!(office.fleet.events, [(key("cy"), Event::Warned), (key("bob"), presence)]);
     Ok(())
 }
 
