@@ -57,9 +57,10 @@ both records, by accident. Concurrency was not the cause: each peer had applied 
 What put three of them out was an endorsement, and the fourth a later revocation, and each of those followed text that they may not read.
 So that check asked the impossible too. The third version asks the model: given all that this peer has or may read, is it a member?
 Only then is a warning enough. Both records pass that, and a peer that could have applied its removal does not. The lab's check of
-scripts had the same two faults, and now asks the same question.
+scripts had the same two faults, and now asks the same question. Someone who had written neither read both, and upheld them.
 
 The two records did show a fault in the peer: [the warning did not outlast a crash](../docs/PROMISES.md#failures).
+Its fix added an event to those that the test of presence expects. The list is still exact, and a second reader upheld that.
 
 It was also too kind in two ways, neither found by a failure. Members were said to converge in 20 ms, less than a round trip:
 the clock had started only when the last reader came back from a request, up to 1.5 s after the last fault. And convergence
