@@ -51,6 +51,9 @@ out above, and took another 10–34 ms of elapsed time on the shared disk (3.8 m
 **The aim is met against Automerge and Loro, and only narrowly against yrs.** Count our fsync, which yrs does not do, and
 the two are level, or yrs is ahead.
 
+One more run at `4ede672`, on a quieter machine, told the same story a little more kindly: 17–19 ms for Tideline and 3.6 more to
+write, 28 for yrs, 184 for Loro and 957–1,215 for Automerge. Opening took 141, 230, 16 and 2,116 ms.
+
 **Where the rivals win:**
 
 - **yrs, on shorter histories, by far.** With 200,000 keystrokes of history and the same difference it took 4 ms, and we

@@ -96,3 +96,23 @@ The two runs are of different builds, twenty minutes apart. In the first, the si
 - No attack got its million items sent: the most was 72,000 in about 13 s. Growth under a member's forks is flat from 20 s to 60 s
   (11.3, 11.5, 11.5 MB). Under a removed member's pastes the disk is flat, but memory still creeps (35.0, 37.0, 38.2 MB).
 - Grinding 1,000 variants of each of two revocations took 89 s, because each walked the history. It now takes 1 s.
+
+## After the last fix
+
+All five full-size scripts passed at `4ede672`, on a quiet machine, as they had at `658d3a5`. These are the ranges of the two runs.
+
+| Script | Asked for | Measured |
+|---|---|---|
+| The return, and its slowest live edit | 10 s, 2 s | 0.22–0.40 s, 0.26 s |
+| Duel, ring, revenge, on 300 peers | 10 s | 1.0–1.7, 1.1–1.2, 2.0–2.2 s |
+| A catch-up under siege, against one in peace | 2× | at most 1.07× |
+| One that also carries a different fork from every peer | 10 s | 0.45 s |
+| Largest growth of memory, and of disk | 67.1 MB | 42.9 MB, 9.2 MB |
+| Six kinds of crash under 8,000 edits a minute | 10 s | 0.5–0.9 s |
+| Flipped bytes; an empty disk | | 3.8–4.0 s; 2.2 s |
+
+The duel's cause was found: [the signatures that go with a revocation](catch-up.md#3-the-signatures-that-go-with-a-revocation).
+
+A peer reads an attacker only as fast as its budget allows, so a million items take far longer than the siege waits. With the wait raised
+to ten minutes, a member got 591,000 orphans or 520,000 forks through, and a removed member 254,000 or 310,000. None grew the peer's disk by
+more than 1.1 MB, or its memory by more than 19 MB.

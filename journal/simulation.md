@@ -16,6 +16,8 @@ the lab runs on real sockets, by the same attackers. Then the faults stop, and t
 which 1.4 million were excluded. 99,570 stories ended with two or more honest members to compare. The slowest, seed 35,126, was
 still gaining in its last half second, with a withholder still releasing an operation every 4.5 s.
 
+The same seeds passed again at `4ede672`, after the last fix, in 84 s.
+
 **What it leaves out.** The processor takes no time. Histories are some fifty operations, so no budget of weight is reached:
 those have [tests of their own](admission.md). The node is not in it: its choice of partners, address book and closed
 dossiers are tested with real processes. A simulated disk loses whole blocks, which is what the store makes of any damage.
