@@ -116,3 +116,5 @@ The duel's cause was found: [the signatures that go with a revocation](catch-up.
 A peer reads an attacker only as fast as its budget allows, so a million items take far longer than the siege waits. With the wait raised
 to ten minutes, a member got 591,000 orphans or 520,000 forks through, and a removed member 254,000 or 310,000. None grew the peer's disk by
 more than 1.1 MB, or its memory by more than 19 MB.
+Given twenty minutes, a member sent the whole million orphans, which cost 14 MB of memory and 0.4 MB of disk, and the whole million forks,
+which cost 18 and 0.7.
