@@ -23,13 +23,13 @@ test-damage:
 # Breaks the engine on purpose, one way at a time, and fails if the tests do not notice.
 .PHONY: mutants
 mutants:
-	crates/tideline-check/mutants.sh crates/tideline-check/mutants.txt crates/tideline-core/src -p tideline-check --test check
-	crates/tideline-check/mutants.sh crates/tideline-sim/mutants.txt crates -p tideline-sim --test stories
+	testing/core-tests/mutants.sh testing/core-tests/mutants.txt crates/tideline-core/src -p tideline-core-tests --test check
+	testing/core-tests/mutants.sh testing/sim/mutants.txt crates -p tideline-sim --test stories
 
 # Puts each scheme of admission that lost in place of the real one. What it costs is in target/mutants.
 .PHONY: schemes
 schemes:
-	crates/tideline-check/mutants.sh crates/tideline-sync/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- --nocapture excluded_work plain_writing a_relay honest_work
+	testing/core-tests/mutants.sh crates/tideline-sync/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- --nocapture excluded_work plain_writing a_relay honest_work
 
 # The simulator at length, where `make test` tries a few hundred seeds.
 SIM_SEEDS ?= 0..100000
@@ -43,8 +43,8 @@ FUZZ_SECONDS ?= 60
 .PHONY: fuzz
 fuzz:
 	cargo fuzz --version || cargo install cargo-fuzz --locked
-	for target in $$(cargo fuzz list); do \
-		cargo fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit 1; \
+	for target in $$(cargo fuzz list --fuzz-dir testing/fuzz); do \
+		cargo fuzz run --fuzz-dir testing/fuzz --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit 1; \
 	done
 
 # Real peers play a removal in mid-edit, a backdating attempt and a duel, and check every claim.

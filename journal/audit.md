@@ -68,5 +68,5 @@ compared text and members, but not digests. Both were tightened, and the seeds r
 
 ## Can the equipment fail?
 
-With the power cut, the full disk and the byte flipper each made to do nothing, 8 of the 11 tests of `tideline-faults` and 9
+With the power cut, the full disk and the byte flipper each made to do nothing, 8 of the 11 tests of `tideline-disk-faults` and 9
 of the 32 of the store failed, among them the store's control, which requires a loss when syncs are ignored.

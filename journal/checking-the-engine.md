@@ -9,7 +9,7 @@ wrong answer.
 ## What we built
 
 `tideline-model` was written from the rule's text alone, by someone who had not seen the engine, with every past as an
-explicit set. `tideline-check` holds the engine to it in three ways, because each misses what another finds.
+explicit set. `tideline-core-tests` holds the engine to it in three ways, because each misses what another finds.
 
 | Source of operations | Exercises | Cannot see |
 |---|---|---|
@@ -78,7 +78,7 @@ that a mutant caught by a single random test is not really caught.
 
 | Run | Size | Result |
 |---|---|---|
-| `SEEDS=20 cargo test --release -p tideline-check` | 10,000 unruly histories; 1,200 texts in three orders each; 800 sessions; 12,271 hostile packs accepted | No difference from the model |
+| `SEEDS=20 cargo test --release -p tideline-core-tests` | 10,000 unruly histories; 1,200 texts in three orders each; 800 sessions; 12,271 hostile packs accepted | No difference from the model |
 | The sessions and hostile packs with `SEEDS=50` | 2,000 sessions; 31,807 hostile packs accepted | The same |
 | `make fuzz FUZZ_SECONDS=90` | 37 million values; 15,238 packs | No failure |
 

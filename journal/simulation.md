@@ -4,7 +4,7 @@
 in the right order. Real processes try a few such orders a minute. `tideline-sync` has no I/O, so the same code can live
 through a whole day of them in about 30 ms, and live through it again from a seed.
 
-**A story** (`crates/tideline-sim/src/story`) is 10 to 80 random steps among six honest people and three hostile keys: typing,
+**A story** (`testing/sim/src/story`) is 10 to 80 random steps among six honest people and three hostile keys: typing,
 granting, removing, confirming and contesting on wrong clocks; dialling over links of different delays; partitions, crashes,
 restored backups, empty disks, lost blocks, full disks, writes that fail and yet last, and compaction; and every attack that
 the lab runs on real sockets, by the same attackers. Then the faults stop, and the promises are checked.
@@ -51,7 +51,7 @@ replacements, and found all four cases real and three of the replacements too ki
 
 ## Can it fail?
 
-`make mutants` breaks the system in the ways of `crates/tideline-sim/mutants.txt`, and runs only the simulator's short test.
+`make mutants` breaks the system in the ways of `testing/sim/mutants.txt`, and runs only the simulator's short test.
 It catches all nine: three in the engine, and six in the protocol, among them the two bugs above.
 
 One mutant survived, and is not in the list: ignoring notices that vouch for a member. Two members who each believe the other

@@ -75,7 +75,7 @@ Incremental blob reads were not measured: with no overflow pages there is nothin
 
 ## Faults for real processes
 
-`tideline-faults` preloads a shim that notes the old bytes before each write and drops the notes at each sync; a power
+`tideline-disk-faults` preloads a shim that notes the old bytes before each write and drops the notes at each sync; a power
 cut plays them back. A FUSE file system or a device-mapper target would see more, but needs privileges that a
 laptop's `make test` lacks. Copying the home at each sync would cost 70 MB a keystroke. Neither was built.
 Under the shim a keystroke takes 0.23–0.25 ms instead of 0.14, a 700 kB append 2.4–2.7 ms instead of 1.2, and a load

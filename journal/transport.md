@@ -1,9 +1,9 @@
 # Transport
 
-`tideline-net` is QUIC from iroh 1.4, with our own congestion controller. `tideline-emulator` is the network on
+`tideline-net` is QUIC from iroh 1.4, with our own congestion controller. `tideline-netem` is the network on
 which it is measured. All figures come from one shared 32-core machine, with a load average between 3 and 37.
 
-    cargo run --release -p tideline-emulator --example measure -- exchange office 150000 150000 300
+    cargo run --release -p tideline-netem --example measure -- exchange office 150000 150000 300
     cargo run --release -p plain-quinn -- iroh 50
 
 ## iroh or plain quinn

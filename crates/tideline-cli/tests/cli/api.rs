@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tideline_lab::process::{Api, Sandbox};
+use tideline_harness::{Api, Sandbox};
 
 use crate::founder;
 

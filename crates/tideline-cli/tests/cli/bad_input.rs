@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, refusal};
 

@@ -9,8 +9,8 @@ use std::{
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_faults::Disk;
-use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_disk_faults::Disk;
+use tideline_harness::{Laptop, Sandbox};
 
 use crate::{founder, refusal};
 
@@ -37,7 +37,7 @@ fn kill_under_load(laptop: &mut Laptop, round: usize, random: &mut impl Rng) -> 
         let tokens = (0..).map(|nth| format!("[{round}.{writer}.{nth}]"));
         let is_saved = |token: &String| {
             let edit = serde_json::json!({ "document": "notes", "at": 0, "insert": token });
-            let post = |api: &tideline_lab::process::Api| api.post("/dossiers/d/edit", &edit);
+            let post = |api: &tideline_harness::Api| api.post("/dossiers/d/edit", &edit);
             api.as_ref().map(post).is_some_and(|reply: Result<serde_json::Value>| reply.is_ok())
         };
         Vec::from_iter(tokens.take_while(is_saved))

@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 
 use anyhow::Result;
 use serde_json::json;
-use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, refusal};
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_harness::{Laptop, Sandbox};
 use tideline_model::{graph::Graph, rule, scenario::History};
 
 use crate::{colleague, founder, write_a_fork};

@@ -11,7 +11,8 @@ mod sharing;
 
 use anyhow::Result;
 use tideline_core::OpId;
-use tideline_lab::{demo, laptop::Laptop, process::Sandbox};
+use tideline_harness::{Laptop, Sandbox};
+use tideline_lab::demo;
 use tideline_store::Home;
 
 /// Ann, offline, with a dossier `d` whose document `notes` says `The tide`.

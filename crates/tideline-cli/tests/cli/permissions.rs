@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, refusal, write_a_fork};
 

@@ -1,7 +1,7 @@
 //! Joining and syncing over real sockets.
 
 use anyhow::Result;
-use tideline_lab::{laptop::Laptop, process::Sandbox};
+use tideline_harness::{Laptop, Sandbox};
 use tideline_node::{BadTicket, Ticket};
 
 use crate::{founder, refusal};

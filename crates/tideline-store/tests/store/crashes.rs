@@ -5,7 +5,7 @@ use std::{path::Path, thread, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
-use tideline_faults::{Disk, copy_home};
+use tideline_disk_faults::{Disk, copy_home};
 use tideline_store::{Durability, Home};
 
 use crate::fixture::*;

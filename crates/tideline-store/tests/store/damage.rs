@@ -5,7 +5,7 @@ use std::{fs, ops::Range, path::PathBuf};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
-use tideline_faults::flip_bytes;
+use tideline_disk_faults::flip_bytes;
 use tideline_store::Error;
 
 use crate::fixture::*;

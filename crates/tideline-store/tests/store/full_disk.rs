@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tempfile::tempdir;
-use tideline_faults::Disk;
+use tideline_disk_faults::Disk;
 use tideline_store::{Durability, Error, Log};
 
 use crate::fixture::*;
@@ -56,9 +56,9 @@ fn a_wal_left_by_a_crash_is_kept_on_a_full_disk() {
         let copy = home.with_extension("copy");
         let mut log = open_log(home);
         append(&mut log, &[Sample::new(5, 50_000, 32)]);
-        tideline_faults::copy_home(home, &copy).unwrap();
+        tideline_disk_faults::copy_home(home, &copy).unwrap();
         drop(log);
-        tideline_faults::copy_home(&copy, home).unwrap();
+        tideline_disk_faults::copy_home(&copy, home).unwrap();
     };
     with_full_disk(crash, |home| {
         // Closing tries a checkpoint, for which there is no room.

@@ -8,7 +8,7 @@ use std::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
-use tideline_faults::flip_bytes;
+use tideline_disk_faults::flip_bytes;
 use tideline_store::{Durability, Error, Home};
 
 use crate::fixture::*;

@@ -1,11 +1,11 @@
 //! Removed peers, new members and strangers.
 
 use anyhow::Result;
-use tideline_check::signer_named;
 use tideline_core::{
     Deed, Log, Pack, Role,
     rule::{Removal, Standing},
 };
+use tideline_core_tests::signer_named;
 use tideline_sim::laptop::Home;
 use tideline_sync::{Hello, Incoming, Message, Opening, Query, Tips};
 

@@ -1,12 +1,9 @@
 //! Admission under attack. Run with `--nocapture` for the figures in `journal/admission.md`.
 
 use anyhow::{Context, Result};
+use tideline_attacks::{Attack, Base, is_marked};
 use tideline_core::{Deed, Log, Op, Role};
-use tideline_sim::{
-    Link,
-    attack::{Attack, Base, is_marked},
-    fleet::Fleet,
-};
+use tideline_sim::{Link, fleet::Fleet};
 use tideline_sync::{Decline, Millis, Opening};
 
 use crate::office::{Office, ROUND_TRIP, key};

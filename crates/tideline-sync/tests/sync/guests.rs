@@ -1,8 +1,8 @@
 //! What a removed admin can cost a peer without its storing anything.
 
 use anyhow::Result;
-use tideline_check::signer_named;
 use tideline_core::{Deed, Dossier, Key, Log, OpId, Role, graph::Name};
+use tideline_core_tests::signer_named;
 use tideline_sim::disk::MemoryDisk;
 use tideline_sync::{
     Hello, Incoming, Message, Notice, Opening, Replica, Tips, Violation, credentials, limits,

@@ -3,13 +3,13 @@
 use std::{cell::RefCell, rc::Rc};
 
 use anyhow::Result;
-use tideline_check::signer_named;
+use tideline_attacks::{Attack, Attacker, Plan};
 use tideline_core::{
     Act, ActError, Anchor, Charter, Dossier, Edit, Key, Role, View, rule::Standing,
 };
+use tideline_core_tests::signer_named;
 use tideline_sim::{
     Link,
-    attack::{Attack, Attacker, Plan},
     fleet::Fleet,
     laptop::{Home, Laptop},
 };

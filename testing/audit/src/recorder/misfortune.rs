@@ -1,0 +1,125 @@
+//! The faults of one laptop, on an emulated network and a disk that can lose power.
+
+use std::{fs, path::PathBuf, thread::sleep, time::Duration};
+
+use anyhow::Result;
+use rand::Rng;
+use tideline_disk_faults::{Disk, copy_home, flip_bytes};
+use tideline_netem::{Host, Network};
+
+use super::{journal::now, laptop::Laptop};
+use crate::record::{Event, Fault, Micros};
+
+const YEAR_S: i64 = 365 * 24 * 60 * 60;
+const FLIPPED_BYTES: usize = 12;
+
+pub struct Victim<'a> {
+    pub laptop: Laptop<'a>,
+    pub host: Host,
+    pub disk: Disk,
+    network: &'a Network,
+}
+
+/// Sleeps for a few seconds, and now and then for longer than a connection outlives silence.
+pub fn wait(dice: &mut impl Rng, until: Micros) {
+    let longest_ms = if dice.random_bool(0.1) { 12_000 } else { 3_000 };
+    let wanted = Duration::from_millis(dice.random_range(300..longest_ms));
+    sleep(wanted.min(Duration::from_micros(until.saturating_sub(now()))));
+}
+
+impl<'a> Victim<'a> {
+    pub fn new(laptop: Laptop<'a>, host: Host, network: &'a Network) -> Result<Self> {
+        let disk = Disk::new(&laptop.home, &laptop.home.with_extension("disk"))?;
+        let victim = Self { laptop, host, disk, network };
+        let blank = victim.beside("blank");
+        copy_home(&victim.laptop.home, &blank)?;
+        if blank.join("dossiers").exists() {
+            fs::remove_dir_all(blank.join("dossiers"))?;
+        }
+        Ok(victim)
+    }
+
+    /// Starts the peer with a clock that is years out. It is read before it is let on the network,
+    /// or its colleagues would give back whatever it had lost.
+    pub fn boot(&self, dice: &mut impl Rng) -> Result<()> {
+        let mut up = self.laptop.up("127.0.0.1:0")?;
+        up.args(["--advertise", &self.host.public_address().to_string()]);
+        self.disk.attach(&mut up);
+        tideline_disk_faults::falsify_clock(&mut up, dice.random_range(-3 * YEAR_S..3 * YEAR_S));
+        self.network.set_isolated(self.host, true);
+        if let Some(address) = self.laptop.start(&mut up)? {
+            self.network.attach(self.host, address);
+            self.laptop.read()?;
+        }
+        self.network.set_isolated(self.host, false);
+        Ok(())
+    }
+
+    /// Suffers each fault in turn, with a calm before it, and is well again by `until`.
+    pub fn suffer(
+        &self,
+        faults: impl Iterator<Item = Fault>,
+        until: Micros,
+        mut dice: impl Rng,
+    ) -> Result<()> {
+        for fault in faults.take_while(|_| now() < until) {
+            let backed_up = now();
+            if fault == Fault::OldDisk {
+                self.laptop.paused(|| Ok(copy_home(&self.laptop.home, &self.beside("backup"))?))?;
+            }
+            wait(&mut dice, until);
+            wait(&mut dice, until);
+            match fault {
+                Fault::Pause | Fault::Unplug | Fault::FullDisk => {
+                    self.laptop.note(Event::Fault(fault))?;
+                    self.hinder(fault, || wait(&mut dice, until))?;
+                }
+                _ => {
+                    self.crash(fault, &mut dice)?;
+                    let from = if fault == Fault::OldDisk { backed_up } else { now() };
+                    self.laptop.span(from, Event::Fault(fault))?;
+                    wait(&mut dice, until);
+                    self.boot(&mut dice)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hinder(&self, fault: Fault, wait: impl FnOnce()) -> Result<()> {
+        if fault == Fault::Pause {
+            return self.laptop.paused(|| {
+                wait();
+                Ok(())
+            });
+        }
+        self.network.set_isolated(self.host, fault == Fault::Unplug);
+        self.disk.set_full(fault == Fault::FullDisk)?;
+        wait();
+        self.network.set_isolated(self.host, false);
+        Ok(self.disk.set_full(false)?)
+    }
+
+    fn crash(&self, fault: Fault, dice: &mut impl Rng) -> Result<()> {
+        self.laptop.kill()?;
+        self.network.detach(self.host);
+        match fault {
+            Fault::PowerCut => self.disk.cut_power()?,
+            Fault::OldDisk => self.disk.restore(&self.beside("backup"))?,
+            Fault::EmptyDisk => self.disk.restore(&self.beside("blank"))?,
+            Fault::FlippedBytes => {
+                flip_bytes(&self.laptop.home, FLIPPED_BYTES, dice)?;
+                // In a large home they would never hit the key.
+                let copy = if dice.random() { "key" } else { "key.copy" };
+                flip_bytes(&self.laptop.home.join(copy), 1, dice)?;
+                self.disk.settle()?;
+            }
+            Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}
+        }
+        Ok(())
+    }
+
+    fn beside(&self, name: &str) -> PathBuf {
+        self.laptop.home.with_extension(name)
+    }
+}

@@ -1,0 +1,193 @@
+//! A whole run on one machine. The seed decides what is attempted and in which order. What comes
+//! of it also depends on the scheduler, so it is the record that is kept, and not only the seed.
+
+use std::{
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread::{self, ScopedJoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, anyhow, ensure};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use tideline_netem::{Host, Link, Network};
+
+use super::{
+    Cast, WATCH,
+    attacks::Hostile,
+    cast::{FOUNDERS, Part},
+    journal::{Journal, now},
+    laptop::Laptop,
+    misfortune::{Victim, wait},
+    typist::Habits,
+};
+use crate::record::{Event, Fault, Micros, Request};
+
+/// How long the first copies may take, before there are any faults.
+const JOINING: Duration = Duration::from_secs(60);
+
+/// The size of a run.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Settings {
+    /// How many real peers, with an outcast and a stranger among them
+    #[arg(long, default_value_t = 8)]
+    pub peers: usize,
+    /// How long the faults go on
+    #[arg(long, default_value_t = 30)]
+    pub seconds: u64,
+    /// Edits attempted each minute, by everyone together
+    #[arg(long, default_value_t = 8000)]
+    pub per_minute: u32,
+    /// Makes the disks ignore syncs, to show that the audit then fails
+    #[arg(long)]
+    pub lying_disks: bool,
+}
+
+/// Runs a storm in an empty directory, and writes its record.
+pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Result<()> {
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let (network, journal) = (Network::start(seed)?, Journal::open(record)?);
+    let links = [Link::OFFICE, Link::OFFICE, Link::HOTEL].into_iter().cycle().take(settings.peers);
+    let hosts = links.map(|link| network.add_host(link)).collect::<Result<Vec<_>, _>>()?;
+    let addresses: Vec<_> = hosts.iter().map(|host| host.public_address()).collect();
+    let cast = Cast::prepare(directory, &addresses)?;
+    let mut victims = Vec::new();
+    for (index, &host) in hosts.iter().enumerate() {
+        let laptop = Laptop::new(&cast, index, Cast::home(directory, index), &journal);
+        let victim = Victim::new(laptop, host, &network)?;
+        if settings.lying_disks {
+            victim.disk.ignore_syncs()?;
+        }
+        victim.boot(&mut dice)?;
+        victims.push(victim);
+    }
+    let mut storm = Storm { settings, network: &network, victims: &victims, dice };
+    storm.gather()?;
+    storm.watch(directory)?;
+    victims.iter().try_for_each(|victim| victim.laptop.kill())
+}
+
+struct Storm<'a> {
+    settings: Settings,
+    network: &'a Network,
+    victims: &'a [Victim<'a>],
+    dice: ChaCha8Rng,
+}
+
+impl Storm<'_> {
+    fn new_dice(&mut self) -> ChaCha8Rng {
+        ChaCha8Rng::from_rng(&mut self.dice)
+    }
+
+    /// Everyone who was invited fetches a first copy.
+    fn gather(&mut self) -> Result<()> {
+        let began = Instant::now();
+        let mut dice = self.new_dice();
+        let laptops = self.victims.iter().map(|victim| &victim.laptop);
+        for laptop in laptops.filter(|laptop| laptop.person().part != Part::Stranger) {
+            while !laptop.read()? {
+                ensure!(began.elapsed() < JOINING, "peer {} could not join", laptop.index);
+                laptop.fetch(&mut dice)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads from before the faults until well after them. Healing must not wait for a reader, or
+    /// the peers would have a head start on the clock.
+    fn watch(&mut self, directory: &Path) -> Result<()> {
+        let (victims, is_over) = (self.victims, &AtomicBool::new(false));
+        thread::scope(|scope| {
+            let readers = victims.iter().map(|victim| {
+                let dice = self.new_dice();
+                scope.spawn(move || victim.laptop.read_while(|| !is_over.load(Relaxed), dice))
+            });
+            let readers = readers.collect();
+            let outcome = self.rage(directory).and_then(|()| victims[0].laptop.note(Event::Healed));
+            thread::sleep(WATCH);
+            is_over.store(true, Relaxed);
+            outcome.and(join(readers))
+        })
+    }
+
+    fn rage(&mut self, directory: &Path) -> Result<()> {
+        let victims = self.victims;
+        let network = self.network;
+        let founder = &self.victims[0].laptop;
+        let mole = &Hostile::new(&directory.join("mole"), network, founder)?;
+        let outsider = &Hostile::new(&directory.join("outsider"), network, founder)?;
+        mole.infiltrate()?;
+        let length = self.settings.seconds * 1_000_000;
+        let (purge_at, stop_at) = (now() + length / 3, now() + length);
+        let edits_per_second = f64::from(self.settings.per_minute) / 60.0 / victims.len() as f64;
+        let deck = self.deck();
+        thread::scope(|scope| {
+            let mut threads = Vec::new();
+            for (index, victim) in victims.iter().enumerate() {
+                let [first, second] = [(); 2].map(|()| self.new_dice());
+                let hand = deck.into_iter().cycle().skip(index).step_by(victims.len());
+                let habits = Habits { edits_per_second, typed: 0, purge_at, stop_at };
+                threads.extend([
+                    scope.spawn(move || victim.suffer(hand, stop_at, first)),
+                    scope.spawn(move || victim.laptop.work(habits, second)),
+                ]);
+            }
+            let [first, second, third] = [(); 3].map(|()| self.new_dice());
+            threads.extend([
+                scope.spawn(move || mole.betray(purge_at, stop_at, first)),
+                scope.spawn(move || outsider.besiege(stop_at, second)),
+                scope.spawn(move || duels(network, victims, stop_at, third)),
+            ]);
+            join(threads)
+        })
+    }
+
+    /// The faults, to be dealt round. There is a prime number, so that everyone gets each in time.
+    fn deck(&mut self) -> [Fault; 11] {
+        use Fault::*;
+        let mut deck = [PowerCut; 11];
+        deck[..8].copy_from_slice(&[
+            Kill,
+            Pause,
+            Unplug,
+            FullDisk,
+            FlippedBytes,
+            OldDisk,
+            OldDisk,
+            EmptyDisk,
+        ]);
+        deck.shuffle(&mut self.dice);
+        deck
+    }
+}
+
+/// Splits the network again and again. Half the time, two founders then remove each other.
+fn duels(network: &Network, victims: &[Victim], until: Micros, mut dice: impl Rng) -> Result<()> {
+    while now() < until {
+        wait(&mut dice, until);
+        wait(&mut dice, until);
+        let mut order: Vec<&Victim> = victims.iter().collect();
+        order.shuffle(&mut dice);
+        let (left, right) = order.split_at(dice.random_range(1..victims.len()));
+        let hosts = |side: &[&Victim]| side.iter().map(|it| it.host).collect::<Vec<Host>>();
+        network.partition(&[hosts(left), hosts(right)]);
+        let keys = left.iter().map(|victim| victim.laptop.person().key.clone());
+        left[0].laptop.note(Event::Partition(keys.collect()))?;
+        let champions = [left, right].map(|side| side.iter().find(|it| it.laptop.index < FOUNDERS));
+        if let (true, [Some(one), Some(other)]) = (dice.random_bool(0.5), champions) {
+            for (remover, removed) in [(&one.laptop, &other.laptop), (&other.laptop, &one.laptop)] {
+                if let Some(api) = remover.api() {
+                    remover.sign(&api, Request::Revoke(removed.person().key.clone()))?;
+                }
+            }
+        }
+        wait(&mut dice, until);
+        network.heal();
+    }
+    Ok(())
+}
+
+pub(super) fn join(threads: Vec<ScopedJoinHandle<Result<()>>>) -> Result<()> {
+    threads.into_iter().try_for_each(|it| it.join().map_err(|_| anyhow!("a thread panicked"))?)
+}

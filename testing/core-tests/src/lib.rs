@@ -1,0 +1,29 @@
+//! Where the engine meets its model. For tests and the lab, and never shipped.
+//!
+//! | Module | Its one idea |
+//! |---|---|
+//! | [`enact`] | A history in the scenario form, as real signed operations |
+//! | [`delivery`] | Those operations in any order and batching |
+//! | [`judge`] | The two together: what the engine makes of a history |
+//! | [`trace`] | A recorded editing session, as signed operations |
+//! | [`oracle`] | What the naive model says that a replica should show |
+//! | [`office`] | Random sessions among people who use the engine as the program does |
+//! | [`hostile`] | What must hold whatever bytes a replica is sent |
+//!
+//! The property tests are in `tests/`. `SEEDS=100 cargo test --release -p tideline-core-tests` runs them
+//! with a hundred times as many seeds, and `make mutants` shows that they can fail.
+
+pub mod delivery;
+pub mod enact;
+pub mod hostile;
+pub mod judge;
+pub mod office;
+pub mod oracle;
+pub mod trace;
+
+use tideline_core::Signer;
+
+/// The signer who goes by `name`. Anyone can work out the secret.
+pub fn signer_named(name: &str) -> Signer {
+    Signer::from_seed(blake3::derive_key("tideline check: a person", name.as_bytes()))
+}

@@ -1,0 +1,48 @@
+//! Whole sessions, signed through the calls that the program makes.
+
+use anyhow::{Context, Result};
+use tideline_core_tests::{
+    office::{Clock, Office},
+    oracle,
+};
+
+use crate::seeds;
+
+const TRUE_CLOCK: Clock = |operations| 1_800_000_000 + operations;
+
+#[test]
+fn laptops_that_have_heard_everything_agree_with_each_other_the_model_and_their_disks() -> Result<()>
+{
+    for seed in seeds(40) {
+        let mut office = Office::run(seed, 200, TRUE_CLOCK)?;
+        office.settle()?;
+        let first = office.laptops[0].dossier.now();
+        oracle::check(&first).with_context(|| format!("seed {seed}"))?;
+        for laptop in &office.laptops {
+            assert_eq!(laptop.dossier.now().digest(), first.digest(), "seed {seed}");
+            let restarted = laptop.restart()?;
+            assert_eq!(restarted.graph().ids(), laptop.dossier.graph().ids(), "seed {seed}");
+            assert_eq!(restarted.now().digest(), first.digest(), "seed {seed}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn false_clocks_change_nothing() -> Result<()> {
+    let clocks: [Clock; 3] =
+        [|_| 0, |operations| u32::MAX - operations, |operations| operations.reverse_bits()];
+    for seed in seeds(4) {
+        let state = |clock| -> Result<_> {
+            let mut office = Office::run(seed, 100, clock)?;
+            office.settle()?;
+            let dossier = &office.laptops[0].dossier;
+            Ok((dossier.graph().ids().to_vec(), dossier.now().digest()))
+        };
+        let truth = state(TRUE_CLOCK)?;
+        for clock in clocks {
+            assert_eq!(state(clock)?, truth, "seed {seed}");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! People for the tests that tell a story.
+
+use anyhow::Result;
+use tideline_core::{Act, Charter, Dossier, Edit, Role, Signer, graph::Cut};
+use tideline_core_tests::{
+    delivery::{deliver, packs},
+    signer_named,
+};
+
+/// A person with a replica.
+#[derive(Clone)]
+pub struct Writer {
+    pub dossier: Dossier,
+    pub signer: Signer,
+}
+
+impl Writer {
+    /// Ann and Bob, both admins, who share one document with no text.
+    pub fn pair(salt: [u8; 32]) -> Result<[Self; 2]> {
+        Self::team(["ann", "bob"], 2, salt)
+    }
+
+    /// People who hold one document with no text. The first so many are its founding admins.
+    pub fn team<const N: usize>(
+        names: [&str; N],
+        admins: usize,
+        salt: [u8; 32],
+    ) -> Result<[Self; N]> {
+        let signers = names.map(signer_named);
+        let admins = signers[..admins].iter().map(Signer::key).collect();
+        let charter = Charter::sole(signers[0].key(), salt);
+        let signer = signers[0].clone();
+        let mut first =
+            Self { dossier: Dossier::create(Charter { admins, ..charter }, &signer, 0)?, signer };
+        first.sign(&Edit::NewDocument { name: "notes".into() })?;
+        Ok(signers.map(|signer| Self { dossier: first.dossier.clone(), signer }))
+    }
+
+    pub fn sign(&mut self, edit: &Edit) -> Result<()> {
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.edit(edit)?;
+        author.seal()?.commit();
+        Ok(())
+    }
+
+    pub fn splice(&mut self, at: u32, delete: u32, insert: &str) -> Result<()> {
+        let splice = self.dossier.splice(self.dossier.now().documents()[0].root, at, delete)?;
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.replace(&splice, insert)?;
+        author.seal()?.commit();
+        Ok(())
+    }
+
+    /// Types a word a letter at a time, each after the last or each before it.
+    pub fn type_word(&mut self, at: u32, word: &str, backward: bool) -> Result<()> {
+        let letters = word.split_inclusive(|_| true);
+        if backward {
+            letters.rev().try_for_each(|letter| self.splice(at, 0, letter))
+        } else {
+            (at..).zip(letters).try_for_each(|(at, letter)| self.splice(at, 0, letter))
+        }
+    }
+
+    pub fn hear(&mut self, other: &Self) -> Result<()> {
+        let graph = other.dossier.graph();
+        deliver(&mut self.dossier, &packs(graph, &mut Cut::default(), &graph.whole()), |_, _| {})
+    }
+
+    pub fn text(&self) -> String {
+        let view = self.dossier.now();
+        view.text(view.documents()[0].root)
+    }
+
+    pub fn remove(&mut self, other: &Self) -> Result<()> {
+        self.act(&self.dossier.now().plan_removal(self.signer.key(), other.signer.key(), None)?)
+    }
+
+    pub fn appoint(&mut self, other: &Self, role: Role) -> Result<()> {
+        self.act(&self.dossier.now().plan_grant(self.signer.key(), other.signer.key(), role)?)
+    }
+
+    fn act(&mut self, act: &Act) -> Result<()> {
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.act(act)?;
+        author.seal()?.commit();
+        Ok(())
+    }
+}

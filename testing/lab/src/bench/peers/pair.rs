@@ -1,0 +1,198 @@
+//! Two laptops and the link between them.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tideline_api::Contacts;
+use tideline_core::{Digest, Key, OpId, Signer};
+use tideline_netem::{Host, Link, Network};
+
+use tideline_harness::{Api, Process, Sandbox, process, remote::Remote};
+use tideline_net::Config;
+use tideline_store::Seed;
+
+use crate::{
+    attack::{Attack, Attacker, Plan, Siege, Target},
+    bench::measure::{joined, on_cores},
+    world::{self, World},
+};
+
+const CORES_EACH: usize = 2;
+
+/// What lies between two laptops.
+#[derive(Clone, Copy, Debug, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Route {
+    /// Plain sockets, with no emulator
+    Loopback,
+    /// 80 ms and 100 Mbit/s
+    Office,
+    /// 150 ms, 8 Mbit/s and 0.1% loss
+    Hotel,
+    /// 600 ms, 2 Mbit/s down, 0.5 up and 2% loss
+    Field,
+}
+
+impl Route {
+    pub fn link(self) -> Option<Link> {
+        match self {
+            Self::Loopback => None,
+            Self::Office => Some(Link::OFFICE),
+            Self::Hotel => Some(Link::HOTEL),
+            Self::Field => Some(Link::FIELD),
+        }
+    }
+}
+
+/// The laptop that has been away, and dials.
+pub const HERE: usize = 0;
+/// The colleague that it dials.
+pub const THERE: usize = 1;
+
+/// Their processes dial nobody until they are told to, and end with the pair.
+pub struct Pair {
+    keys: [Key; 2],
+    processes: [Option<Process>; 2],
+    emulated: Option<(Network, [Host; 2])>,
+    sandbox: Sandbox,
+}
+
+impl Pair {
+    /// Two laptops that are switched off. The link is that of the one that dials: the colleague's
+    /// is never the worse.
+    pub fn new(keys: [Key; 2], route: Route, seed: u64) -> Result<Self> {
+        let emulate = |link| -> Result<_> {
+            let network = Network::start(seed)?;
+            let hosts = [network.add_host(link)?, network.add_host(Link::OFFICE)?];
+            Ok((network, hosts))
+        };
+        let emulated = route.link().map(emulate).transpose()?;
+        Ok(Self { keys, processes: [None, None], emulated, sandbox: Sandbox::new()? })
+    }
+
+    pub fn home(&self, side: usize) -> PathBuf {
+        self.sandbox.path().join(format!("home {side}"))
+    }
+
+    pub fn start(&mut self, side: usize) -> Result<()> {
+        self.processes[side] = Some(self.launch(side)?);
+        Ok(())
+    }
+
+    /// Starts both at the same moment.
+    pub fn start_both(&mut self) -> Result<()> {
+        self.processes = on_both(|side| self.launch(side))?.map(Some);
+        Ok(())
+    }
+
+    pub fn shut_down(&mut self) -> Result<()> {
+        self.processes.iter_mut().filter_map(Option::take).try_for_each(Process::shut_down)
+    }
+
+    /// Ends both at once, and with them any request that still waits.
+    pub fn kill(&mut self) {
+        self.processes = [None, None];
+    }
+
+    pub fn process(&self, side: usize) -> Result<&Process> {
+        self.processes[side].as_ref().context("the peer is not running")
+    }
+
+    pub fn api(&self, side: usize) -> Result<&Api> {
+        self.process(side).map(Process::api)
+    }
+
+    /// What can be asked of a laptop, for as long as its present process runs.
+    pub fn remote(&self, side: usize) -> Result<Remote> {
+        let remote = Remote::new(&format!("peer {side}"), self.keys[side], self.address(side)?);
+        remote.reach_through(Some(self.api(side)?));
+        Ok(remote)
+    }
+
+    pub fn remotes(&self) -> Result<[Remote; 2]> {
+        Ok([self.remote(HERE)?, self.remote(THERE)?])
+    }
+
+    /// Fails unless a laptop shows what it should.
+    pub fn check(&self, side: usize, dossier: OpId, expected: Digest) -> Result<()> {
+        let digest = self.remote(side)?.holdings(dossier, true)?.digest;
+        ensure!(
+            digest == Some(expected.to_string()),
+            "peer {side} shows {digest:?}, not {expected}"
+        );
+        Ok(())
+    }
+
+    /// What both have sent each other since they started: UDP payload, with the handshakes, the
+    /// acknowledgements and whatever was sent twice.
+    pub fn sent_bytes(&self) -> Result<u64> {
+        let contacts = on_both(|side| self.api(side)?.get::<Contacts>("/network"))?;
+        let to_other = |side: usize| contacts[side].peers.get(&self.keys[1 - side].to_string());
+        Ok([HERE, THERE].into_iter().filter_map(to_other).map(|peer| peer.sent_bytes).sum())
+    }
+
+    /// Has a member flood both laptops with orphans, over the office link if there is an emulator.
+    pub fn flood(&self, world: &World, secret: Seed) -> Result<Siege> {
+        let plan =
+            Plan { attack: Attack::Orphans { chain: 1, parents: 1 }, count: u64::MAX, seed: 0 };
+        let holds = world.view(world::key(secret)).clone();
+        let attacker =
+            Attacker::new(Signer::from_seed(secret), world.dossier().clone(), holds, plan)?;
+        let target =
+            |side: usize| Ok(Target { key: self.keys[side], addresses: vec![self.address(side)?] });
+        let targets = [HERE, THERE].into_iter().map(target).collect::<Result<_>>()?;
+        let mut config = Config::new(secret, (Ipv4Addr::LOCALHOST, 0).into());
+        let Some((network, _)) = &self.emulated else {
+            return Siege::start(attacker, config, targets);
+        };
+        let host = network.add_host(Link::OFFICE)?;
+        config.advertise = Some(host.public_address());
+        let siege = Siege::start(attacker, config, targets)?;
+        network.attach(host, siege.listen_address());
+        Ok(siege)
+    }
+
+    /// The end of what a laptop wrote to standard error.
+    pub fn last_words(&self, side: usize) -> String {
+        process::last_words(&log_beside(&self.home(side)))
+    }
+
+    fn address(&self, side: usize) -> Result<SocketAddr> {
+        match &self.emulated {
+            Some((_, hosts)) => Ok(hosts[side].public_address()),
+            None => self.process(side).map(Process::listen_address),
+        }
+    }
+
+    fn launch(&self, side: usize) -> Result<Process> {
+        let home = self.home(side);
+        let mut command = process::up(&home)?;
+        self.sandbox.enclose(&mut command).arg("--manual");
+        if self.emulated.is_some() {
+            command.args(["--advertise", &self.address(side)?.to_string()]);
+        }
+        let process =
+            on_cores(side, CORES_EACH, || Process::start(&mut command, &log_beside(&home)))?;
+        if let Some((network, hosts)) = &self.emulated {
+            network.attach(hosts[side], process.listen_address());
+        }
+        Ok(process)
+    }
+}
+
+/// Does something for both sides at once.
+pub fn on_both<T: Send>(work: impl Fn(usize) -> Result<T> + Sync) -> Result<[T; 2]> {
+    thread::scope(|scope| {
+        let there = scope.spawn(|| work(THERE));
+        Ok([work(HERE)?, joined(there.join())?])
+    })
+}
+
+fn log_beside(home: &Path) -> PathBuf {
+    home.with_extension("log")
+}

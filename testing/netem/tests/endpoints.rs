@@ -1,0 +1,90 @@
+//! The links are really in the path of real endpoints, and stay there.
+//!
+//! Times are only ever compared with what the link makes impossible, so a slow machine passes.
+
+mod support;
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use support::{Peer, exchange};
+use tideline_net::{Connection, Disconnected};
+use tideline_netem::{Link, Network};
+use tokio::time::{sleep, timeout};
+
+async fn pair(near: Link, far: Link) -> Result<(Network, Peer, Peer, Connection)> {
+    let network = Network::start(1)?;
+    let ana = Peer::join(&network, near).await?;
+    let ben = Peer::join(&network, far).await?;
+    let connection = ana.dial(&ben).await?;
+    Ok((network, ana, ben, connection))
+}
+
+async fn timed(connection: &Connection, up_bytes: usize, down_bytes: usize) -> Result<Duration> {
+    let start = Instant::now();
+    exchange(connection, up_bytes, down_bytes).await?;
+    Ok(start.elapsed())
+}
+
+#[tokio::test]
+async fn no_shorter_route_is_found_however_long_a_connection_lives() -> Result<()> {
+    let (network, ana, ben, connection) = pair(Link::UNLIMITED, Link::OFFICE).await?;
+    // iroh punches holes at once, and again five seconds later.
+    for _ in 0..14 {
+        assert!(timed(&connection, 1, 1).await? >= Link::OFFICE.round_trip);
+        assert_eq!(connection.remote_address(), Some(ben.host.public_address()));
+        sleep(Duration::from_millis(420)).await;
+    }
+    assert!(timed(&ben.dial(&ana).await?, 1, 1).await? >= Link::OFFICE.round_trip);
+
+    exchange(&connection, 300_000, 100_000).await?;
+    assert!(network.counters(ana.host, ben.host).delivered_bytes > 300_000);
+    assert!(network.counters(ben.host, ana.host).delivered_bytes > 100_000);
+
+    network.set_isolated(ben.host, true);
+    assert!(exchange(&connection, 1, 1).await.is_err());
+    assert_eq!(connection.closed().await, Disconnected::Silent);
+    Ok(())
+}
+
+#[tokio::test]
+async fn bandwidth_limits_each_direction_of_a_live_connection() -> Result<()> {
+    let (network, ana, _ben, connection) = pair(Link::UNLIMITED, Link::UNLIMITED).await?;
+    network.set_link(ana.host, Link::new(20, 8_000, 2_000, 0.0));
+    assert!(timed(&connection, 250_000, 0).await? >= Duration::from_secs(1));
+    assert!(timed(&connection, 0, 1_000_000).await? >= Duration::from_secs(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn lost_packets_are_repaired() -> Result<()> {
+    let (network, ana, ben, connection) =
+        pair(Link::UNLIMITED, Link::new(10, 100_000, 100_000, 0.05)).await?;
+    exchange(&connection, 500_000, 500_000).await?;
+    assert!(network.counters(ana.host, ben.host).lost_packets > 0);
+    assert!(network.counters(ben.host, ana.host).lost_packets > 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_partition_stalls_a_connection_until_it_heals() -> Result<()> {
+    let (network, ana, ben, connection) = pair(Link::OFFICE, Link::OFFICE).await?;
+    network.partition(&[vec![ana.host], vec![ben.host]]);
+    let mut stalled = Box::pin(exchange(&connection, 1, 1));
+    assert!(timeout(Duration::from_secs(1), &mut stalled).await.is_err());
+    network.heal();
+    stalled.await
+}
+
+#[tokio::test]
+async fn a_restarted_peer_is_reached_at_the_same_public_address() -> Result<()> {
+    let (network, ana, ben, old) = pair(Link::OFFICE, Link::OFFICE).await?;
+    exchange(&old, 1, 1).await?;
+    // The old endpoint falls silent without a goodbye, as a killed process does.
+    let restarted = Peer::start(&network, ben.host).await?;
+    assert_ne!(restarted.endpoint.listen_address(), ben.endpoint.listen_address());
+    exchange(&ana.dial(&ben).await?, 1, 1).await?;
+    exchange(&restarted.dial(&ana).await?, 1, 1).await?;
+    assert_eq!(old.closed().await, Disconnected::Silent);
+    Ok(())
+}

@@ -1,0 +1,319 @@
+//! Peers joined by streams, on a virtual clock. This is the host that `tideline-sync` asks for.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tideline_attacks::Attacker;
+use tideline_core::{Key, OpId, Signer};
+use tideline_sync::{Event, Incoming, Message, Millis, Opening, Replica, Violation};
+
+use crate::{
+    Link,
+    disk::MemoryDisk,
+    laptop::{Home, Laptop},
+    pipe::Pipe,
+};
+
+/// So many events in one instant mean that the protocol is spinning.
+const MOST_EVENTS_AT_ONCE: u32 = 200_000;
+/// How long an attacker takes to dial again.
+const REDIAL: Millis = 200;
+
+/// Looks at each message that an honest replica sends to a peer, and may object.
+pub type Tap = Box<dyn FnMut(&Replica<MemoryDisk>, Key, &Message) -> Result<()>>;
+
+/// What the clock brings next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Happening {
+    Frame { from: Key, to: Key },
+    Timeout(Key),
+    Redial { attacker: Key, target: Key },
+}
+
+/// Everyone who has anything to do with one dossier.
+pub struct Fleet {
+    /// The virtual time.
+    pub now: Millis,
+    /// Sees all honest traffic.
+    pub tap: Tap,
+    /// The bytes of all frames, by sender and receiver.
+    pub sent_bytes: BTreeMap<(Key, Key), usize>,
+    /// What each laptop's host has been told, other than updates.
+    pub events: Vec<(Key, Event)>,
+    dossier: OpId,
+    laptops: BTreeMap<Key, Laptop>,
+    attackers: BTreeMap<Key, (Attacker, Link)>,
+    pipes: BTreeMap<(Key, Key), Pipe>,
+    timeouts: BTreeMap<Key, Millis>,
+    redials: BTreeMap<(Key, Key), Millis>,
+    /// Those who may have something new to send.
+    stirred: BTreeSet<Key>,
+}
+
+/// Peers and streams.
+impl Fleet {
+    /// Begins with the founder alone.
+    pub fn new(founder: Laptop) -> Self {
+        Self {
+            now: 0,
+            tap: Box::new(|_, _, _| Ok(())),
+            sent_bytes: BTreeMap::new(),
+            events: Vec::new(),
+            dossier: founder.dossier().id(),
+            laptops: BTreeMap::from([(founder.key(), founder)]),
+            attackers: BTreeMap::new(),
+            pipes: BTreeMap::new(),
+            timeouts: BTreeMap::new(),
+            redials: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+        }
+    }
+
+    /// Starts a laptop on a home, in place of any that had its key, whose streams end.
+    pub fn start(&mut self, signer: Signer, home: Home) {
+        self.isolate(signer.key());
+        self.timeouts.remove(&signer.key());
+        self.laptops.insert(signer.key(), Laptop::start(signer, self.dossier, home, self.now));
+    }
+
+    /// Takes a laptop away.
+    pub fn stop(&mut self, who: Key) -> Option<Laptop> {
+        self.isolate(who);
+        self.timeouts.remove(&who);
+        self.laptops.remove(&who)
+    }
+
+    /// Sets an attacker on its targets, in place of any peer that had its key.
+    pub fn unleash(&mut self, attacker: Attacker, targets: &[Key], link: Link) {
+        let key = attacker.key();
+        self.call_off(key);
+        self.stop(key);
+        self.attackers.insert(key, (attacker, link));
+        self.redials.extend(targets.iter().map(|&target| ((key, target), self.now)));
+    }
+
+    /// Drops a peer's streams, and if it is an attacker, ends its attack.
+    pub fn call_off(&mut self, attacker: Key) -> Option<Attacker> {
+        self.isolate(attacker);
+        self.timeouts.remove(&attacker);
+        self.redials.retain(|&(from, _), _| from != attacker);
+        self.attackers.remove(&attacker).map(|(attacker, _)| attacker)
+    }
+
+    /// The laptops that are running.
+    pub fn laptops(&self) -> &BTreeMap<Key, Laptop> {
+        &self.laptops
+    }
+
+    /// A laptop, for its user to act on.
+    pub fn laptop(&mut self, who: Key) -> Result<&mut Laptop> {
+        self.stirred.insert(who);
+        self.laptops.get_mut(&who).with_context(|| format!("{who:?} is not running"))
+    }
+
+    /// Opens a stream between two laptops, in place of any that they had.
+    pub fn connect(&mut self, from: Key, to: Key, opening: Opening, link: Link) -> Result<()> {
+        let now = self.now;
+        self.lay_pipes(from, to, link);
+        self.laptop(from)?.replica.attach(to, opening, 2 * link.delay, now);
+        self.laptop(to)?.replica.attach(from, Opening::Accepted, 2 * link.delay, now);
+        Ok(())
+    }
+
+    /// Whether two peers have a stream.
+    pub fn is_connected(&self, one: Key, other: Key) -> bool {
+        self.pipes.contains_key(&(one, other))
+    }
+
+    /// Drops a stream with all that is on its way. An attacker will dial again.
+    pub fn disconnect(&mut self, one: Key, other: Key) {
+        for (from, to) in [(one, other), (other, one)] {
+            if self.pipes.remove(&(from, to)).is_none() {
+                return;
+            } else if let Some(laptop) = self.laptops.get_mut(&from) {
+                laptop.replica.detach(to, self.now);
+                self.stirred.insert(from);
+            } else if let Some((attacker, _)) = self.attackers.get_mut(&from) {
+                attacker.detach(to);
+                self.redials.insert((from, to), self.now + REDIAL);
+            }
+        }
+    }
+
+    /// Drops all of a peer's streams.
+    pub fn isolate(&mut self, who: Key) {
+        self.partners(who).into_iter().for_each(|partner| self.disconnect(who, partner));
+    }
+
+    fn partners(&self, who: Key) -> Vec<Key> {
+        let streams = self.pipes.range((who, Key([0; 32]))..=(who, Key([u8::MAX; 32])));
+        streams.map(|(&(_, partner), _)| partner).collect()
+    }
+
+    fn lay_pipes(&mut self, one: Key, other: Key, link: Link) {
+        self.disconnect(one, other);
+        self.pipes.extend([(one, other), (other, one)].map(|ends| (ends, Pipe::new(link))));
+    }
+}
+
+/// The passing of time. It fails if the tap objects, or one honest peer finds fault with another.
+impl Fleet {
+    /// Lets time pass.
+    pub fn run(&mut self, span: Millis) -> Result<()> {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Lets time pass until something is so, and says how long that took, if not over `patience`.
+    pub fn run_until(
+        &mut self,
+        patience: Millis,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<Option<Millis>> {
+        let start = self.now;
+        let mut events_at_once = 0;
+        while !is_done(self) {
+            while let Some(who) = self.stirred.pop_first() {
+                self.flush(who)?;
+            }
+            let Some((due, happening)) = self.next().filter(|(due, _)| *due <= start + patience)
+            else {
+                self.now = start + patience;
+                return Ok(None);
+            };
+            events_at_once = if due > self.now { 0 } else { events_at_once + 1 };
+            ensure!(events_at_once < MOST_EVENTS_AT_ONCE, "time stands still at {happening:?}");
+            self.now = self.now.max(due);
+            self.happen(happening)?;
+        }
+        Ok(Some(self.now - start))
+    }
+
+    fn next(&self) -> Option<(Millis, Happening)> {
+        let frames = self
+            .pipes
+            .iter()
+            .filter_map(|(&(from, to), pipe)| Some((pipe.due()?, Happening::Frame { from, to })));
+        let timeouts = self.timeouts.iter().map(|(&who, &due)| (due, Happening::Timeout(who)));
+        let redials = self
+            .redials
+            .iter()
+            .map(|(&(attacker, target), &due)| (due, Happening::Redial { attacker, target }));
+        frames.chain(timeouts).chain(redials).min()
+    }
+
+    fn happen(&mut self, happening: Happening) -> Result<()> {
+        match happening {
+            Happening::Frame { from, to } => return self.deliver(from, to),
+            Happening::Redial { attacker, target } => self.redial(attacker, target),
+            Happening::Timeout(who) => {
+                self.stirred.insert(who);
+                if let Some(laptop) = self.laptops.get_mut(&who) {
+                    laptop.replica.handle_timeout(self.now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn redial(&mut self, from: Key, to: Key) {
+        self.redials.remove(&(from, to));
+        let Some((attacker, link)) =
+            self.attackers.get_mut(&from).filter(|(attacker, _)| !attacker.is_done_with(to))
+        else {
+            return;
+        };
+        let link = *link;
+        if let Some(laptop) = self.laptops.get_mut(&to) {
+            attacker.attach(to);
+            laptop.replica.attach(from, Opening::Accepted, 2 * link.delay, self.now);
+            self.lay_pipes(from, to, link);
+            self.stirred.extend([from, to]);
+        } else {
+            self.redials.insert((from, to), self.now + REDIAL);
+        }
+    }
+
+    fn deliver(&mut self, from: Key, to: Key) -> Result<()> {
+        let pipe = self.pipes.get_mut(&(from, to)).context("a frame has no pipe")?;
+        let deaf_until = match self.laptops.get_mut(&to) {
+            Some(laptop) => laptop.replica.deaf_until(from, self.now),
+            None => self
+                .attackers
+                .get(&to)
+                .and_then(|(attacker, _)| attacker.deaf_until(from, self.now)),
+        };
+        if let Some(until) = deaf_until {
+            pipe.deaf_until = until;
+            return Ok(());
+        }
+        if !pipe.has_room() {
+            self.stirred.insert(from);
+        }
+        self.stirred.insert(to);
+        let frame = pipe.pop().context("a pipe has no frame")?;
+        if let Some((attacker, _)) = self.attackers.get_mut(&to) {
+            attacker.handle_frame(from, &frame, self.now);
+            return Ok(());
+        }
+        let (dossier, now) = (self.dossier, self.now);
+        let replica = &mut self.laptop(to)?.replica;
+        let checked =
+            Incoming::check(dossier, &frame).inspect_err(|_| replica.handle_bad_frame(from, now));
+        // The user interrupts most long packs once, at a point that the frame's length picks.
+        let records_left = Cell::new(frame.len() % 64);
+        let is_interrupted = || records_left.replace(records_left.get().saturating_sub(1)) == 0;
+        let handle = |frame| match replica.handle_frame_unless(from, frame, &is_interrupted, now)? {
+            Some(again) => replica.handle_frame(from, again, now),
+            None => Ok(()),
+        };
+        match checked.map_err(Violation::from).and_then(handle) {
+            Ok(()) => {}
+            Err(violation)
+                if violation == Violation::Stranger || self.attackers.contains_key(&from) =>
+            {
+                self.disconnect(from, to)
+            }
+            Err(violation) => bail!("{to:?} accuses the honest {from:?}: {violation}"),
+        }
+        Ok(())
+    }
+
+    /// Fills a peer's pipes, and sets its alarm.
+    fn flush(&mut self, who: Key) -> Result<()> {
+        for partner in self.partners(who) {
+            while self.pipes[&(who, partner)].has_room()
+                && let Some(frame) = self.next_frame(who, partner)?
+            {
+                *self.sent_bytes.entry((who, partner)).or_default() += frame.len();
+                self.pipes.entry((who, partner)).and_modify(|pipe| pipe.push(frame, self.now));
+            }
+        }
+        let mut timeout =
+            self.attackers.get(&who).and_then(|(attacker, _)| attacker.poll_timeout(self.now));
+        if let Some(Laptop { replica, .. }) = self.laptops.get_mut(&who) {
+            let events = std::iter::from_fn(|| replica.poll_event());
+            self.events.extend(
+                events
+                    .filter(|event| !matches!(event, Event::Updated(_)))
+                    .map(|event| (who, event)),
+            );
+            timeout = replica.poll_timeout(self.now);
+        }
+        self.timeouts.remove(&who);
+        self.timeouts.extend(timeout.map(|due| (who, due)));
+        Ok(())
+    }
+
+    fn next_frame(&mut self, from: Key, to: Key) -> Result<Option<Vec<u8>>> {
+        if let Some((attacker, _)) = self.attackers.get_mut(&from) {
+            return attacker.poll_frame(to, self.now);
+        }
+        let replica = &mut self.laptops.get_mut(&from).context("a pipe has no sender")?.replica;
+        let Some(message) = replica.poll_message(to, self.now) else { return Ok(None) };
+        (self.tap)(replica, to, &message)?;
+        Ok(Some(message.encode()))
+    }
+}

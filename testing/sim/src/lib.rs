@@ -1,0 +1,18 @@
+//! The real replicas and their attackers, on a simulated clock, network and disk. Never shipped.
+//!
+//! | Module | Its one idea |
+//! |---|---|
+//! | [`disk`] | Blocks in memory, which can fill up and be damaged |
+//! | [`laptop`] | An honest person's replica, which can crash and be restored |
+//! | [`fleet`] | Both kinds of peer, joined by streams, on a virtual clock |
+//! | [`story`] | A fleet's random day, replayable from a seed, checked against every promise |
+//! | [`frames`] | What must hold whatever frames a replica is sent |
+
+pub mod disk;
+pub mod fleet;
+pub mod frames;
+pub mod laptop;
+mod pipe;
+pub mod story;
+
+pub use pipe::Link;
