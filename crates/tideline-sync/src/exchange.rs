@@ -6,7 +6,8 @@ use crate::{
     Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
     Replica,
     access::introducer,
-    incoming::{Content, cost},
+    fair_share::is_mostly_new,
+    incoming::Content,
     limits,
     replica::{NotTaken, Origin},
     session::{Outgoing, Session},
@@ -26,14 +27,23 @@ pub enum Violation {
     Refused(#[from] Refusal),
 }
 
+/// What became of a frame.
+#[derive(Debug)]
+pub enum Handled {
+    /// It was a pack of mostly new operations, so its sender is not charged for the time it took.
+    News,
+    /// It was anything else. The host should [charge](Replica::charge_time) its sender.
+    NoNews,
+    /// It was interrupted and nothing has changed. It must come again before the peer's next frame.
+    PutAside(Incoming),
+}
+
 /// A pack, and what came with it.
 struct Arrival {
     peer: Key,
     epoch: u32,
     spare: Option<Key>,
     pack: VerifiedPack,
-    /// The work of checking it.
-    checking: u64,
 }
 
 impl<D: Disk> Replica<D> {
@@ -106,59 +116,46 @@ impl<D: Disk> Replica<D> {
         self.handle_frame_unless(peer, frame, &|| false, now).map(drop)
     }
 
-    /// As [`Replica::handle_frame`], but if `is_interrupted` while a pack is being read, nothing has
-    /// changed and the frame is given back. It must come again before the peer's next.
+    /// As [`Replica::handle_frame`], but puts a pack aside if `is_interrupted` while it is being read.
     pub fn handle_frame_unless(
         &mut self,
         peer: Key,
         frame: Incoming,
         is_interrupted: &dyn Fn() -> bool,
         now: Millis,
-    ) -> Result<Option<Incoming>, Violation> {
+    ) -> Result<Handled, Violation> {
         let session = self
             .sessions
             .get(&peer)
             .filter(|session| !session.is_clogged())
             .ok_or(Violation::OutOfTurn)?;
-        let work = match (frame.content, session.has_hello) {
+        let handled = match (frame.content, session.has_hello) {
             (Content::Other(Message::Hello(hello)), false) => {
-                self.handle_hello(peer, &hello, now).map(|()| frame.work)
+                self.handle_hello(peer, &hello, now).map(|()| Handled::NoNews)
             }
             (Content::Other(Message::Hello(_)), true) | (_, false) => Err(Violation::OutOfTurn),
             (Content::Pack { epoch, spare, pack }, true) => {
                 match self.take(&pack, self.origin(peer, spare), is_interrupted, now) {
                     Err(NotTaken::Refused(Refusal::Interrupted)) => {
                         let content = Content::Pack { epoch, spare, pack };
-                        return Ok(Some(Incoming { content, ..frame }));
+                        return Ok(Handled::PutAside(Incoming { content }));
                     }
                     outcome => {
-                        let arrival = Arrival { peer, epoch, spare, pack, checking: frame.work };
+                        let arrival = Arrival { peer, epoch, spare, pack };
                         self.follow_up(arrival, outcome, now)
                     }
                 }
             }
             (Content::Other(message), true) => {
-                Ok(frame.work + self.handle_message(peer, message, now))
+                self.handle_message(peer, message, now);
+                Ok(Handled::NoNews)
             }
         };
-        match work {
-            Ok(work) => self.account(peer).work.spend(limits::WORK, work, now),
-            Err(Violation::Stranger) => {}
-            Err(_) => self.handle_bad_frame(peer, now),
+        if handled.as_ref().is_err_and(|violation| *violation != Violation::Stranger) {
+            self.handle_bad_frame(peer, now);
         }
         self.pull_news(now);
-        work.map(|_| None)
-    }
-
-    /// Charges a peer for a frame that failed its [check](Incoming::check), before its stream closes.
-    pub fn handle_bad_frame(&mut self, peer: Key, now: Millis) {
-        self.account(peer).work.spend(limits::WORK, limits::WORK.burst, now);
-    }
-
-    /// If a peer has caused too much work: when to read its next frame. It is held back by its own
-    /// stream, at no cost to us.
-    pub fn deaf_until(&mut self, peer: Key, now: Millis) -> Option<Millis> {
-        self.account(peer).work.empty_until(limits::WORK, now)
+        handled
     }
 
     /// The next message for a peer. Call this only when its stream can take one.
@@ -172,17 +169,8 @@ impl<D: Disk> Replica<D> {
         let outgoing =
             Outgoing { dossier, essentials, digest, is_complete, may_serve, partners, now };
         let session = self.sessions.get_mut(&peer)?;
-        let next = session.next_message(&outgoing);
-        let walked = std::mem::take(&mut session.walked);
+        let (message, operations) = session.next_message(&outgoing)?;
         let whole = u64::from(dossier.graph().end().0).max(limits::SERVED_LEAST_OPERATIONS);
-        if walked > 0 {
-            self.account(peer).work.spend(
-                limits::WORK,
-                walked / cost::OPERATIONS_WALKED_A_MICROSECOND,
-                now,
-            );
-        }
-        let (message, operations) = next?;
         self.account(peer).served.spend(limits::SERVED, operations as u64 * 1_000_000 / whole, now);
         Some(message)
     }
@@ -272,24 +260,16 @@ impl<D: Disk> Replica<D> {
             && heard.filter(|other| self.sponsor(other.peer) == sponsor).count() >= limits::GUESTS
     }
 
-    /// Returns the work that it caused.
-    fn handle_message(&mut self, peer: Key, message: Message, now: Millis) -> u64 {
+    fn handle_message(&mut self, peer: Key, message: Message, now: Millis) {
         let graph = self.dossier.graph();
         let pull = self.bulk_source().is_none_or(|source| source == peer);
-        let Some(session) = self.sessions.get_mut(&peer) else { return 0 };
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
         match message {
-            Message::Tips(tips) => {
-                session.on_tips(graph, tips, pull, now);
-                return cost::EPOCH;
-            }
-            Message::Declined { spare, why } => {
-                session.on_declined(graph, spare, why, now);
-                return cost::EPOCH;
-            }
+            Message::Tips(tips) => session.on_tips(graph, tips, pull, now),
+            Message::Declined { spare, why } => session.on_declined(graph, spare, why, now),
             Message::Notices(notices) => {
                 self.outlook.hold(self.sponsor(peer), notices);
                 self.review_access(now);
-                return cost::OUTLOOK + self.outlook.count() as u64 * cost::NOTICE;
             }
             Message::Flushed { epoch, in_full } => {
                 let is_member = session.access == Access::Member;
@@ -308,7 +288,6 @@ impl<D: Disk> Replica<D> {
             }
             Message::Presence(_) | Message::Hello(_) | Message::Pack { .. } => {}
         }
-        0
     }
 
     /// Who answers for a peer's pack.
@@ -320,31 +299,28 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// Tells a session what became of its pack. Returns the work to charge for: all of it if the
-    /// pack was wasted, and little if it was new.
+    /// Tells a session what became of its pack.
     fn follow_up(
         &mut self,
-        Arrival { peer, epoch, spare, pack, checking }: Arrival,
+        Arrival { peer, epoch, spare, pack }: Arrival,
         outcome: Result<u32, NotTaken<D::Error>>,
         now: Millis,
-    ) -> Result<u64, Violation> {
-        let wasted = checking + pack.operations() as u64 / cost::OPERATIONS_A_MICROSECOND;
+    ) -> Result<Handled, Violation> {
         let penned: usize = self.sessions.values().map(|session| session.pen.size_bytes()).sum();
         let graph = self.dossier.graph();
-        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(0) };
+        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(Handled::NoNews) };
         match outcome {
             Ok(new) => {
                 let duplicates = pack.operations() as u64 - u64::from(new);
                 session.on_taken(graph, &pack, new.into(), duplicates, now);
+                let is_news = is_mostly_new(graph, &pack, new);
                 if new > 0 {
                     let mut pen = session.pen.take();
                     self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
                     self.sessions.entry(peer).and_modify(|session| session.pen = pen);
                     self.release_held(now);
                 }
-                // A little news must not pay for a lot of padding.
-                let useful = u64::from(new).saturating_mul(cost::SIGNATURE * 4);
-                return Ok(cost::BLOCK + wasted.saturating_sub(useful));
+                return Ok(if is_news { Handled::News } else { Handled::NoNews });
             }
             Err(NotTaken::Refused(Refusal::MissingAncestor)) => {
                 if penned + pack.size_bytes() <= limits::PENS_BYTES {
@@ -356,6 +332,6 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Declined(why)) => session.decline(spare, why),
             Err(NotTaken::Disk(_)) => session.decline(spare, Decline::Disk),
         }
-        Ok(wasted + cost::EPOCH)
+        Ok(Handled::NoNews)
     }
 }

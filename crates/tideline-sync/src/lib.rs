@@ -7,6 +7,7 @@
 //! |---|---|
 //! | a stream opens or ends | calls [`Replica::attach`] or [`Replica::detach`] |
 //! | a frame arrives | waits out [`Replica::deaf_until`], then [`Incoming::check`] and [`Replica::handle_frame`] |
+//! | it has spent time on a frame that was [no news](Handled::NoNews) | calls [`Replica::charge_time`] |
 //! | a stream can take a frame | sends [`Replica::poll_message`] |
 //! | [`Replica::poll_timeout`] has passed | calls [`Replica::handle_timeout`] |
 //! | the user acts | calls [`Replica::sign`] |
@@ -17,6 +18,7 @@
 mod access;
 mod admission;
 mod exchange;
+mod fair_share;
 mod incoming;
 pub mod limits;
 mod loader;
@@ -29,7 +31,7 @@ mod sources;
 
 pub use access::{Access, credentials};
 pub use admission::Flood;
-pub use exchange::Violation;
+pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
 pub use loader::Loader;
 pub use message::{Decline, Hello, Message, Query, Tips};

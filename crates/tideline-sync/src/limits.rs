@@ -63,8 +63,8 @@ pub const ALLOWANCE_BRANCHES: usize = 128;
 /// The permission operations that do not pass, likewise.
 pub(crate) const ALLOWANCE_PERMISSIONS: usize = 256;
 
-/// The microseconds of work, as estimated, that a peer may cause besides bringing new operations.
-pub(crate) const WORK: Rate = Rate { burst: 250_000, per_second: 50_000 };
+/// The microseconds of processor time that a peer may cause besides bringing new operations.
+pub(crate) const PROCESSOR_TIME: Rate = Rate { burst: 500_000, per_second: 100_000 };
 /// How much of the dossier a peer may be sent, in millionths.
 pub(crate) const SERVED: Rate = Rate { burst: 2_500_000, per_second: 10_000 };
 /// For that purpose, no dossier has fewer operations than this.

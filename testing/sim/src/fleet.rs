@@ -3,12 +3,13 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_attacks::Attacker;
 use tideline_core::{Key, OpId, Signer};
-use tideline_sync::{Event, Incoming, Message, Millis, Opening, Replica, Violation};
+use tideline_sync::{Event, Handled, Incoming, Message, Millis, Opening, Replica, Violation};
 
 use crate::{
     Link,
@@ -266,11 +267,12 @@ impl Fleet {
         let records_left = Cell::new(frame.len() % 64);
         let is_interrupted = || records_left.replace(records_left.get().saturating_sub(1)) == 0;
         let handle = |frame| match replica.handle_frame_unless(from, frame, &is_interrupted, now)? {
-            Some(again) => replica.handle_frame(from, again, now),
-            None => Ok(()),
+            Handled::PutAside(again) => replica.handle_frame_unless(from, again, &|| false, now),
+            handled => Ok(handled),
         };
         match checked.map_err(Violation::from).and_then(handle) {
-            Ok(()) => {}
+            Ok(Handled::NoNews) => replica.charge_time(from, time_to_handle(&frame), now),
+            Ok(_) => {}
             Err(violation)
                 if violation == Violation::Stranger || self.attackers.contains_key(&from) =>
             {
@@ -316,4 +318,9 @@ impl Fleet {
         (self.tap)(replica, to, &message)?;
         Ok(Some(message.encode()))
     }
+}
+
+/// Stands in for the processor time that a real host measures, which would not replay from a seed.
+fn time_to_handle(frame: &[u8]) -> Duration {
+    Duration::from_micros(200 + frame.len() as u64 / 4)
 }

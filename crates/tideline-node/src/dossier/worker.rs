@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cpu_time::ThreadTime;
 use tideline_core::OpId;
 use tokio::sync::watch;
 
@@ -216,7 +217,15 @@ impl OpenDossier {
         loop {
             let mut has_sent = false;
             for (&key, outlet) in self.outlets.iter().filter(|(_, outlet)| outlet.has_room()) {
-                if let Some(message) = self.replica.poll_message(key, self.peer.now()) {
+                let now = self.peer.now();
+                // A member's messages are for the common good. Anyone else's are at their own cost.
+                let is_member = self.replica.dossier().roster().role(key).is_some();
+                let start = (!is_member).then(ThreadTime::now);
+                let message = self.replica.poll_message(key, now);
+                if let Some(start) = start {
+                    self.replica.charge_time(key, start.elapsed(), now);
+                }
+                if let Some(message) = message {
                     outlet.send(message);
                     has_sent = true;
                 }

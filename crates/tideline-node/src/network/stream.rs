@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tideline_core::{Key, OpId};
 use tideline_net::{FrameReceiver, FrameSender};
 use tideline_sync::{
-    Hello, Incoming, Message, Millis, Notice, Opening,
+    Hello, Message, Millis, Notice, Opening,
     limits::{FRAME_BYTES, HELLO_BYTES},
 };
 use tokio::{
@@ -17,7 +17,10 @@ use tokio::{
 use super::{connections::Link, gossip::Gossip, outlet::Outlet};
 use crate::{
     Peer,
-    dossier::{delivery::Delivery, worker::Worker},
+    dossier::{
+        delivery::{Checked, Delivery},
+        worker::Worker,
+    },
     limits,
     peer::Slot,
 };
@@ -269,9 +272,9 @@ impl Task {
             let dossier = self.dossier;
             let is_heavy = frame.len() >= limits::HEAVY_FRAME_BYTES;
             let checked = if is_heavy {
-                tokio::task::spawn_blocking(move || Incoming::check(dossier, &frame)).await.ok()?
+                tokio::task::spawn_blocking(move || Checked::new(dossier, &frame)).await.ok()?
             } else {
-                Incoming::check(dossier, &frame)
+                Checked::new(dossier, &frame)
             };
             let (done, is_done) = oneshot::channel();
             let deaf_until = match handled.replace(is_done) {

@@ -27,7 +27,7 @@ pub(crate) struct Account {
     own: Bucket,
     relayed: Bucket,
     permissions: Bucket,
-    pub work: Bucket,
+    pub time: Bucket,
     pub served: Bucket,
 }
 

@@ -69,8 +69,6 @@ pub(crate) struct Session {
     pub has_hello: bool,
     /// Who answers for it, going by its credentials.
     pub introducer: Option<Key>,
-    /// How many operations were walked over for its sake, and not yet charged for.
-    pub walked: u64,
     pub pen: Pen,
     round_trip: Millis,
     epoch: Epoch,
@@ -115,7 +113,6 @@ impl Session {
             opening,
             has_hello: opening == Opening::Woken,
             introducer: None,
-            walked: 0,
             pen: Pen::new(limits::PEN_PACKS, limits::PEN_BYTES),
             round_trip,
             epoch: Epoch::default(),

@@ -84,7 +84,6 @@ impl Session {
         if self.access == Access::Former && self.epoch.readable.is_none() {
             let held = &self.epoch.knowledge.confirmed;
             let readable = readable_by_former(replica.dossier, self.peer, held, replica.essentials);
-            self.walked += readable.count_beyond(graph, held) as u64;
             self.epoch.readable = Some(readable);
         }
         // Questions name operations, so a former member is asked only about what it may read.

@@ -86,17 +86,6 @@ fn puppets_notices_do_not_crowd_out_one_that_vouches_for_a_member() -> Result<()
 }
 
 #[test]
-fn whoever_has_us_hold_many_notices_pays_each_time_that_they_are_decided() -> Result<()> {
-    let (mut office, outs, _) = with_puppets(4000)?;
-    let bob = &mut office.fleet.laptop(key("bob"))?.replica;
-    greet(bob, key("out"), &outs)?;
-    hear(bob, key("out"), &notices(&outs))?;
-    (0..10).try_for_each(|_| hear(bob, key("out"), &Message::Notices(Vec::new())))?;
-    assert!(bob.deaf_until(key("out"), 5000).is_some());
-    Ok(())
-}
-
-#[test]
 fn a_peer_that_offers_much_and_reads_nothing_is_dropped_before_the_answers_pile_up() -> Result<()> {
     let (mut office, outs, _) = with_puppets(0)?;
     let bob = &mut office.fleet.laptop(key("bob"))?.replica;
@@ -108,23 +97,5 @@ fn a_peer_that_offers_much_and_reads_nothing_is_dropped_before_the_answers_pile_
         [&tips(*epoch), &offer].iter().all(|message| hear(bob, key("out"), message).is_ok())
     };
     assert!((1..100).take_while(&mut is_heard).count() <= 8);
-    Ok(())
-}
-
-#[test]
-fn working_out_what_a_removed_peer_may_read_is_charged_to_it() -> Result<()> {
-    let mut office = Office::of_editors(&["out"])?;
-    let outs = office.copy("out");
-    office.type_keys("ann", 'a', 500_000)?;
-    office.remove("ann", "out")?;
-    let ann = &mut office.fleet.laptop(key("ann"))?.replica;
-    greet(ann, key("out"), &outs)?;
-    let mut is_heard = |epoch: &u32| {
-        let is_heard =
-            ann.deaf_until(key("out"), 0).is_none() && hear(ann, key("out"), &tips(*epoch)).is_ok();
-        while ann.poll_message(key("out"), 0).is_some() {}
-        is_heard
-    };
-    assert!((1..200).take_while(&mut is_heard).count() <= 12);
     Ok(())
 }

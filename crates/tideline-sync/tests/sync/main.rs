@@ -4,6 +4,7 @@ mod access;
 mod budgets;
 mod catch_up;
 mod disks;
+mod fair_share;
 mod frames;
 mod guests;
 mod office;
