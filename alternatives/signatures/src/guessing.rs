@@ -1,13 +1,13 @@
 //! Why an unsigned operation is not proven by the hashes that lead from it to a later signature.
 
 use anyhow::{Context, Result};
-use tideline_core::{Anchor, Charter, Dossier, Links, Op, Signer};
+use tideline_core::{Anchor, Dossier, Founding, Links, Op, Signer};
 
 #[test]
 fn the_hashes_of_later_keystrokes_give_their_text_away() -> Result<()> {
     let ann = Signer::from_seed([1; 32]);
     let secret = "The source is the harbour master.";
-    let mut removed = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    let mut removed = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     let mut author = removed.author(&ann, 0);
     let root = author.new_document("notes")?;
     let mut prev = author.insert(Anchor::after(root), ">")?;

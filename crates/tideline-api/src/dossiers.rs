@@ -8,7 +8,7 @@ use axum::{
     http::StatusCode,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Charter, Key, Setting};
+use tideline_core::{Founding, Key, Setting};
 use tideline_store::Durability;
 use utoipa::ToSchema;
 
@@ -110,10 +110,10 @@ pub(crate) async fn create(
 ) -> Answer<Created> {
     lookup::new_name(&request.name)?;
     let me = service.peer.key();
-    let charter = request.charter(me)?;
+    let founding = request.founding(me)?;
     let mut names = vec![Setting::Title(request.name)];
     names.extend(service.own_name()?.map(|name| Setting::PersonName(me, name)));
-    let dossier = service.peer.create(charter, names).await?.to_string();
+    let dossier = service.peer.create(founding, names).await?.to_string();
     Ok(Json(Created { dossier }))
 }
 
@@ -149,7 +149,7 @@ impl Service {
 }
 
 impl NewDossier {
-    fn charter(&self, me: Key) -> Result<Charter, Problem> {
+    fn founding(&self, me: Key) -> Result<Founding, Problem> {
         let add = |mut keys: Vec<Key>, typed: &String| {
             let key = lookup::key(typed)?;
             if !keys.contains(&key) {
@@ -161,6 +161,6 @@ impl NewDossier {
         let by_default = Vec::from_iter(self.trustees.is_empty().then_some(me));
         let trustees = self.trustees.iter().try_fold(by_default, add)?;
         let quorum = self.quorum.unwrap_or(trustees.len() as u32 / 2 + 1);
-        Ok(Charter { salt: random_bytes()?, admins, trustees, quorum })
+        Ok(Founding { salt: random_bytes()?, admins, trustees, quorum })
     }
 }

@@ -5,7 +5,7 @@
 //! whatever order and company those arrived.
 //!
 //! ```
-//! use tideline_core::{Anchor, Charter, Dossier, Role, Signer};
+//! use tideline_core::{Anchor, Founding, Dossier, Role, Signer};
 //!
 //! /// Sends `to` all that `from` holds. A real peer sends only the difference.
 //! fn send(from: &Dossier, to: &mut Dossier) -> Result<(), tideline_core::Refusal> {
@@ -18,7 +18,7 @@
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let (ann, dee) = (Signer::from_seed([1; 32]), Signer::from_seed([2; 32]));
-//! let mut anns = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+//! let mut anns = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
 //!
 //! // Ann starts a document and invites Dee.
 //! let invitation = anns.now().plan_grant(ann.key(), dee.key(), Role::Editor)?;
@@ -85,7 +85,7 @@ pub use dossier::{
 };
 pub use error::{Malformed, Refusal};
 pub use operation::{
-    Action, Anchor, Char, Charter, Digest, Edit, Key, Log, NotHex, Op, OpId, Permission, Proof,
+    Action, Anchor, Char, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission, Proof,
     Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
 pub use pack::{Block, Fate, Pack, Pen, VerifiedPack};

@@ -5,7 +5,7 @@
 //! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! use std::time::Duration;
 //!
-//! use tideline_core::{Anchor, Charter, Deed, Role};
+//! use tideline_core::{Anchor, Founding, Deed, Role};
 //! use tideline_node::{Home, Network, Peer};
 //!
 //! # let homes = tempfile::tempdir()?;
@@ -15,7 +15,7 @@
 //!     peer.go_online(Network::on("127.0.0.1:0".parse()?)).await?;
 //! }
 //!
-//! let id = ann.create(Charter::sole(ann.key(), rand::random()), Vec::new()).await?;
+//! let id = ann.create(Founding::sole(ann.key(), rand::random()), Vec::new()).await?;
 //! let invitation = Deed::Grant(dee.key(), Role::Editor);
 //! ann.with(id, move |open| {
 //!     open.sign(|author| {
@@ -46,11 +46,11 @@
 //! ```
 //! # #[tokio::main]
 //! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
-//! # use tideline_core::{Anchor, Charter};
+//! # use tideline_core::{Anchor, Founding};
 //! # use tideline_node::{Event, Home, Peer};
 //! # let home = tempfile::tempdir()?;
 //! # let ann = Peer::open(Home::open(home.path())?.lock(Default::default())?)?;
-//! # let id = ann.create(Charter::sole(ann.key(), rand::random()), Vec::new()).await?;
+//! # let id = ann.create(Founding::sole(ann.key(), rand::random()), Vec::new()).await?;
 //! let mut events = ann.with(id, |open| open.watch()).await?;
 //! ann.with(id, |open| {
 //!     open.sign(|author| {

@@ -6,7 +6,7 @@ use std::{
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
-use tideline_core::{Charter, Dossier, Key, Op, OpId, Refusal, Setting, Signer};
+use tideline_core::{Dossier, Founding, Key, Op, OpId, Refusal, Setting, Signer};
 use tideline_net::Endpoint;
 use tideline_store::{Durability, LockedHome};
 use tideline_sync::Millis;
@@ -159,10 +159,10 @@ impl Peer {
         Ok(summaries)
     }
 
-    /// Makes a dossier with these settings, all in one write. The charter's first admin must be this
+    /// Makes a dossier with these settings, all in one write. The founding's first admin must be this
     /// peer.
-    pub async fn create(&self, charter: Charter, settings: Vec<Setting>) -> Result<OpId, Error> {
-        let mut dossier = Dossier::create(charter, self.signer(), unix_seconds())?;
+    pub async fn create(&self, founding: Founding, settings: Vec<Setting>) -> Result<OpId, Error> {
+        let mut dossier = Dossier::create(founding, self.signer(), unix_seconds())?;
         let edits = Vec::from_iter(settings.into_iter().map(|it| dossier.now().set(it)));
         let mut author = dossier.author(self.signer(), unix_seconds());
         for edit in &edits {
@@ -198,11 +198,11 @@ impl Peer {
     /// ```
     /// # #[tokio::main]
     /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    /// # use tideline_core::Charter;
+    /// # use tideline_core::Founding;
     /// # use tideline_node::{Home, Peer};
     /// # let home = tempfile::tempdir()?;
     /// # let peer = Peer::open(Home::open(home.path())?.lock(Default::default())?)?;
-    /// # let id = peer.create(Charter::sole(peer.key(), rand::random()), Vec::new()).await?;
+    /// # let id = peer.create(Founding::sole(peer.key(), rand::random()), Vec::new()).await?;
     /// let (notes, made) = tokio::join!(
     ///     peer.until(id, |open| open.dossier().now().document("notes")),
     ///     peer.with(id, |open| open.sign(|author| author.new_document("notes"))),

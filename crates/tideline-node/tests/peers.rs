@@ -4,7 +4,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
-use tideline_core::{Anchor, Charter, Deed, OpId, Role, Signer};
+use tideline_core::{Anchor, Deed, Founding, OpId, Role, Signer};
 use tideline_net::{Config, Endpoint};
 use tideline_node::{Error, Network, OpenDossier, Peer};
 use tideline_store::{Durability, Home};
@@ -68,7 +68,7 @@ async fn newsroom(count: usize, roaming: bool) -> (TempDir, OpId, Vec<Laptop>) {
         laptops.push(Laptop::start(homes.path().join(index.to_string()), roaming).await);
     }
     let founder = &laptops[0].peer;
-    let id = founder.create(Charter::sole(founder.key(), [1; 32]), Vec::new()).await.unwrap();
+    let id = founder.create(Founding::sole(founder.key(), [1; 32]), Vec::new()).await.unwrap();
     let editors = Vec::from_iter(laptops[1..].iter().map(|laptop| laptop.peer.key()));
     let begin = move |open: &mut OpenDossier| {
         open.sign(|author| {

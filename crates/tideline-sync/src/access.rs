@@ -28,7 +28,7 @@ pub(crate) struct Lineage(BTreeMap<Key, Entry>);
 
 impl Lineage {
     pub fn of(ledger: &Ledger, roster: &Roster) -> Self {
-        let founders = ledger.charter().map_or(&[][..], |charter| &charter.admins);
+        let founders = ledger.founding().map_or(&[][..], |founding| &founding.admins);
         let mut named =
             BTreeMap::from_iter(founders.iter().map(|&founder| (founder, Entry::CREATE)));
         let mut admins = BTreeSet::from_iter(founders.iter().copied());

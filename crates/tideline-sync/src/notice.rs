@@ -56,8 +56,8 @@ impl Notice {
     /// That earns a hearing and nothing more, for any of the grants may have fallen.
     pub fn chain_names(dossier: OpId, chain: &[Self], who: Key) -> bool {
         let Some((create, grants)) = chain.split_first() else { return false };
-        let Action::Create(charter) = &create.permission.action else { return false };
-        let mut admins = BTreeSet::from_iter(charter.admins.iter().copied());
+        let Action::Create(founding) = &create.permission.action else { return false };
+        let mut admins = BTreeSet::from_iter(founding.admins.iter().copied());
         let mut is_named = admins.contains(&who);
         for Self { permission, .. } in grants {
             let Action::Grant { who: holder, role } = permission.action else { return false };

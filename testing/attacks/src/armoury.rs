@@ -4,7 +4,7 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Charter, Deed, Dossier, Edit, Footing, Key, Op, Setting, Signer, graph::Cut,
+    Anchor, Char, Deed, Dossier, Edit, Footing, Founding, Key, Op, Setting, Signer, graph::Cut,
 };
 use tideline_sync::{Hello, Notice};
 
@@ -32,7 +32,7 @@ impl Armoury {
     pub fn new(signer: Signer, mut dossier: Dossier, mut holds: Cut, plan: Plan) -> Result<Self> {
         let id = dossier.id();
         if holds.branches().next().is_none() {
-            dossier = Dossier::create(Charter::sole(signer.key(), [0; 32]), &signer, 0)?;
+            dossier = Dossier::create(Founding::sole(signer.key(), [0; 32]), &signer, 0)?;
             holds = dossier.graph().whole();
         }
         let base = match &plan.attack {

@@ -1,6 +1,6 @@
 //! What an attacker shows at the door.
 
-use tideline_core::{Action, Charter, Dossier, OpId, Permission, Role, Signer};
+use tideline_core::{Action, Dossier, Founding, OpId, Permission, Role, Signer};
 use tideline_sync::{Hello, Notice, limits};
 
 /// The hellos to try in turn. Whoever has a seat shows a true chain of grants. A stranger shows
@@ -15,7 +15,7 @@ pub(super) fn hellos(signer: &Signer, id: OpId, dossier: &Dossier) -> Vec<Hello>
         proof: signer.prove(permission.id(dossier), 0),
         permission,
     };
-    let made_up = Charter::sole(signer.key(), id.0).create().map(|create| signed(create, id));
+    let made_up = Founding::sole(signer.key(), id.0).create().map(|create| signed(create, id));
     let member = dossier.roster().members().map(|(who, _)| who).last();
     let borrowed = member.map(|who| tideline_sync::credentials(dossier, who)).unwrap_or_default();
     let grant = |author| Permission {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_core::{
-    Charter, Deed, Dossier, Draft, Edit, Key, Links, Op, Role, Signer, graph::Graph, limits,
+    Deed, Dossier, Draft, Edit, Founding, Key, Links, Op, Role, Signer, graph::Graph, limits,
 };
 use tideline_model::scenario::{self, Act, History, Label, Name, Operation};
 
@@ -98,8 +98,8 @@ impl Enactment {
         let mut cast = Cast::default();
         let [admins, trustees] =
             [admins, trustees].map(|names| names.iter().map(|name| cast.key(name)).collect());
-        let charter = Charter { salt, admins, trustees, quorum: quorum.try_into()? };
-        let dossier = Dossier::create(charter, &signer_named(&create.by), 0)?;
+        let founding = Founding { salt, admins, trustees, quorum: quorum.try_into()? };
+        let dossier = Dossier::create(founding, &signer_named(&create.by), 0)?;
         let logs = Logs { permission: Some(CREATE), ..Logs::default() };
         let signed = [(create.id.clone(), Signed { op: CREATE, logs, basis: vec![CREATE] })].into();
         Ok(Self { dossier, labels: vec![(create.id.clone(), CREATE)], cast, signed })

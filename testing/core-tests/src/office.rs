@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Author, Block, Charter, Dossier, Edit, Op, Pack, Refusal, Role, Setting, Signer, graph::Cut,
+    Author, Block, Dossier, Edit, Founding, Op, Pack, Refusal, Role, Setting, Signer, graph::Cut,
 };
 
 use crate::{
@@ -56,13 +56,13 @@ impl Office {
         let dice = ChaCha8Rng::seed_from_u64(seed);
         let signers = PEOPLE.map(signer_named);
         let founders = Vec::from_iter(signers[..3].iter().map(Signer::key));
-        let charter = Charter {
+        let founding = Founding {
             salt: dice.get_seed(),
             admins: founders.clone(),
             trustees: founders,
             quorum: 2,
         };
-        let mut first = Dossier::create(charter, &signers[0], clock(0))?;
+        let mut first = Dossier::create(founding, &signers[0], clock(0))?;
         let mut author = first.author(&signers[0], clock(1));
         author.new_document("notes")?;
         for editor in &signers[3..] {

@@ -1,7 +1,7 @@
 //! A made-up world holds what real peers would.
 
 use anyhow::Result;
-use tideline_core::{Charter, Dossier, Key, Op, Role, graph::Cut};
+use tideline_core::{Dossier, Founding, Key, Op, Role, graph::Cut};
 use tideline_lab::world::{self, Bulk, Prose, Spot, World};
 
 const SPOTS: [Spot; 4] = [Spot::Zipf, Spot::Uniform, Spot::Front, Spot::Follow];
@@ -9,7 +9,7 @@ const SPOTS: [Spot; 4] = [Spot::Zipf, Spot::Uniform, Spot::Front, Spot::Follow];
 /// A founder and five editors, who all hold everything.
 fn newsroom() -> Result<(World, Vec<Key>)> {
     let secrets = Vec::from_iter((0..6).map(|number| world::secret(1, &format!("p{number}"))));
-    let mut world = World::create(Charter::sole(world::key(secrets[0]), [1; 32]), secrets[0])?;
+    let mut world = World::create(Founding::sole(world::key(secrets[0]), [1; 32]), secrets[0])?;
     let people = Vec::from_iter(secrets.into_iter().map(|secret| world.enrol(secret)));
     for &editor in &people[1..] {
         world.grant(people[0], editor, Role::Editor)?;

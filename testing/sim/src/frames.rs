@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use anyhow::{Result, ensure};
-use tideline_core::{Charter, Key, Role};
+use tideline_core::{Founding, Key, Role};
 use tideline_core_tests::signer_named;
 use tideline_sync::{Incoming, Message, Opening};
 
@@ -25,7 +25,7 @@ pub struct Target {
 impl Target {
     /// Sets the scene.
     pub fn new() -> Result<Self> {
-        let mut ann = Laptop::found(Charter::sole(key("ann"), [1; 32]), signer_named("ann"))?;
+        let mut ann = Laptop::found(Founding::sole(key("ann"), [1; 32]), signer_named("ann"))?;
         for name in ["bob", "mal", "out"] {
             ann.act(0, |view, by| view.plan_grant(by, key(name), Role::Admin))?;
         }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tideline_core::{
-    Act, ActError, Author, Charter, Dossier, Key, Op, OpId, Refusal, Signer, View,
+    Act, ActError, Author, Dossier, Founding, Key, Op, OpId, Refusal, Signer, View,
 };
 use tideline_sync::{Disk, Millis, Replica};
 
@@ -36,8 +36,8 @@ impl Clone for Home {
 
 impl Laptop {
     /// Makes a dossier with one document.
-    pub fn found(charter: Charter, signer: Signer) -> Result<Self> {
-        let dossier = Dossier::create(charter, &signer, 0)?;
+    pub fn found(founding: Founding, signer: Signer) -> Result<Self> {
+        let dossier = Dossier::create(founding, &signer, 0)?;
         let mut home = Home { is_complete: true, ..Home::default() };
         home.disk.append(&Vec::from_iter(dossier.graph().block(Op(0)..Op(1))))?;
         let mut laptop = Self::start(signer, dossier.id(), home, 0);

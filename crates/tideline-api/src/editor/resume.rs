@@ -96,7 +96,7 @@ fn take_edit<'a>(strokes: &mut impl Iterator<Item = Stroke<'a>>, steps: &[Step])
 
 #[cfg(test)]
 mod tests {
-    use tideline_core::{Anchor, Charter, Signer};
+    use tideline_core::{Anchor, Founding, Signer};
 
     use super::*;
 
@@ -107,7 +107,7 @@ mod tests {
     /// Signs `signed` on top of "tide", then asks about `unconfirmed`.
     fn resume(signed: &[Vec<Step>], unconfirmed: &[Vec<Step>]) -> (usize, String) {
         let ann = Signer::from_seed([1; 32]);
-        let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
         let mut author = dossier.author(&ann, 0);
         let root = author.new_document("notes").unwrap();
         author.insert(Anchor::after(root), "tide").unwrap();

@@ -83,10 +83,10 @@ fn content(view: &View, op: Op) -> LogContent {
     };
     let hex = |keys: &[Key]| keys.iter().map(Key::to_string).collect();
     match &view.ledger().get(entry).action {
-        Action::Create(charter) => LogContent::Create {
-            admins: hex(&charter.admins),
-            trustees: hex(&charter.trustees),
-            quorum: charter.quorum,
+        Action::Create(founding) => LogContent::Create {
+            admins: hex(&founding.admins),
+            trustees: hex(&founding.trustees),
+            quorum: founding.quorum,
         },
         &Action::Grant { who, role } => {
             LogContent::Grant { who: who.to_string(), role: role.into() }

@@ -142,8 +142,8 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
 
 fn action_summary(view: &View, action: &Action) -> String {
     match *action {
-        Action::Create(ref charter) => {
-            format!("made the dossier, with {}", count(charter.admins.len(), "founding admin"))
+        Action::Create(ref founding) => {
+            format!("made the dossier, with {}", count(founding.admins.len(), "founding admin"))
         }
         Action::Grant { who, role } => format!("made {} {role}", Person::of(view, who)),
         Action::Revoke { who, .. } => format!("revoked {}", Person::of(view, who)),

@@ -130,7 +130,7 @@ fn has_lapsed_removal(view: &View, who: Key) -> bool {
 /// revocations of people who are out anyway.
 fn within_reach_of_outsiders(view: &View) -> impl Iterator<Item = Key> {
     let (ledger, roster) = (view.ledger(), view.roster());
-    let quorum = ledger.charter().map_or(0, |charter| charter.quorum as usize);
+    let quorum = ledger.founding().map_or(0, |founding| founding.quorum as usize);
     let outsiders = ledger.trustees().iter().filter(|&&trustee| roster.role(trustee).is_none());
     let outsiders = BTreeSet::from_iter(outsiders.copied());
     let mut voters = BTreeMap::<Entry, BTreeSet<Key>>::new();

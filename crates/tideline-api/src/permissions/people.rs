@@ -117,6 +117,6 @@ fn profiles(view: &View, me: tideline_core::Key) -> People {
     };
     People {
         people: everyone.into_iter().map(describe).collect(),
-        quorum: ledger.charter().map_or(0, |charter| charter.quorum),
+        quorum: ledger.founding().map_or(0, |founding| founding.quorum),
     }
 }

@@ -96,9 +96,9 @@ impl<'a> Batch<'a> {
     /// Decides the batch's permission operations, and changes nothing.
     ///
     /// ```
-    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
     /// # let ann = Signer::from_seed([1; 32]);
-    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     /// # use tideline_core::Role;
     /// let dee = Signer::from_seed([2; 32]).key();
     /// let invitation = dossier.now().plan_grant(ann.key(), dee, Role::Editor)?;

@@ -37,7 +37,7 @@ pub use typing::Splice;
 pub use view::View;
 
 use crate::{
-    Block, Charter, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
+    Block, Founding, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
     bits::Bits,
     graph::{BranchId, Cut, Graph},
     limits,
@@ -75,8 +75,12 @@ impl Dossier {
     }
 
     /// Makes a dossier. Its one operation is the block from `Op(0)` to `Op(1)`.
-    pub fn create(charter: Charter, founder: &Signer, claimed_at_s: u32) -> Result<Self, Refusal> {
-        let create = charter.create()?;
+    pub fn create(
+        founding: Founding,
+        founder: &Signer,
+        claimed_at_s: u32,
+    ) -> Result<Self, Refusal> {
+        let create = founding.create()?;
         let mut dossier = Self::new(create.dossier_id());
         let mut draft = dossier.draft();
         draft.permission(create, &[], &[])?;
@@ -113,9 +117,9 @@ impl Dossier {
     /// past, as a [history](Graph::history) does.
     ///
     /// ```
-    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
     /// # let ann = Signer::from_seed([1; 32]);
-    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     /// let mut author = dossier.author(&ann, 0);
     /// let notes = author.new_document("notes")?;
     /// author.insert(Anchor::after(notes), "High tide")?;
@@ -164,9 +168,9 @@ impl Dossier {
     /// believed, so nothing from another peer may come this way.
     ///
     /// ```
-    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
     /// # let ann = Signer::from_seed([1; 32]);
-    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     /// # use tideline_core::Op;
     /// let mut disk = Vec::from_iter(dossier.graph().block(Op(0)..Op(1)));
     ///

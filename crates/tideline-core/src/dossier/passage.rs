@@ -75,9 +75,9 @@ impl Dossier {
     /// offered for restoring again, nor shown twice if its author's removal is ever overturned.
     ///
     /// ```
-    /// # use tideline_core::{Anchor, Charter, Dossier, Signer};
+    /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
     /// # let ann = Signer::from_seed([1; 32]);
-    /// # let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     /// # let mut author = dossier.author(&ann, 0);
     /// # let notes = author.new_document("notes")?;
     /// # author.seal()?.commit();

@@ -51,8 +51,8 @@ impl Piece<'_> {
     fn permission_weight(&self, entry: Entry, kept_edits: &[Op]) -> u64 {
         let ledger = self.graph.ledger();
         let links = ledger.get(entry).links().count() + kept_edits.len() + self.after().len();
-        let founders = match ledger.charter() {
-            Some(charter) if entry == Entry::CREATE => charter.admins.len(),
+        let founders = match ledger.founding() {
+            Some(founding) if entry == Entry::CREATE => founding.admins.len(),
             _ => 0,
         };
         PERMISSION + (links + founders) as u64 * PERMISSION_LINK

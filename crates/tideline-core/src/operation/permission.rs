@@ -50,7 +50,7 @@ impl FromStr for Role {
 
 /// What a create fixes for ever.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Charter {
+pub struct Founding {
     /// Random bytes, so that no two dossiers share an id.
     pub salt: [u8; 32],
     /// The founding admins, most senior first, starting with the author.
@@ -61,13 +61,13 @@ pub struct Charter {
     pub quorum: u32,
 }
 
-impl Charter {
-    /// A charter whose one admin is its one trustee.
+impl Founding {
+    /// A founding whose one admin is its one trustee.
     pub fn sole(founder: Key, salt: [u8; 32]) -> Self {
         Self { salt, admins: vec![founder], trustees: vec![founder], quorum: 1 }
     }
 
-    /// The create that makes a dossier under this charter.
+    /// The create that makes a dossier under this founding.
     pub fn create(self) -> Result<Permission, Malformed> {
         let author = *self.admins.first().ok_or(Malformed::Invalid("a dossier needs an admin"))?;
         let action = Action::Create(self);
@@ -99,7 +99,7 @@ impl Charter {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Makes the dossier.
-    Create(Charter),
+    Create(Founding),
     /// Makes a seat.
     Grant {
         /// Its holder.
@@ -174,12 +174,12 @@ impl Permission {
     pub(crate) fn check(&self) -> Result<(), Malformed> {
         check_set(&self.basis, "a basis")?;
         match &self.action {
-            Action::Create(charter) => {
+            Action::Create(founding) => {
                 require(
                     self.links().count() == 0 && self.after.is_none(),
                     "a create has no links",
                 )?;
-                charter.check(self.author)
+                founding.check(self.author)
             }
             Action::Grant { who, .. } => require(who.is_sound(), "a grant must name a usable key"),
             Action::Revoke { keep, .. } => check_set(keep, "a keep"),
@@ -195,12 +195,12 @@ impl Permission {
         out.put_list(&self.basis, |id, out| out.put(&id.0));
         out.put_option(self.after, |digest, out| out.put(&digest.0));
         match &self.action {
-            Action::Create(charter) => {
+            Action::Create(founding) => {
                 out.put_byte(0);
-                out.put(&charter.salt);
-                out.put_list(&charter.admins, |key, out| out.put(&key.0));
-                out.put_list(&charter.trustees, |key, out| out.put(&key.0));
-                out.put_number(charter.quorum);
+                out.put(&founding.salt);
+                out.put_list(&founding.admins, |key, out| out.put(&key.0));
+                out.put_list(&founding.trustees, |key, out| out.put(&key.0));
+                out.put_number(founding.quorum);
             }
             Action::Grant { who, role } => {
                 out.put_byte(1);
@@ -235,7 +235,7 @@ impl Permission {
 
 fn decode_action(reader: &mut Reader) -> Result<Action, Malformed> {
     Ok(match reader.byte()? {
-        0 => Action::Create(Charter {
+        0 => Action::Create(Founding {
             salt: reader.array()?,
             admins: reader.list(limits::FOUNDERS, "the list of founders", Key::decode)?,
             trustees: reader.list(limits::FOUNDERS, "the list of trustees", Key::decode)?,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::clock::{Chains, Clock};
-use crate::{Action, Charter, Key, OpId, Permission, Refusal, Role, bits::Bits, error::require};
+use crate::{Action, Founding, Key, OpId, Permission, Refusal, Role, bits::Bits, error::require};
 
 /// A permission operation in one ledger, numbered in order of arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,7 +21,7 @@ impl Entry {
 /// Seniority. The lower rank is the senior, and no two seats share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
-    /// A founder, by place in the charter.
+    /// A founder, by place in the founding.
     Founder(usize),
     /// Anyone else.
     Appointed {
@@ -224,17 +224,17 @@ impl Ledger {
         matches!(self.get(entry).action, Action::Revoke { .. })
     }
 
-    /// The charter, once the create is here.
-    pub fn charter(&self) -> Option<&Charter> {
+    /// The founding, once the create is here.
+    pub fn founding(&self) -> Option<&Founding> {
         match &self.records.first()?.permission.action {
-            Action::Create(charter) => Some(charter),
+            Action::Create(founding) => Some(founding),
             _ => None,
         }
     }
 
     /// The trustees.
     pub fn trustees(&self) -> &[Key] {
-        self.charter().map_or(&[], |charter| &charter.trustees)
+        self.founding().map_or(&[], |founding| &founding.trustees)
     }
 
     /// Every endorsement by a trustee, as `(trustee, endorsement, motion)`.
@@ -282,7 +282,7 @@ impl Ledger {
 
 fn seats_made(record: &Record, grant: Entry) -> Vec<Seat> {
     match &record.permission.action {
-        Action::Create(charter) => charter
+        Action::Create(founding) => founding
             .admins
             .iter()
             .enumerate()

@@ -75,7 +75,7 @@ impl Roster {
         let outsiders_make_a_quorum = || {
             let outsiders =
                 ledger.trustees().iter().filter(|&&key| self.role(key).is_none()).count();
-            ledger.charter().is_some_and(|charter| outsiders >= charter.quorum as usize)
+            ledger.founding().is_some_and(|founding| outsiders >= founding.quorum as usize)
         };
         let contestable = passed().any(|seat| self.can_revoke(ledger, seat))
             || (ledger.trustees().contains(&who)

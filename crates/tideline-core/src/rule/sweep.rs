@@ -45,12 +45,12 @@ impl Sweeps {
 
     /// "The create and everything carried pass the first sweep, and stand."
     fn carry(&mut self, ledger: &Ledger, present: &dyn Fn(Entry) -> bool) {
-        let Some(charter) = ledger.charter().filter(|_| present(Entry::CREATE)) else { return };
+        let Some(founding) = ledger.founding().filter(|_| present(Entry::CREATE)) else { return };
         let mut voters = BTreeMap::<Entry, BTreeSet<Key>>::new();
         for (trustee, _, motion) in ledger.votes().filter(|&(_, vote, _)| present(vote)) {
             voters.entry(motion).or_default().insert(trustee);
         }
-        voters.retain(|_, voters| voters.len() >= charter.quorum as usize);
+        voters.retain(|_, voters| voters.len() >= founding.quorum as usize);
         for entry in voters.into_keys().chain([Entry::CREATE]) {
             self.authority[entry.index()] = Some(Authority::Quorum);
             self.stands[entry.index()] = true;

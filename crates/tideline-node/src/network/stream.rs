@@ -343,7 +343,7 @@ impl Drop for Task {
 
 #[cfg(test)]
 mod tests {
-    use tideline_core::Charter;
+    use tideline_core::Founding;
     use tideline_store::Home;
 
     use super::*;
@@ -364,9 +364,9 @@ mod tests {
             peer.set_roaming(false);
             peer.go_online(Network::on("127.0.0.1:0".parse().unwrap())).await.unwrap();
         }
-        let mut charter = Charter::sole(ann.key(), [0; 32]);
-        charter.admins.push(dee.key());
-        let id = ann.create(charter, Vec::new()).await.unwrap();
+        let mut founding = Founding::sole(ann.key(), [0; 32]);
+        founding.admins.push(dee.key());
+        let id = ann.create(founding, Vec::new()).await.unwrap();
         dee.join(&ann.ticket(id), |_| {}).await.unwrap();
 
         // A job that waits keeps the dossier closing for as long as it takes a new stream to come.

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use anyhow::Result;
 use tideline_attacks::{Attack, Attacker, Plan};
 use tideline_core::{
-    Act, ActError, Anchor, Charter, Dossier, Edit, Key, Role, View, rule::Standing,
+    Act, ActError, Anchor, Dossier, Edit, Founding, Key, Role, View, rule::Standing,
 };
 use tideline_core_tests::signer_named;
 use tideline_sim::{
@@ -31,7 +31,7 @@ pub struct Office {
 impl Office {
     /// Ann's dossier, of which all these people have a copy. Nobody is connected.
     pub fn with(people: &[(&str, Role)]) -> Result<Self> {
-        let founder = Laptop::found(Charter::sole(key("ann"), [7; 32]), signer_named("ann"))?;
+        let founder = Laptop::found(Founding::sole(key("ann"), [7; 32]), signer_named("ann"))?;
         let mut office = Self { fleet: Fleet::new(founder) };
         people.iter().try_for_each(|&(name, role)| office.grant("ann", name, role))?;
         for (name, _) in people {

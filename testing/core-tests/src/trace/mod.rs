@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io::Read, path::Path};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, de::IgnoredAny};
-use tideline_core::{Char, Charter, Deed, Dossier, Role, Signer};
+use tideline_core::{Char, Deed, Dossier, Founding, Role, Signer};
 
 use crate::{delivery::copy, signer_named};
 
@@ -73,7 +73,7 @@ impl Trace {
 
     fn start<'a>(&self, editors: impl Iterator<Item = &'a Signer>) -> Result<Dossier> {
         let founder = signer_named("founder");
-        let mut dossier = Dossier::create(Charter::sole(founder.key(), [0; 32]), &founder, 0)?;
+        let mut dossier = Dossier::create(Founding::sole(founder.key(), [0; 32]), &founder, 0)?;
         let mut author = dossier.author(&founder, 0);
         let root = author.new_document(DOCUMENT)?;
         if !self.start_content.is_empty() {

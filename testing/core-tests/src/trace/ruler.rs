@@ -218,7 +218,7 @@ mod tests {
     use anyhow::{Context, Result};
     use rand::{Rng, SeedableRng, seq::IndexedRandom};
     use rand_chacha::ChaCha8Rng;
-    use tideline_core::{Charter, Op, OpId, Side};
+    use tideline_core::{Founding, Op, OpId, Side};
 
     use super::*;
     use crate::{
@@ -243,7 +243,7 @@ mod tests {
     fn a_ruler_finds_what_a_replica_of_the_version_finds() -> Result<()> {
         let mut dice = ChaCha8Rng::seed_from_u64(1);
         let ann = signer_named("ann");
-        let mut hub = Dossier::create(Charter::sole(ann.key(), [0; 32]), &ann, 0)?;
+        let mut hub = Dossier::create(Founding::sole(ann.key(), [0; 32]), &ann, 0)?;
         let mut author = hub.author(&ann, 0);
         let hubs_root = author.new_document(DOCUMENT)?;
         author.seal()?.commit();

@@ -1,12 +1,12 @@
 //! A name finds its operation wherever in a log that is, and nothing once it has gone.
 
-use tideline_core::{Anchor, Charter, Dossier, Links, Op, Refusal, Signer};
+use tideline_core::{Anchor, Dossier, Founding, Links, Op, Refusal, Signer};
 
 #[test]
 fn every_operation_of_short_and_long_forks_is_found_until_it_is_rolled_back() -> Result<(), Refusal>
 {
     let ann = Signer::from_seed([1; 32]);
-    let mut dossier = Dossier::create(Charter::sole(ann.key(), [7; 32]), &ann, 0)?;
+    let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     let mut author = dossier.author(&ann, 0);
     let anchor = Anchor::after(author.new_document("notes")?);
     author.seal()?.commit();

@@ -1,7 +1,7 @@
 //! People for the tests that tell a story.
 
 use anyhow::Result;
-use tideline_core::{Act, Charter, Dossier, Edit, Role, Signer, graph::Cut};
+use tideline_core::{Act, Dossier, Edit, Founding, Role, Signer, graph::Cut};
 use tideline_core_tests::{
     delivery::{deliver, packs},
     signer_named,
@@ -28,10 +28,10 @@ impl Writer {
     ) -> Result<[Self; N]> {
         let signers = names.map(signer_named);
         let admins = signers[..admins].iter().map(Signer::key).collect();
-        let charter = Charter::sole(signers[0].key(), salt);
+        let founding = Founding::sole(signers[0].key(), salt);
         let signer = signers[0].clone();
         let mut first =
-            Self { dossier: Dossier::create(Charter { admins, ..charter }, &signer, 0)?, signer };
+            Self { dossier: Dossier::create(Founding { admins, ..founding }, &signer, 0)?, signer };
         first.sign(&Edit::NewDocument { name: "notes".into() })?;
         Ok(signers.map(|signer| Self { dossier: first.dossier.clone(), signer }))
     }

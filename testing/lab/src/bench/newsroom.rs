@@ -1,7 +1,7 @@
 //! The standard dossier: two million keystrokes by three hundred authors.
 
 use anyhow::{Result, ensure};
-use tideline_core::{Charter, Key, Role};
+use tideline_core::{Founding, Key, Role};
 
 use crate::world::{self, Bulk, World};
 
@@ -67,7 +67,7 @@ impl History {
         let secret = |name: &str| world::secret(self.seed, name);
         let founder = secret("author 0");
         let salt = secret(&format!("dossier {number}"));
-        let mut world = World::create(Charter::sole(world::key(founder), salt), founder)?;
+        let mut world = World::create(Founding::sole(world::key(founder), salt), founder)?;
         let names = (0..self.authors).map(|rank| format!("author {rank}"));
         let authors = Vec::from_iter(names.map(|name| world.enrol(secret(&name))));
         let laptops = LAPTOPS.map(|name| world.enrol(secret(name)));

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tideline_core::{Block, Charter, Role, graph::Cut};
+use tideline_core::{Block, Founding, Role, graph::Cut};
 use tideline_harness::process;
 use tideline_store::Home;
 
@@ -28,7 +28,7 @@ impl Plan {
     pub(super) fn found(&self, dossier: usize) -> Result<World> {
         let founder = self.workload.secret(self.cast.dossiers[dossier].members[0]);
         let salt = world::secret(self.workload.seed, &format!("dossier {dossier}"));
-        World::create(Charter::sole(world::key(founder), salt), founder)
+        World::create(Founding::sole(world::key(founder), salt), founder)
     }
 
     /// A dossier as the morning begins, and as the closed laptops last saw it.

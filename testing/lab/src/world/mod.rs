@@ -5,12 +5,12 @@
 //! can become the home of a real peer.
 //!
 //! ```
-//! use tideline_core::{Charter, Role};
+//! use tideline_core::{Founding, Role};
 //! use tideline_lab::world::{self, Bulk, World};
 //!
 //! # fn main() -> anyhow::Result<()> {
 //! let founder = world::secret(7, "ann");
-//! let mut world = World::create(Charter::sole(world::key(founder), [7; 32]), founder)?;
+//! let mut world = World::create(Founding::sole(world::key(founder), [7; 32]), founder)?;
 //! let (ann, dee) = (world::key(founder), world.enrol(world::secret(7, "dee")));
 //! world.grant(ann, dee, Role::Editor)?;
 //! world.pool(&[ann, dee]);
@@ -43,7 +43,7 @@ pub use bulk::Bulk;
 pub use pick::{Positions, Spot, zipf};
 pub use prose::Prose;
 use tideline_core::{
-    Char, Charter, Dossier, Key, Op, Pack, Proof, Signer, View,
+    Char, Dossier, Founding, Key, Op, Pack, Proof, Signer, View,
     graph::{Cut, Graph},
 };
 pub use tideline_harness::DOCUMENT;
@@ -91,8 +91,8 @@ pub struct World {
 
 impl World {
     /// Makes a dossier with one [document](DOCUMENT). Only the founder holds it.
-    pub fn create(charter: Charter, founder: Seed) -> Result<Self> {
-        let dossier = Dossier::create(charter, &Signer::from_seed(founder), 0)?;
+    pub fn create(founding: Founding, founder: Seed) -> Result<Self> {
+        let dossier = Dossier::create(founding, &Signer::from_seed(founder), 0)?;
         let mut world = Self {
             dossier,
             root: 0,

@@ -18,7 +18,7 @@ use anyhow::{Context, Result};
 pub(crate) use promises::tells_outsiders_nothing_new;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Charter, Deed, Dossier, Key, Op, OpId, Role, Signer, graph::Cut};
+use tideline_core::{Deed, Dossier, Founding, Key, Op, OpId, Role, Signer, graph::Cut};
 use tideline_core_tests::{office::prose, signer_named};
 use tideline_sync::{Millis, Opening};
 
@@ -87,9 +87,9 @@ impl Story {
         let admins = Vec::from(["ann", "bob", "cy"].map(key));
         let (trustees, quorum) =
             if dice.random() { (admins.clone(), 2) } else { (vec![key("ann")], 1) };
-        let charter = Charter { salt: dice.random(), admins, trustees, quorum };
+        let founding = Founding { salt: dice.random(), admins, trustees, quorum };
 
-        let mut ann = Laptop::found(charter, signers["ann"].clone())?;
+        let mut ann = Laptop::found(founding, signers["ann"].clone())?;
         let roles = [
             Role::Editor,
             Role::Editor,

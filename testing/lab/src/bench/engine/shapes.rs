@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tideline_core::{Anchor, Author, Char, Charter, Edit, Refusal, Side};
+use tideline_core::{Anchor, Author, Char, Edit, Founding, Refusal, Side};
 
 use super::{Stopwatch, report};
 use crate::{
@@ -58,7 +58,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 fn measure(shape: Shape, size: usize) -> Result<f64> {
     let secret = world::secret(0, "attacker");
     let attacker = world::key(secret);
-    let mut world = World::create(Charter::sole(attacker, [0; 32]), secret)?;
+    let mut world = World::create(Founding::sole(attacker, [0; 32]), secret)?;
     let empty = world.dossier().clone();
     let held = world.graph().whole();
     let root = world.root();

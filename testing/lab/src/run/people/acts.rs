@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tideline_core::{Act, ActError, Charter, Deed, Key, Log, Op, Role, Setting, View};
+use tideline_core::{Act, ActError, Deed, Founding, Key, Log, Op, Role, Setting, View};
 use tideline_harness::Refused;
 
 use crate::{
@@ -41,9 +41,9 @@ impl Run<'_> {
             }
         }
         let quorum = quorum.unwrap_or(trustees.len() / 2 + 1).try_into()?;
-        let sole = Charter::sole(founder, world::secret(self.stage.seed, &format!("/{dossier}")));
-        let charter = Charter { admins, trustees, quorum, ..sole };
-        let mut world = World::create(charter, self.stage.people[by].secret)?;
+        let sole = Founding::sole(founder, world::secret(self.stage.seed, &format!("/{dossier}")));
+        let founding = Founding { admins, trustees, quorum, ..sole };
+        let mut world = World::create(founding, self.stage.people[by].secret)?;
         world.edit(founder, None, &world.dossier().now().set(Setting::Title(dossier.clone())))?;
         self.stage.cases.insert(dossier.clone(), Rc::new(Case::new(world)));
         self.push(slice::from_ref(by))
