@@ -73,6 +73,12 @@ web/node_modules: web/package-lock.json
 	npm --prefix web ci --no-audit --no-fund --ignore-scripts
 	touch $@
 
+# Generates the editor's types from the API's description. A test fails while they are out of date.
+.PHONY: types
+types: web/node_modules
+	cargo build --locked -p tideline-cli
+	npm --prefix web run types
+
 # These drive a real Chromium against real peers. Where there is none, test-editor says so and runs
 # the tests that need no browser; with CI set, it fails.
 .PHONY: test-editor bench-editor pictures

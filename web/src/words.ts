@@ -9,7 +9,7 @@ export function count(number: number, noun: string): string {
 }
 
 /** Times are only ever claimed, and decide nothing. */
-export function claimedTime(seconds: number | null): string {
+export function claimedTime(seconds?: number | null): string {
   const style = { dateStyle: "medium", timeStyle: "short" } as const;
   return seconds ? new Date(seconds * 1000).toLocaleString(undefined, style) : "";
 }

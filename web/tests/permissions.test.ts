@@ -213,3 +213,26 @@ test("a removal that would no longer do what was shown is not signed", async ({ 
   await expect(dialog(page)).toContainText("can contest it");
   expect((await office.ask(ben, "members")).removed).toEqual({});
 });
+
+test("someone who is warned of their removal cannot go on typing unaware", async ({ office }) => {
+  const [ann, ben, dee] = await office.found("Draft.", { Ben: "admin", Dee: "editor" });
+  const page = await office.open(dee);
+  await ann.disconnect();
+  // Each removal follows text that Dee may not read, so her peer can only be warned.
+  for (const admin of [ann, ben]) {
+    await office.insert(admin, 0, "Secret. ");
+    await office.ask(admin, "revoke", { who: dee.key });
+  }
+  await office.sync(ann, ben);
+  await office.sync(dee, ann);
+
+  await expect(page.getByRole("alert")).toContainText("It looks as if you have been removed");
+  await expect(truth(page)).toContainText("Paused");
+  await page.keyboard.type(" Unaware.");
+  await press(page, "Write anyway");
+  await sheet(page).press("Control+End");
+  await page.keyboard.type(" Aware.");
+  await expect.poll(() => office.text(dee)).toBe("Draft. Aware.");
+  await expect(truth(page)).toContainText("likely to be excluded");
+  await expect(page.getByRole("alert")).toContainText("It looks as if you have been removed");
+});

@@ -51,7 +51,7 @@ pub use permissions::{
     people::{Members, Naming, People, Profile},
 };
 pub use problem::{Kind, Problem};
-pub use server::{Server, router};
+pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Status, SyncState};
 pub use terms::{Person, Removal, Role, Standing, count, excerpt};

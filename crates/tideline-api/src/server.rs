@@ -91,11 +91,11 @@ pub fn router(service: Service) -> Router {
         .with_state(service)
 }
 
-/// Built when asked for, so that an idle peer does not hold it.
-async fn describe() -> Json<openapi::OpenApi> {
+/// The API's description of itself. It is built when asked for, so an idle peer does not hold it.
+pub fn description() -> openapi::OpenApi {
     let mut description = routes().into_openapi();
     Conventions.modify(&mut description);
-    Json(description)
+    description
 }
 
 /// What is true of every request: it needs the token, and fails with a [`Problem`].
@@ -150,7 +150,7 @@ impl Server {
         let access = Arc::new(self.access);
         let api = router(service)
             .layer(from_fn_with_state(access.clone(), guard::require_token))
-            .route("/openapi.json", get(describe));
+            .route("/openapi.json", get(async || Json(description())));
         // In this order, it is the API that answers for an unknown path.
         let guarded =
             editor::pages().merge(api).layer(from_fn_with_state(access, guard::refuse_foreigners));

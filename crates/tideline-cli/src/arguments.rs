@@ -29,6 +29,8 @@ pub enum Command {
     Ask(Request),
     /// Print the script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Print the description of the local API, which a running peer serves at /openapi.json
+    Openapi,
 }
 
 #[derive(Subcommand)]

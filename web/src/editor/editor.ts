@@ -57,7 +57,7 @@ export class Editor implements Screen {
     outbox: Outbox,
     private readonly parent: HTMLElement,
   ) {
-    this.writer = new Writer(dossier.path(`live/${document}`), outbox, this);
+    this.writer = new Writer({ dossier: dossier.id, document }, outbox, this);
   }
 
   close() {
@@ -112,7 +112,7 @@ export class Editor implements Screen {
       throw new Problem("conflict", "the text is not saved yet", "try again once it is");
     const [from, to] = settled.points;
     const comment = { document: this.document, operations: settled.operations, from, to, text };
-    await this.dossier.ask("comments", { comment });
+    await this.dossier.post("comments", { comment });
     this.endComment();
   }
 
@@ -150,7 +150,7 @@ export class Editor implements Screen {
     const effects = drawMarks(marks, locate, this.dossier);
     // Redrawing the word that an input method is working on could end its composition.
     if (!this.view?.composing) this.view?.dispatch({ effects });
-    this.latest.value = marks.latest;
+    this.latest.value = marks.latest ?? null;
     setKeys(
       this.company,
       marks.cursors.map(({ key }) => key),

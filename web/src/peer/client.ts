@@ -1,5 +1,15 @@
 // Requests to this person's own peer, which is all that the page ever talks to.
 
+import {
+  address,
+  type Answer,
+  type Body,
+  type Parameters,
+  type Route,
+  type Trailing,
+} from "./routes";
+import type { Problem as Refusal } from "./types";
+
 const RECONNECT_MS = 400;
 
 /** `tideline up` hands the token over in the address, where it should not stay. A route may follow it. */
@@ -24,10 +34,11 @@ export class Problem extends Error {
   }
 }
 
-export async function request(path: string, body?: object): Promise<Response> {
+/** Answers with JSON, a file or nothing, as the route's description says. */
+export async function request<T>(method: "GET" | "POST", path: string, body?: unknown): Promise<T> {
   const isFile = body instanceof Blob;
-  const response = await fetch(`/api/${path}`, {
-    method: body ? "POST" : "GET",
+  const response = await fetch(path, {
+    method,
     body: isFile ? body : JSON.stringify(body),
     headers: {
       authorization: `Bearer ${token()}`,
@@ -36,14 +47,27 @@ export async function request(path: string, body?: object): Promise<Response> {
   }).catch(() => {
     throw new Problem("stopped", "Tideline is not running on this computer", "start it again");
   });
-  if (response.ok) return response;
-  const { kind, cause, hint } = await response.json();
-  throw new Problem(kind, cause, hint);
+  if (!response.ok) {
+    const { kind, cause, hint }: Refusal = await response.json();
+    throw new Problem(kind, cause, hint);
+  }
+  const isJson = response.headers.get("content-type") === "application/json";
+  return isJson ? response.json() : (response.blob() as Promise<T>);
 }
 
-/** Gets, or with a body posts. */
-export async function ask<T>(path: string, body?: object): Promise<T> {
-  return (await request(path, body)).json();
+export function get<R extends Route<"get">>(
+  route: R,
+  ...[parameters]: Trailing<Parameters<"get", R>>
+): Promise<Answer<"get", R>> {
+  return request("GET", address(route, parameters));
+}
+
+export function post<R extends Route<"post">>(
+  route: R,
+  body: Body<"post", R>,
+  ...[parameters]: Trailing<Parameters<"post", R>>
+): Promise<Answer<"post", R>> {
+  return request("POST", address(route, parameters), body);
 }
 
 export interface Listener<T> {
@@ -53,18 +77,21 @@ export interface Listener<T> {
 }
 
 /** A WebSocket that comes back by itself. */
-export class Line<T> {
+export class Line<R extends Route<"get">> {
+  private readonly path: string;
   private socket?: WebSocket;
   private hasEnded = false;
 
   constructor(
-    private readonly path: string,
-    private readonly listener: Listener<T>,
+    route: R,
+    parameters: Parameters<"get", R>,
+    private readonly listener: Listener<Answer<"get", R>>,
   ) {
+    this.path = address(route, parameters);
     this.connect();
   }
 
-  send(message: object) {
+  send(message: Body<"get", R>) {
     if (this.socket?.readyState === WebSocket.OPEN) this.socket.send(JSON.stringify(message));
   }
 
@@ -75,9 +102,9 @@ export class Line<T> {
 
   private connect() {
     if (this.hasEnded) return;
-    const address = new URL(`ws://${location.host}/api/${this.path}`);
-    address.searchParams.set("token", token());
-    this.socket = new WebSocket(address);
+    const url = new URL(`ws://${location.host}${this.path}`);
+    url.searchParams.set("token", token());
+    this.socket = new WebSocket(url);
     this.socket.onopen = () => this.listener.opened?.();
     this.socket.onmessage = (event) => this.listener.heard(JSON.parse(event.data));
     this.socket.onclose = () => {
@@ -90,7 +117,7 @@ export class Line<T> {
   private connectWhenUp() {
     if (this.hasEnded) return;
     const probe = () =>
-      request("identity").then(
+      get("identity").then(
         () => this.connect(),
         () => this.connectWhenUp(),
       );

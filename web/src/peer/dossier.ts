@@ -2,11 +2,27 @@
 
 import { batch, computed, signal } from "@preact/signals";
 import { link, type Page, type Route } from "../route";
-import { ask, coalesce, Line, request } from "./client";
+import { coalesce, Line, request } from "./client";
 import { Notices } from "./notices";
-import type { Deed, Document, People, Person, Status, Thread, Update } from "./types";
+import {
+  address,
+  type Answer,
+  type Body,
+  type Parameters,
+  type Route as ApiRoute,
+  type Trailing,
+  unhandled,
+} from "./routes";
+import type { Deed, Document, Notice, People, Person, Status, Thread } from "./types";
 
 const STATUS_PAUSE_MS = 400;
+
+const PREFIX = "dossiers/{dossier}/";
+type Full<R extends string> = `${typeof PREFIX}${R}`;
+/** The parameters of one of a dossier's routes, apart from the dossier. */
+type Others<M extends "get" | "post", R extends string> = Trailing<
+  Omit<Parameters<M, Full<R>>, "dossier">
+>;
 
 export class Dossier {
   readonly status = signal<Status | null>(null);
@@ -22,8 +38,22 @@ export class Dossier {
   readonly standing = computed(() => this.status.value?.standing);
   readonly isAdmin = computed(() => this.standing.value === "admin");
   readonly isRemoved = computed(() => ["final", "contestable"].includes(this.standing.value ?? ""));
+  readonly isRemovalExpected = computed(
+    () => !!this.status.value?.alerts.some(({ concern }) => concern === "removal_expected"),
+  );
+  /**
+   * Whether the user has read that warning and chosen to go on. They must be able to, since a
+   * removal that will never stand can cause it too.
+   */
+  readonly writesAnyway = signal(false);
+  readonly isWritingPaused = computed(
+    () => this.isRemovalExpected.value && !this.writesAnyway.value,
+  );
   readonly canEdit = computed(
-    () => !!this.status.value?.complete && (this.isAdmin.value || this.standing.value === "editor"),
+    () =>
+      !!this.status.value?.complete &&
+      !this.isWritingPaused.value &&
+      (this.isAdmin.value || this.standing.value === "editor"),
   );
 
   /** The listed documents and the deleted ones. */
@@ -32,29 +62,40 @@ export class Dossier {
   private readonly byKey = computed(
     () => new Map(this.people.value.people.map(({ person }) => [person.key, person])),
   );
-  private readonly line: Line<Update>;
+  private readonly line: Line<Full<"changes">>;
 
   constructor(
     readonly id: string,
     readonly me: string,
   ) {
-    request(this.path("focus"), {}).catch((problem) => (this.failure.value = problem.message));
-    this.line = new Line(this.path("changes?text=false"), {
-      heard: (update) => this.hear(update),
-      closed: () => (this.isReachable.value = false),
-    });
+    this.post("focus", undefined).catch((problem) => (this.failure.value = problem.message));
+    this.line = new Line(
+      `${PREFIX}changes`,
+      { dossier: id, text: false },
+      {
+        heard: (update) => this.hear(update),
+        closed: () => (this.isReachable.value = false),
+      },
+    );
   }
 
   close() {
     this.line.end();
   }
 
-  path(rest: string): string {
-    return `dossiers/${this.id}/${rest}`;
+  get<R extends ApiRoute<"get", typeof PREFIX>>(
+    route: R,
+    ...[parameters]: Others<"get", R>
+  ): Promise<Answer<"get", Full<R>>> {
+    return request("GET", address(PREFIX + route, { dossier: this.id, ...parameters }));
   }
 
-  ask<T>(rest: string, body?: object): Promise<T> {
-    return ask(this.path(rest), body);
+  post<R extends ApiRoute<"post", typeof PREFIX>>(
+    route: R,
+    body: Body<"post", Full<R>>,
+    ...[parameters]: Others<"post", R>
+  ): Promise<Answer<"post", Full<R>>> {
+    return request("POST", address(PREFIX + route, { dossier: this.id, ...parameters }), body);
   }
 
   link(page: Page, place: Route = {}): string {
@@ -70,44 +111,54 @@ export class Dossier {
   }
 
   async readDocuments() {
-    const [listed, deleted] = await Promise.all([
-      this.ask<Document[]>("documents"),
-      this.ask<Document[]>("filing"),
-    ]);
+    const [listed, deleted] = await Promise.all([this.get("documents"), this.get("filing")]);
     batch(() => {
       this.documents.value = listed;
       this.deleted.value = deleted;
     });
   }
 
-  private hear(update: Update) {
-    const isFirst = update.event === "watching";
+  private hear(news: Notice) {
     batch(() => {
       this.isReachable.value = true;
       this.failure.value = "";
     });
-    this.notices.tally(update);
     this.refreshStatus();
-    if (isFirst || update.permissions || update.catalogue) this.refreshCatalogue();
-    if (isFirst || update.permissions) this.refreshPermissions();
+    switch (news.event) {
+      case "watching":
+        this.refreshCatalogue();
+        return this.refreshPermissions();
+      case "updated":
+        this.notices.tally(news);
+        if (news.permissions || news.catalogue) this.refreshCatalogue();
+        if (news.permissions) this.refreshPermissions();
+        return;
+      case "sync":
+        return;
+      default:
+        unhandled(news);
+    }
   }
 
   private readonly readStatus = async () => {
-    this.status.value = await this.ask("status?digest=false");
+    this.status.value = await this.get("status", { digest: false });
+    if (!this.isRemovalExpected.value) this.writesAnyway.value = false;
   };
 
   private readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);
 
   private readonly refreshCatalogue = coalesce(async () => {
     await this.readDocuments();
-    this.people.value = await this.ask("people");
-    this.threads.value = await this.ask("comments");
+    this.people.value = await this.get("people");
+    this.threads.value = await this.get("comments");
   });
 
   private readonly refreshPermissions = coalesce(async () => {
     await this.readStatus();
-    const [before, now] = [this.deeds.value, await this.ask<Deed[]>("permissions")];
+    const [before, now] = [this.deeds.value, await this.get("permissions")];
     this.deeds.value = now;
-    await this.notices.announce(before, now, (who) => this.ask(`stints/${who}/last-excluded`));
+    await this.notices.announce(before, now, (who) =>
+      this.get("stints/{who}/last-excluded", { who }),
+    );
   });
 }

@@ -1,7 +1,7 @@
 // Telling the user why the text has just changed under them.
 
 import { signal } from "@preact/signals";
-import type { Deed, Person, Role, Update } from "./types";
+import type { Deed, Notice as News, Person, Role } from "./types";
 
 const SHOWN = 3;
 
@@ -22,7 +22,7 @@ export class Notices {
   private excluded = new Map<string, number>();
   private restored = new Map<string, number>();
 
-  tally(update: Update) {
+  tally(update: Extract<News, { event: "updated" }>) {
     add(this.excluded, update.excluded);
     add(this.restored, update.restored);
   }
@@ -49,7 +49,7 @@ export class Notices {
   }
 }
 
-function add(totals: Map<string, number>, counts: Record<string, number> = {}) {
+function add(totals: Map<string, number>, counts: Record<string, number>) {
   for (const [key, edits] of Object.entries(counts))
     totals.set(key, (totals.get(key) ?? 0) + edits);
 }

@@ -6,9 +6,10 @@ import { closeDialog, Done, openDialog } from "../parts/Dialog";
 import { Failure, Field, type Fields, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
-import { ask } from "../peer/client";
+import { post } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Consequences as Foreseen, Person, Role, Summary } from "../peer/types";
+import { unhandled } from "../peer/routes";
+import type { Intention, Person, Role } from "../peer/types";
 import { claimedTime, count, nameOf, STANDINGS } from "../words";
 import { Consequences } from "./Consequences";
 import type { Within } from "./Shell";
@@ -20,36 +21,43 @@ const ROLES: [Role, string][] = [
 ];
 
 interface ActProps extends Within {
-  act: "grant" | "revoke" | "confirm" | "contest";
-  details?: object;
+  act: Intention;
   action: string;
   children?: ComponentChildren;
 }
 
 /** Work that has not arrived is about to be excluded, so whoever is at hand is asked for theirs. */
 function refresh(dossier: string): Promise<unknown> {
-  return ask(`dossiers/${dossier}/refresh`, {});
+  return post("dossiers/{dossier}/refresh", undefined, { dossier });
+}
+
+/** Signs an act, provided that it would still do what the preview with this outline showed. */
+function sign(dossier: Dossier, act: Intention, shown: string): Promise<unknown> {
+  if (act === "contest") return dossier.post("contest", undefined, { shown });
+  if ("grant" in act) return dossier.post("grant", act.grant, { shown });
+  if ("revoke" in act) return dossier.post("revoke", act.revoke, { shown });
+  if ("confirm" in act) return dossier.post("confirm", act.confirm, { shown });
+  return unhandled(act);
 }
 
 /** The preview follows the dossier, and the peer signs nothing but what it showed. */
-function Act({ dossier, act, details, action, children }: ActProps) {
+function Act({ dossier, act, action, children }: ActProps) {
   const { operations, peers } = dossier.status.value!;
-  const chosen = JSON.stringify(details);
-  const refreshing = useMemo(() => (act === "revoke" ? refresh(dossier.id) : undefined), []);
+  const chosen = JSON.stringify(act);
+  const is = (kind: "grant" | "revoke") => typeof act === "object" && kind in act;
+  const refreshing = useMemo(() => (is("revoke") ? refresh(dossier.id) : undefined), []);
   const preview = useAnswer(async () => {
     await refreshing;
-    return { chosen, foreseen: await dossier.ask<Foreseen>("preview", { [act]: details ?? null }) };
+    return { chosen, foreseen: await dossier.post("preview", act) };
   }, [chosen, operations]);
   const foreseen = preview.value?.foreseen;
   const isBehind = !peers.some((peer) => peer.state === "in_sync");
-  const sign = () =>
-    dossier.ask(`${act}?shown=${foreseen!.outline}`, details ?? {}).then(closeDialog);
   return (
     <Form
       action={action}
-      isGrave={act !== "grant"}
+      isGrave={!is("grant")}
       isDisabled={!foreseen || preview.value?.chosen !== chosen}
-      submit={sign}
+      submit={() => sign(dossier, act, foreseen!.outline).then(closeDialog)}
       cancel={closeDialog}
     >
       {children}
@@ -103,7 +111,7 @@ export function Invite({ dossier, person }: Within & { person?: Person }) {
         "They are already a member",
         <ChangeRole dossier={dossier} person={member.person} role={role} />,
       );
-    await dossier.ask("grant", { who, role, name });
+    await dossier.post("grant", { who, role, name });
     showInvitation(dossier, { key: who, name });
   }
   return (
@@ -134,7 +142,7 @@ export function showInvitation(dossier: Dossier, person: Person) {
 }
 
 function Invitation({ dossier }: Within) {
-  const { value, failure } = useAnswer(() => dossier.ask<{ ticket: string }>("ticket"), []);
+  const { value, failure } = useAnswer(() => dossier.get("ticket"), []);
   return (
     <>
       <p class="soft">
@@ -155,7 +163,7 @@ export function ChangeRole({
 }: Within & { person: Person; role: Role }) {
   const [role, setRole] = useState(first);
   return (
-    <Act dossier={dossier} act="grant" details={{ who: person.key, role }} action="Change the role">
+    <Act dossier={dossier} act={{ grant: { who: person.key, role } }} action="Change the role">
       <RoleChoice role={role} choose={setRole} />
     </Act>
   );
@@ -164,19 +172,14 @@ export function ChangeRole({
 export function remove(dossier: Dossier, person: Person) {
   openDialog(
     `Remove ${nameOf(person)}`,
-    <Act dossier={dossier} act="revoke" details={{ who: person.key }} action="Remove" />,
+    <Act dossier={dossier} act={{ revoke: { who: person.key } }} action="Remove" />,
   );
 }
 
 export function confirmRemoval(dossier: Dossier, person: Person) {
   openDialog(
     `Confirm the removal of ${nameOf(person)}`,
-    <Act
-      dossier={dossier}
-      act="confirm"
-      details={{ who: person.key }}
-      action="Confirm the removal"
-    />,
+    <Act dossier={dossier} act={{ confirm: { who: person.key } }} action="Confirm the removal" />,
   );
 }
 
@@ -192,22 +195,15 @@ export function contest(dossier: Dossier) {
   );
 }
 
-interface Stint {
-  op: string;
-  text: string;
-  deleted: number;
-  claimed_at_s: number | null;
-}
-
 export function RemoveSince({ dossier, person }: Within & { person: Person }) {
   const { value: stints, failure } = useAnswer(
-    () => dossier.ask<Stint[]>(`stints/${person.key}`),
+    () => dossier.get("stints/{who}", { who: person.key }),
     [],
   );
   const [since, setSince] = useState<string | undefined>(undefined);
   const chosen = stints?.findIndex(({ op }) => op === since) ?? -1;
   return (
-    <Act dossier={dossier} act="revoke" details={{ who: person.key, since }} action="Remove">
+    <Act dossier={dossier} act={{ revoke: { who: person.key, since } }} action="Remove">
       <p class="soft">
         For a stolen laptop or a vandal. Choose the earliest work that you do not trust: it and
         everything after it is excluded. Go by the words, since a thief can fake the dates.
@@ -236,17 +232,11 @@ export function RemoveSince({ dossier, person }: Within & { person: Person }) {
   );
 }
 
-interface Prospect {
-  dossier: Summary;
-  consequences: Foreseen | null;
-  problem: { cause: string } | null;
-}
-
 export function RemoveEverywhere({ person }: { person: Person }) {
   const who = person.key;
   const [attempts, setAttempts] = useState(0);
   const { value, failure, isStale } = useAnswer(
-    () => ask<{ dossiers: Prospect[] }>("preview-dismissal", { who }),
+    () => post("preview-dismissal", { who }),
     [attempts],
   );
   const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
@@ -254,7 +244,8 @@ export function RemoveEverywhere({ person }: { person: Person }) {
     try {
       for (const { dossier, consequences } of possible) {
         await refresh(dossier.id);
-        await ask(`dossiers/${dossier.id}/revoke?shown=${consequences!.outline}`, { who });
+        const parameters = { dossier: dossier.id, shown: consequences!.outline };
+        await post("dossiers/{dossier}/revoke", { who }, parameters);
       }
       closeDialog();
     } finally {

@@ -1,8 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { Dialog } from "../parts/Dialog";
 import { useAnswer } from "../parts/hooks";
-import { ask } from "../peer/client";
-import type { Person } from "../peer/types";
+import { get } from "../peer/client";
 import { route } from "../route";
 import { Home, Welcome } from "./Home";
 import { Shell } from "./Shell";
@@ -10,7 +9,7 @@ import { Shell } from "./Shell";
 export function App() {
   const [visits, setVisits] = useState(0);
   const again = () => setVisits((visits) => visits + 1);
-  const { value: me, failure } = useAnswer(() => ask<Person>("identity"), [visits]);
+  const { value: me, failure } = useAnswer(() => get("identity"), [visits]);
   const { dossier } = route.value;
   // A new token arrives as a change of address.
   useEffect(() => void (failure && again()), [route.value]);

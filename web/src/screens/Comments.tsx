@@ -53,9 +53,9 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
 function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
   const { failure, run } = useAction();
   const reply = ({ text }: Fields) =>
-    dossier.ask("comments", { reply: { thread: thread.id, text } });
+    dossier.post("comments", { reply: { thread: thread.id, text } });
   const toggle = () =>
-    dossier.ask("comments", { resolve: { thread: thread.id, resolved: !thread.resolved } });
+    dossier.post("comments", { resolve: { thread: thread.id, resolved: !thread.resolved } });
   return (
     <article class={`thread ${editor.thread.value === thread.id ? "current" : ""}`}>
       <button

@@ -5,23 +5,17 @@ import { download } from "../export/download";
 import { closeDialog, Done } from "../parts/Dialog";
 import { Form } from "../parts/Form";
 import { Name } from "../parts/Name";
-import { ask, request } from "../peer/client";
-import type { Person } from "../peer/types";
+import { post } from "../peer/client";
+import type { Verified } from "../peer/types";
 import { count } from "../words";
 import type { Within } from "./Shell";
-
-interface Verified {
-  operations: number;
-  excluded: number;
-  authors: { person: Person; operations: number }[];
-}
 
 export function Evidence({ dossier, version }: Within & { version: number }) {
   const [verified, setVerified] = useState<Verified | null>(null);
   const name = `evidence-${dossier.id.slice(0, 8)}-${version}.tideline`;
   async function save() {
-    const file = await (await request(dossier.path(`evidence/${version}`))).blob();
-    setVerified(await ask<Verified>("verify", file));
+    const file = await dossier.get("evidence/{version}", { version });
+    setVerified(await post("verify", file));
     download(name, file);
   }
   if (!verified) {

@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
-import type { Excluded as Survey, Ground, Passage } from "../peer/types";
+import type { Ground, Passage } from "../peer/types";
 import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
@@ -14,13 +14,13 @@ export function Excluded({ dossier }: Within) {
   const [restorations, setRestorations] = useState(0);
   const [shown, setShown] = useState(SHOWN_AT_FIRST);
   const survey = useAnswer(
-    () => dossier.ask<Survey>("excluded"),
+    () => dossier.get("excluded"),
     [dossier.status.value?.excluded, restorations],
   );
   const { passages, others } = survey.value ?? { passages: [], others: [] };
   const { isBusy, failure, run } = useAction();
   const restore = ({ op }: Passage) =>
-    run(() => dossier.ask("restore", { ops: [op] }).then(() => setRestorations(restorations + 1)));
+    run(() => dossier.post("restore", { ops: [op] }).then(() => setRestorations(restorations + 1)));
   return (
     <div class="page">
       <h1>Excluded work</h1>

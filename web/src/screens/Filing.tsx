@@ -4,11 +4,11 @@ import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Document } from "../peer/types";
+import type { Document, Filing } from "../peer/types";
 import { go } from "../route";
 
-async function file(dossier: Dossier, filing: object): Promise<string> {
-  const { op } = await dossier.ask<{ op: string }>("filing", filing);
+async function file(dossier: Dossier, filing: Filing): Promise<string> {
+  const { op } = await dossier.post("filing", filing);
   await dossier.readDocuments();
   return op;
 }

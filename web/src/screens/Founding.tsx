@@ -3,8 +3,8 @@
 import { useState } from "preact/hooks";
 import { closeDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
-import { ask } from "../peer/client";
-import type { People, Person } from "../peer/types";
+import { get, post } from "../peer/client";
+import type { Person, Progress } from "../peer/types";
 import { go } from "../route";
 import { count } from "../words";
 
@@ -24,9 +24,10 @@ export function NewDossier({ me }: { me: Person }) {
       name: fields[`name${row}`],
     }));
     const trustees = [me.key, ...named.map(({ who }) => who)];
-    const { dossier } = await ask<{ dossier: string }>("dossiers", { name: fields.name, trustees });
+    const { dossier } = await post("dossiers", { name: fields.name, trustees });
     // The dossier exists now, and a name can be put right later.
-    for (const naming of named) await ask(`dossiers/${dossier}/name`, naming).catch(console.warn);
+    for (const naming of named)
+      await post("dossiers/{dossier}/name", naming, { dossier }).catch(console.warn);
     enter(dossier);
   }
   return (
@@ -76,22 +77,20 @@ function describeQuorum(trustees: number): string {
 }
 
 export function Join({ me }: { me: Person }) {
-  const [progress, setProgress] = useState<{ done: number; total: number } | null>(null);
+  const [progress, setProgress] = useState<Progress | null>(null);
   async function join({ ticket }: Fields) {
     let isJoining = true;
     const poll = async () => {
-      const progress = await ask<{ done: number; total: number }>("progress");
+      const progress = await get("progress");
       if (!isJoining) return;
       setProgress(progress);
       setTimeout(poll, PROGRESS_PAUSE_MS);
     };
     poll().catch(console.warn);
-    const { dossier } = await ask<{ dossier: string }>("join", { ticket: ticket.trim() }).finally(
-      () => {
-        isJoining = false;
-        setProgress(null);
-      },
-    );
+    const { dossier } = await post("join", { ticket: ticket.trim() }).finally(() => {
+      isJoining = false;
+      setProgress(null);
+    });
     await introduce(me, dossier).catch(console.warn);
     enter(dossier);
   }
@@ -119,10 +118,11 @@ export function Join({ me }: { me: Person }) {
 
 /** Gives this person their own name in a dossier, unless whoever invited them has. */
 async function introduce(me: Person, dossier: string) {
-  const { people } = await ask<People>(`dossiers/${dossier}/people`);
+  const { people } = await get("dossiers/{dossier}/people", { dossier });
   if (
+    me.name &&
     people.some(({ is_you, person, standing }) => is_you && !person.name && standing !== "reader")
   ) {
-    await ask(`dossiers/${dossier}/name`, { who: me.key, name: me.name });
+    await post("dossiers/{dossier}/name", { who: me.key, name: me.name }, { dossier });
   }
 }

@@ -7,31 +7,18 @@ import { reading } from "../editor/reader";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
-import type { Person } from "../peer/types";
+import type { Run } from "../peer/types";
 import { difference, textOf } from "../text/units";
 import { claimedTime, count, nameOf } from "../words";
 import { Evidence } from "./Evidence";
 import type { Within } from "./Shell";
-
-interface Version {
-  text: string;
-  author: Person;
-  claimed_at_s: number | null;
-}
-
-interface Comparison {
-  added: number;
-  removed: number;
-  hunks: { text: string; fate: "same" | "added" | "removed"; author: string | null }[][];
-  is_cut_short: boolean;
-}
 
 interface Of extends Within {
   document: string;
 }
 
 export function History({ dossier, document }: Of) {
-  const latest = useAnswer(() => dossier.ask<{ operations: number }>("status?digest=false"), []);
+  const latest = useAnswer(() => dossier.get("status", { digest: false }), []);
   return latest.value ? (
     <Versions dossier={dossier} document={document} latest={latest.value.operations} />
   ) : (
@@ -119,7 +106,7 @@ function Slider({
 
 function Past({ dossier, document, version }: Of & { version: number }) {
   const { value, failure, isStale } = useAnswer(
-    () => dossier.ask<Version>(`history/${document}/${version}`),
+    () => dossier.get("history/{document}/{version}", { document, version }),
     [version],
   );
   const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
@@ -150,10 +137,10 @@ function Past({ dossier, document, version }: Of & { version: number }) {
 
 function Changes({ dossier, document, from, to }: Of & { from: number; to: number }) {
   const { value, failure, isStale } = useAnswer(
-    () => dossier.ask<Comparison>(`history/${document}/${from}/${to}`),
+    () => dossier.get("history/{document}/{from}/{to}", { document, from, to }),
     [from, to],
   );
-  const run = ({ text, fate, author }: Comparison["hunks"][0][0]) => {
+  const run = ({ text, fate, author }: Run) => {
     const title = author ? `${nameOf(dossier.person(author))} wrote this` : undefined;
     return fate === "added" ? (
       <ins title={title}>{text}</ins>

@@ -5,7 +5,7 @@ import { openDialog } from "../parts/Dialog";
 import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
-import { ask } from "../peer/client";
+import { get, post } from "../peer/client";
 import type { Person, Summary } from "../peer/types";
 import { link } from "../route";
 import { count, STANDINGS } from "../words";
@@ -28,7 +28,7 @@ export function Welcome({ named }: { named(): void }) {
       </p>
       <Form
         action="Continue"
-        submit={({ name }) => ask("identity", { name: name.trim() }).then(named)}
+        submit={({ name }) => post("identity", { name: name.trim() }).then(named)}
       >
         <Field label="Your name" hint="Colleagues see it beside your cursor and your comments.">
           <input name="name" required autofocus autocomplete="name" dir="auto" />
@@ -39,7 +39,7 @@ export function Welcome({ named }: { named(): void }) {
 }
 
 export function Home({ me }: { me: Person }) {
-  const { value: dossiers, failure } = useAnswer(() => ask<Summary[]>("dossiers"), []);
+  const { value: dossiers, failure } = useAnswer(() => get("dossiers"), []);
   useEffect(() => void (document.title = "Tideline"), []);
   return (
     <main class="front">

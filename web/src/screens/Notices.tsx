@@ -6,7 +6,6 @@ import { useAction } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
-import type { Excluded } from "../peer/types";
 import { Outbox } from "../text/outbox";
 import { count, shorten } from "../words";
 import { contest } from "./Acts";
@@ -66,13 +65,41 @@ function Card({ dossier, notice }: Within & { notice: Notice }) {
   );
 }
 
-export function Removed({ dossier }: Within) {
+/** Above every page, while the peer knows of a removal of the user that it cannot apply yet. */
+export function RemovalExpected({ dossier }: Within) {
+  return (
+    <section class="banner" aria-label="You are being removed">
+      <p role="alert">
+        <strong>It looks as if you have been removed from this dossier.</strong> A colleague’s
+        computer has shown yours a signed removal, but not the history that would settle it.
+        Anything that you write now will probably be excluded.
+      </p>
+      <div class="buttons start">
+        <ExportWork dossier={dossier} />
+        {dossier.isWritingPaused.value && (
+          <button onClick={() => (dossier.writesAnyway.value = true)}>Write anyway</button>
+        )}
+      </div>
+    </section>
+  );
+}
+
+function ExportWork({ dossier }: Within) {
   const { failure, run } = useAction();
+  const exportWork = async () => download("My work.md", await ownWork(dossier));
+  return (
+    <>
+      <button onClick={() => run(exportWork)}>Export my work</button>
+      <Failure message={failure} />
+    </>
+  );
+}
+
+export function Removed({ dossier }: Within) {
   const removal = dossier.deeds.value.findLast(
     ({ kind, stands, who }) => kind === "revoke" && stands && who?.key === dossier.me,
   );
   const isFinal = dossier.standing.value === "final";
-  const exportWork = async () => download("My work.md", await ownWork(dossier));
   return (
     <section class="banner" aria-label="You have been removed">
       <p role="alert">
@@ -89,17 +116,16 @@ export function Removed({ dossier }: Within) {
         {isFinal ? "Only a new invitation can undo this." : "You can contest this."}
       </p>
       <div class="buttons start">
-        <button onClick={() => run(exportWork)}>Export my work</button>
+        <ExportWork dossier={dossier} />
         {!isFinal && <button onClick={() => contest(dossier)}>Contest…</button>}
       </div>
-      <Failure message={failure} />
     </section>
   );
 }
 
 /** All that this person wrote: what is excluded, what was never saved, and what still counts. */
 async function ownWork(dossier: Dossier): Promise<string> {
-  const { passages, others } = await dossier.ask<Excluded>(`excluded?by=${dossier.me}`);
+  const { passages, others } = await dossier.get("excluded", { by: dossier.me });
   const sections: [title: string, passages: string[]][] = passages
     .filter((passage) => !passage.is_deletion)
     .map(({ document, text }) => [`Excluded from ${document}`, [text]]);
@@ -109,7 +135,7 @@ async function ownWork(dossier: Dossier): Promise<string> {
   ]);
   for (const { id, name } of dossier.everyDocument.value) {
     sections.push([`Typed in ${name} and not saved`, Outbox.unsavedIn(id)]);
-    sections.push([`Still in ${name}`, await dossier.ask(`own-work/${id}`)]);
+    sections.push([`Still in ${name}`, await dossier.get("own-work/{document}", { document: id })]);
   }
   const written = sections.filter(([, passages]) => passages.length);
   return written.map(([title, passages]) => `# ${title}\n\n${passages.join("\n\n")}\n`).join("\n");

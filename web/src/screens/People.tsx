@@ -5,7 +5,7 @@ import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, Form } from "../parts/Form";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
-import type { Alert, Profile, Role } from "../peer/types";
+import type { Alert, Concern, Profile, Role } from "../peer/types";
 import { count, nameOf, STANDINGS } from "../words";
 import {
   ChangeRole,
@@ -19,7 +19,10 @@ import {
 import { PermissionHistory } from "./PermissionHistory";
 import type { Within } from "./Shell";
 
-const ADVICE: Partial<Record<Alert["concern"], [advice: string, action?: string]>> = {
+const ADVICE: Record<Concern, [advice: string, action?: string] | null> = {
+  // These two are about the user, and have a banner above every page.
+  removed: null,
+  removal_expected: null,
   contestable: [
     "It is final once the trustees confirm it. For anyone but a trustee, a senior admin will do.",
     "Confirm…",
@@ -91,7 +94,7 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
   const rename = (
     <Form
       action="Rename"
-      submit={({ name }) => dossier.ask("name", { who: person.key, name }).then(closeDialog)}
+      submit={({ name }) => dossier.post("name", { who: person.key, name }).then(closeDialog)}
       cancel={closeDialog}
     >
       <Field label="Name in this dossier">

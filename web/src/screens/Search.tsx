@@ -9,14 +9,6 @@ import type { Within } from "./Shell";
 const MOST_HITS = 200;
 const CONTEXT_CHARS = 70;
 
-interface Hit {
-  document: string;
-  at: number;
-  before: string;
-  text: string;
-  after: string;
-}
-
 export function Search({ dossier }: Within) {
   const [words, setWords] = useState("");
   const box = useRef<HTMLInputElement>(null);
@@ -25,10 +17,7 @@ export function Search({ dossier }: Within) {
     value: hits = [],
     failure,
     isStale,
-  } = useAnswer(
-    async () => (words ? dossier.ask<Hit[]>(`search?${new URLSearchParams({ words })}`) : []),
-    [words],
-  );
+  } = useAnswer(async () => (words ? dossier.get("search", { words }) : []), [words]);
   const remarks = dossier.threads.value.flatMap((thread) =>
     thread.remarks
       .filter(({ text }) => words && text.toLowerCase().includes(words.toLowerCase()))

@@ -11,7 +11,7 @@ import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { importDocuments, newDocument } from "./Filing";
 import { History } from "./History";
-import { Notices, Removed } from "./Notices";
+import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Search } from "./Search";
 import { Sync } from "./Sync";
@@ -48,6 +48,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
       <main>
         <Failure message={dossier.failure.value} />
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
+        {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         <Content dossier={dossier} />
         <Notices dossier={dossier} />
       </main>

@@ -2,7 +2,7 @@
 
 import { Field, Form } from "../parts/Form";
 import { Avatar, Name } from "../parts/Name";
-import { ask } from "../peer/client";
+import { post } from "../peer/client";
 import type { Partner, Status } from "../peer/types";
 import { count } from "../words";
 import type { Within } from "./Shell";
@@ -42,7 +42,7 @@ export function Sync({ dossier }: Within) {
           Their computer may have moved to another network. Ask any admin for the dossier’s
           invitation, which carries their present address.
         </p>
-        <Form action="Connect" submit={({ ticket }) => ask("join", { ticket: ticket.trim() })}>
+        <Form action="Connect" submit={({ ticket }) => post("join", { ticket: ticket.trim() })}>
           <Field label="Invitation">
             <textarea name="ticket" rows={3} required spellcheck={false} />
           </Field>

@@ -10,7 +10,7 @@ export function rescueUnsaved(dossier: Dossier): () => void {
   async function rescue(document: string) {
     for await (const outbox of Outbox.abandonedIn(document)) {
       // With no screen, a writer ends by itself once it has saved what it can.
-      new Writer(dossier.path(`live/${document}`), outbox);
+      new Writer({ dossier: dossier.id, document }, outbox);
     }
   }
   return effect(() => {

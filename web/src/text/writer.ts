@@ -3,7 +3,8 @@
 import { ChangeSet, Text } from "@codemirror/state";
 import { signal } from "@preact/signals";
 import { Line, Problem } from "../peer/client";
-import type { Marks, Moment, News, Opening, Reply } from "../peer/types";
+import { unhandled } from "../peer/routes";
+import type { Marks, Moment, Reply } from "../peer/types";
 import type { Outbox } from "./outbox";
 import { passagesOf } from "./passages";
 import { Queue } from "./queue";
@@ -17,6 +18,10 @@ const LINGER_MS = 400;
 const RETRY_MS = 2000;
 /** A peer that has said nothing of an edit for this long is as good as gone. */
 const PATIENCE_MS = 1500;
+
+const LIVE = "dossiers/{dossier}/live/{document}";
+type Opening = Extract<Reply, { type: "opened" }>;
+type News = Extract<Reply, { type: "opened" | "steps" }>;
 
 export interface Screen {
   /** The first text, and the edits on top of it that an earlier page left unsaved. */
@@ -40,7 +45,7 @@ export class Writer {
   /** Whether the browser had no room to keep them meanwhile. */
   readonly lacksRoom = signal(false);
 
-  private readonly line: Line<Reply>;
+  private readonly line: Line<typeof LIVE>;
   private queue?: Queue;
   /** Absent while the text is between two of the peer's versions. */
   private version?: Moment;
@@ -54,11 +59,11 @@ export class Writer {
   private lingering?: number;
 
   constructor(
-    path: string,
+    place: { dossier: string; document: string },
     private readonly outbox: Outbox,
     private screen?: Screen,
   ) {
-    this.line = new Line(path, {
+    this.line = new Line(LIVE, place, {
       opened: () => this.inTurn(() => this.greet()),
       heard: (reply) => this.inTurn(() => this.hear(reply)),
       closed: () => this.inTurn(() => this.lose()),
@@ -146,6 +151,8 @@ export class Writer {
         return this.screen ? this.wait(RETRY_MS, () => this.proceed()) : this.end();
       case "marks":
         return this.screen?.mark(reply, this.queue!.locator());
+      default:
+        unhandled(reply);
     }
   }
 
@@ -153,7 +160,8 @@ export class Writer {
     const queue = (this.queue = new Queue(textOf(text)));
     const kept = this.outbox.read()?.edits ?? [];
     // On a text that they were not made for, deletions could strike anything.
-    const edits = saved === null ? passagesOf(kept).map((step) => [step]) : kept.slice(saved);
+    const edits =
+      typeof saved === "number" ? kept.slice(saved) : passagesOf(kept).map((step) => [step]);
     for (const steps of edits) queue.pushSteps(steps);
     this.screen?.open(queue.confirmed, queue.changes);
   }

@@ -27,9 +27,10 @@ const BUSY_PAUSE: Duration = Duration::from_millis(50);
 /// And when nothing happens, so that the cursors of people who have left fade.
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
-/// A WebSocket for editing one document, which is given by its id.
+/// A WebSocket for editing one document, which is given by its id. The request's body here stands
+/// for each message that the client sends, and the response's for each that it receives.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/live/{document}",
-    responses((status = SWITCHING_PROTOCOLS, body = Reply)))]
+    request_body = Request, responses((status = SWITCHING_PROTOCOLS, body = Reply)))]
 pub(super) async fn live(
     State(service): State<Service>,
     Extension(writers): Extension<Writers>,

@@ -43,6 +43,10 @@ pub async fn run(Arguments { home, command, .. }: Arguments, console: Console) -
             clap_complete::generate(shell, &mut Arguments::command(), "tideline", &mut script);
             console.write(&script)
         }
+        Command::Openapi => {
+            let description = tideline_api::description().to_pretty_json();
+            console.write(description.map_err(Problem::unexpected)?.as_bytes())
+        }
     }
 }
 
