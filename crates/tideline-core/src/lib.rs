@@ -63,10 +63,12 @@
 //! | [`graph`] | All operations, as runs on branches; versions as [cuts](graph::Cut) |
 //! | `text` | The order of characters, and which are shown |
 //! | [`pack`] | How operations travel and are stored |
+//! | [`appearance`] | Which names a reader could mistake |
 //! | `dossier` | A replica: drafting, deciding, [viewing](View) and [acting](Author) |
 
 #![deny(clippy::float_arithmetic)]
 
+pub mod appearance;
 mod bits;
 pub mod codec;
 mod dossier;
@@ -80,8 +82,8 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Batch, Deed, Difference, Document, Dossier, Draft, Footing, LinkSet,
-    Links, Load, Passage, Preview, Reason, Remark, Restoration, Restore, Splice, Thread, Update,
-    View,
+    Links, Load, NameChange, Passage, Preview, Reason, Remark, Restoration, Restore, Splice,
+    Thread, Update, View,
 };
 pub use error::{Malformed, Refusal};
 pub use operation::{

@@ -202,7 +202,8 @@ impl Laptop {
         let name = ["notes", "notes (2)", "sources"][dice.random_range(0..3)].to_owned();
         let mut choices = vec![Edit::NewDocument { name: name.clone() }];
         choices.push(view.set(Setting::Title(name.clone())));
-        choices.push(view.set(Setting::PersonName(self.signer.key(), name.clone())));
+        let named = signer_named(PEOPLE[dice.random_range(0..PEOPLE.len())]).key();
+        choices.push(view.set(Setting::PersonName(named, name.clone())));
         if let Some(document) = view.documents().choose(dice) {
             choices.push(view.set(Setting::DocumentName(document.op, name.clone())));
             choices.push(view.set(Setting::DocumentDeleted(document.op, dice.random_bool(0.5))));

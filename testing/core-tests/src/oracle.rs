@@ -7,29 +7,57 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use tideline_core::{
-    Action, Char, Edit, Key, Op, OpId, Side, TextChange, View,
+    Action, Char, Edit, Key, Op, OpId, Setting, Side, TextChange, View,
     graph::{Effect, Graph},
 };
 use tideline_model::{
+    rule::Decision,
     scenario::{Act, Charter, History, Label, Operation},
     text::{Anchor, CharacterId, Text},
 };
 
 use crate::judge::{outcome, role};
 
-/// Fails unless a version has the model's verdicts, roster and text.
+/// Fails unless a version has the model's verdicts, roster, names and text.
 pub fn check(view: &View) -> Result<()> {
     let graph = view.graph();
     let history = History {
         name: String::new(),
         operations: operations(view).map(|op| scenario(graph, op)).collect(),
     };
-    let expected =
-        tideline_model::rule::decide(&tideline_model::graph::Graph::new(&history)?).outcome();
+    let model = tideline_model::graph::Graph::new(&history)?;
+    let decision = tideline_model::rule::decide(&model);
+    let expected = decision.outcome();
     let found = outcome(view, operations(view).map(|op| (label(graph, op), op)), name);
     ensure!(found == expected, "the engine has {found:?}, and the model {expected:?}");
     ensure!(view.excluded_count() == expected.excluded.len(), "the excluded are miscounted");
+    check_names(view, &decision)?;
     check_text(view)
+}
+
+/// Of the edits that name a person and that an admin seat covers, the one at the end of the longest
+/// chain of replacements is in force, and then the one with the highest id.
+fn check_names(view: &View, decision: &Decision) -> Result<()> {
+    let graph = view.graph();
+    let replaced = |&op: &Op| match graph.piece(op).edit() {
+        Some(Edit::Set { replaces, .. }) => replaces,
+        _ => None,
+    };
+    let mut given = BTreeMap::<Key, BTreeSet<_>>::new();
+    for (index, op) in operations(view).enumerate() {
+        if let Some(Edit::Set { setting: Setting::PersonName(who, name), .. }) =
+            graph.piece(op).edit()
+        {
+            let chain = std::iter::successors(Some(op), replaced).count();
+            let candidate = decision.is_by_admin(index).then_some((chain, graph.id(op), name));
+            given.entry(who).or_default().extend(candidate);
+        }
+    }
+    for (who, names) in given {
+        let (found, expected) = (view.person_name(who), names.last().map(|it| it.2.as_str()));
+        ensure!(found == expected, "the engine calls {who} {found:?}, and the model {expected:?}");
+    }
+    Ok(())
 }
 
 /// Fails unless a version shows the model's text, granted its own verdicts.

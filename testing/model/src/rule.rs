@@ -66,6 +66,11 @@ impl<'a> Decision<'a> {
         }
     }
 
+    /// Whether an admin seat covers an edit, as it must for the edit to name a person.
+    pub fn is_by_admin(&self, x: Index) -> bool {
+        self.is_covered(x, Role::Admin)
+    }
+
     /// What is excluded, who is a member and who is removed.
     pub fn outcome(&self) -> Outcome {
         let judged = self.graph.all().filter(|&x| self.graph.motion(x).is_none());

@@ -90,7 +90,7 @@ pub(crate) async fn name(
 ) -> Answer<Signed> {
     lookup::new_name(&request.name)?;
     let carry_out = move |desk: &mut Desk| {
-        desk.require(tideline_core::Role::Editor)?;
+        desk.require(tideline_core::Role::Admin)?;
         let view = desk.dossier().now();
         let who = lookup::person(&view, &request.who)?;
         let edit = view.set(Setting::PersonName(who, request.name));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Edit, Key, Op, OpId, Setting,
+    Edit, Key, Op, OpId, Role, Setting,
     graph::{Effect, Graph},
 };
 
@@ -39,6 +39,8 @@ pub(super) struct Catalogue {
     /// Each comment with its replies.
     pub threads: BTreeMap<Op, Succession>,
     pub settings: BTreeMap<Subject, Succession>,
+    /// Those of the settings that [need an admin](Setting::needs_admin), in order of arrival.
+    pub admin_settings: Vec<Op>,
     /// For each setting and reply: the first operation of its chain, and its distance from that.
     chains: BTreeMap<Op, (Op, u32)>,
 }
@@ -55,6 +57,14 @@ impl Catalogue {
             }
             Effect::Edit(Edit::Set { setting, replaces }) => {
                 let (_, distance) = self.chain(op, *replaces);
+                if setting.needs_admin() {
+                    // A seat that covers an edit has arrived before it, so this one never will be.
+                    let seats = graph.ledger().seats_of(graph.author(op));
+                    if seats.iter().all(|seat| seat.role != Role::Admin) {
+                        return false;
+                    }
+                    self.admin_settings.push(op);
+                }
                 let succession = self.settings.entry(Subject::of(setting)).or_default();
                 succession.insert((distance, graph.id(op), op));
             }

@@ -151,11 +151,6 @@ impl<'a> View<'a> {
         self.name(Subject::Title)
     }
 
-    /// What someone is called in this dossier.
-    pub fn person_name(&self, who: Key) -> Option<&'a str> {
-        self.name(Subject::PersonName(who))
-    }
-
     /// The edit that gives a setting a new value in place of the one in force.
     pub fn set(&self, setting: Setting) -> Edit {
         Edit::Set { replaces: self.in_force(Subject::of(&setting)).map(|(op, _)| op), setting }
@@ -163,12 +158,12 @@ impl<'a> View<'a> {
 
     fn in_force(&self, subject: Subject) -> Option<(Op, &'a Edit)> {
         let candidates = self.dossier.catalogue.settings.get(&subject)?;
-        let &(_, _, op) = candidates.iter().rfind(|&&(_, _, op)| self.counts(op))?;
+        let &(_, _, op) = candidates.iter().rfind(|&&(_, _, op)| self.takes_effect(op))?;
         let Effect::Edit(edit) = self.graph().piece(op).effect() else { return None };
         Some((op, edit))
     }
 
-    fn name(&self, subject: Subject) -> Option<&'a str> {
+    pub(super) fn name(&self, subject: Subject) -> Option<&'a str> {
         let (_, edit) = self.in_force(subject)?;
         edit.text()
     }

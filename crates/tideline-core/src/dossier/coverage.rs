@@ -68,8 +68,17 @@ impl<'a> Coverage<'a> {
 
     /// "An edit counts if an editor or admin seat covers it."
     pub fn windows(&mut self, branch: BranchId) -> Windows {
+        self.covered_by(Role::Editor, branch)
+    }
+
+    /// The edits that an admin seat covers, or `None` if there can be none.
+    pub fn admin_windows(&mut self, branch: BranchId) -> Option<Windows> {
+        Some(self.covered_by(Role::Admin, branch)).filter(|windows| !windows.0.is_empty())
+    }
+
+    fn covered_by(&mut self, least: Role, branch: BranchId) -> Windows {
         let seats = self.graph.ledger().seats_of(self.graph.branch(branch).author);
-        let writing = seats.iter().filter(|seat| seat.role >= Role::Editor);
+        let writing = seats.iter().filter(|seat| seat.role >= least);
         Windows::union(writing.filter_map(|seat| self.covered(seat, branch)).collect())
     }
 

@@ -1,11 +1,15 @@
 //! Deciding a batch: one sweep if it holds a permission operation, then only the ranges of edits
 //! whose verdict changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+};
 
 use super::{
     Dossier, Update,
     coverage::{Coverage, Windows},
+    names::NameWarnings,
 };
 use crate::{
     Key, Log,
@@ -29,6 +33,10 @@ pub struct Load {
 pub(super) struct Verdicts {
     /// By branch.
     pub windows: Vec<Windows>,
+    /// The edits that an admin seat covers, on the few branches that have any.
+    pub admin_windows: BTreeMap<BranchId, Windows>,
+    /// Worked out when first asked for, and forgotten when people or their names change.
+    pub name_warnings: OnceLock<NameWarnings>,
     loads: Vec<Load>,
     /// Some of what counted edits reach by `after`, which new operations need not link again.
     pub linked: Cut,
@@ -70,6 +78,9 @@ impl Dossier {
         }
         self.revise(affected, &mut update);
         self.count_new(&update);
+        if permissions || update.catalogue || self.graph.branches().len() > since.branches {
+            self.verdicts.name_warnings.take();
+        }
         update
     }
 
@@ -114,6 +125,11 @@ impl Dossier {
                     }
                 }
                 *old = new;
+
+                let new = coverage.admin_windows(branch);
+                let old = verdicts.admin_windows.remove(&branch);
+                update.catalogue |= update.permissions && old != new;
+                verdicts.admin_windows.extend(new.map(|windows| (branch, windows)));
             }
         }
         if !update.excluded.is_empty() {

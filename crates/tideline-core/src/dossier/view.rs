@@ -1,15 +1,16 @@
 //! One version of a dossier, and the verdicts in it.
 
-use std::{borrow::Cow, cell::OnceCell, collections::BTreeMap, ops::Range};
+use std::{borrow::Cow, cell::OnceCell, collections::BTreeMap, ops::Range, sync::OnceLock};
 
 use super::{
     Dossier,
     coverage::{Coverage, Windows},
+    names::NameWarnings,
 };
 use crate::{
-    Digest, Log, Op,
+    Digest, Edit, Log, Op,
     bits::Bits,
-    graph::{Branch, BranchId, Cut, Graph},
+    graph::{Branch, BranchId, Cut, Effect, Graph},
     rule::{Entry, Ledger, Roster},
     text::Visibility,
 };
@@ -21,14 +22,24 @@ pub struct View<'a> {
     version: Option<Cut>,
     roster: Cow<'a, Roster>,
     windows: Cow<'a, [Windows]>,
+    admin_windows: Cow<'a, BTreeMap<BranchId, Windows>>,
     shown_in_past: OnceCell<Bits>,
+    name_warnings_in_past: OnceLock<NameWarnings>,
 }
 
 impl<'a> View<'a> {
     pub(super) fn present(dossier: &'a Dossier) -> Self {
         let roster = Cow::Borrowed(&dossier.roster);
         let windows = Cow::from(&dossier.verdicts.windows);
-        Self { dossier, version: None, roster, windows, shown_in_past: OnceCell::new() }
+        Self {
+            dossier,
+            version: None,
+            roster,
+            windows,
+            admin_windows: Cow::Borrowed(&dossier.verdicts.admin_windows),
+            shown_in_past: OnceCell::new(),
+            name_warnings_in_past: OnceLock::new(),
+        }
     }
 
     pub(super) fn past(dossier: &'a Dossier, version: Cut) -> Self {
@@ -39,12 +50,16 @@ impl<'a> View<'a> {
         let mut pasts = BTreeMap::new();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);
         let windows = graph.branches().map(|(branch, _)| coverage.windows(branch)).collect();
+        let of_admins = |(branch, _)| Some((branch, coverage.admin_windows(branch)?));
+        let admin_windows = Cow::Owned(graph.branches().filter_map(of_admins).collect());
         Self {
             dossier,
             version: Some(version),
             roster: Cow::Owned(roster),
             windows,
+            admin_windows,
             shown_in_past: OnceCell::new(),
+            name_warnings_in_past: OnceLock::new(),
         }
     }
 
@@ -87,6 +102,19 @@ impl<'a> View<'a> {
             Log::Permissions => {
                 self.graph().entry_of(op).is_some_and(|entry| self.roster.stands(entry))
             }
+        }
+    }
+
+    /// Whether an operation [counts](View::counts), and is covered by an admin seat if it is a
+    /// setting that [needs one](crate::Setting::needs_admin). An editor's attempt at such a setting
+    /// counts like any other edit of theirs, and changes nothing.
+    pub fn takes_effect(&self, op: Op) -> bool {
+        match self.graph().piece(op).effect() {
+            Effect::Edit(Edit::Set { setting, .. }) if setting.needs_admin() => {
+                let (branch, seq) = self.graph().position(op);
+                self.holds(op) && self.admin_windows.get(&branch).is_some_and(|it| it.contains(seq))
+            }
+            _ => self.counts(op),
         }
     }
 
@@ -147,6 +175,14 @@ impl<'a> View<'a> {
     /// Whether a counted edit is known to reach `op`, so that a new operation need not link it.
     pub(super) fn is_linked(&self, op: Op) -> bool {
         self.version.is_none() && self.dossier.verdicts.linked.contains(self.graph(), op)
+    }
+
+    /// Where the warnings about names are kept once they have been worked out.
+    pub(super) fn name_warnings(&self) -> &OnceLock<NameWarnings> {
+        match self.version {
+            Some(_) => &self.name_warnings_in_past,
+            None => &self.dossier.verdicts.name_warnings,
+        }
     }
 
     /// The characters that are shown.

@@ -177,7 +177,11 @@ impl Graph {
 
     fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
         match *setting {
-            Setting::Title(_) | Setting::PersonName(..) => Ok(()),
+            Setting::Title(_) => Ok(()),
+            Setting::PersonName(_, ref name) => require(
+                !name.is_empty() && !name.contains(char::is_control),
+                "a person's name must be one line of text",
+            ),
             Setting::DocumentName(document, _) | Setting::DocumentDeleted(document, _) => {
                 let is_document =
                     matches!(self.piece(document).effect(), Effect::NewDocument { .. });

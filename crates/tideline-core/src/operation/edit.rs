@@ -63,7 +63,7 @@ impl Anchor {
 pub enum Setting {
     /// The dossier's name.
     Title(String),
-    /// A person's name.
+    /// A person's name, which only an admin can give.
     PersonName(Key, String),
     /// The name of the document that this operation created.
     DocumentName(Op, String),
@@ -235,6 +235,11 @@ impl Edit {
 }
 
 impl Setting {
+    /// Whether it takes effect only if an admin seat covers it.
+    pub fn needs_admin(&self) -> bool {
+        matches!(self, Self::PersonName(..))
+    }
+
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
         match self {
             Self::Title(name) => {

@@ -6,6 +6,7 @@ mod lapsed;
 mod limits;
 mod names;
 mod office;
+mod people;
 mod rule;
 mod signatures;
 mod staging;
