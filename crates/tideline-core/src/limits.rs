@@ -15,7 +15,7 @@ pub const CLAIMS: usize = 256;
 /// The most founding admins.
 pub const FOUNDERS: usize = 1024;
 
-/// The most [weight](crate::graph::Piece::weight) between two seams, and so in one pack.
+/// The most [weight](crate::graph::Piece::size) between two seams, and so in one pack.
 ///
 /// The limit is on weight rather than bytes because a relay encodes afresh: whatever one honest
 /// peer accepted, the next must accept too.

@@ -37,7 +37,7 @@ impl<D: Disk> Replica<D> {
 /// excuse a megabyte of old operations or signatures.
 pub(crate) fn is_mostly_new(graph: &Graph, pack: &Pack, new: u32) -> bool {
     let added = graph.pieces(Op(graph.end().0 - new)..graph.end());
-    let added_bytes: u64 = added.map(|piece| piece.weight()).sum();
+    let added_bytes: u64 = added.map(|piece| piece.size()).sum();
     new > 0
         && pack.operations() <= 2 * new as usize
         && pack.size_bytes() as u64 <= 4 * added_bytes + PACK_OVERHEAD_BYTES

@@ -1,6 +1,6 @@
 //! Every budget and timer of the protocol. Unlike the format's limits, peers need not agree on these:
 //! they say when an operation is accepted, never whether it counts. Weights are
-//! [about bytes of memory](tideline_core::graph::Piece::weight).
+//! [about bytes of memory](tideline_core::graph::Piece::size).
 
 use crate::{Millis, admission::Rate};
 

@@ -84,7 +84,7 @@ impl Index {
         let graph = dossier.graph();
         let mut weight = 0;
         let fits = |(_, ops): &&(_, Range<Op>)| {
-            weight += graph.pieces(ops.clone()).map(|piece| piece.weight()).sum::<u64>();
+            weight += graph.pieces(ops.clone()).map(|piece| piece.size()).sum::<u64>();
             weight <= tideline_core::limits::PACK_TARGET_WEIGHT
         };
         let count = self.tail[first..].iter().take_while(fits).count();

@@ -19,7 +19,7 @@ use crate::{
     text::Visibility,
 };
 
-/// The [weight](Piece::weight) of a branch.
+/// The [size](Piece::size) of a branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
     /// Of all its operations.
@@ -94,7 +94,7 @@ impl Dossier {
         );
         for piece in graph.pieces(update.added.clone()) {
             let effect = piece.effect();
-            verdicts.loads[piece.branch().index()].total += piece.weight();
+            verdicts.loads[piece.branch().index()].total += piece.size();
             update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
             if let Effect::Permission { entry, .. } = effect {
                 let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
@@ -162,8 +162,7 @@ impl Dossier {
 
 fn flip(piece: &Piece, counts: bool, loads: &mut [Load], visibility: &mut Visibility) {
     let load = &mut loads[piece.branch().index()];
-    load.counted =
-        if counts { load.counted + piece.weight() } else { load.counted - piece.weight() };
+    load.counted = if counts { load.counted + piece.size() } else { load.counted - piece.size() };
     visibility.set(&piece.effect(), counts);
 }
 

@@ -254,11 +254,7 @@ impl<'a> Draft<'a> {
     fn weight_since_seam(&mut self) -> u64 {
         let graph = &self.dossier.graph;
         for piece in graph.pieces(self.weighed..graph.end()) {
-            let starts_pack = self.weight == 0;
-            self.weight += piece.weight();
-            if starts_pack {
-                self.weight += piece.run_discount();
-            }
+            self.weight += piece.size();
         }
         self.weighed = graph.end();
         self.weight

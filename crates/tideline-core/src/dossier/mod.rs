@@ -105,7 +105,7 @@ impl Dossier {
         &self.roster
     }
 
-    /// What a branch weighs, and how much of that is excluded edits.
+    /// The size of a branch, and how much of that is edits that count.
     pub fn load_of(&self, branch: BranchId) -> Load {
         self.verdicts.load_of(branch)
     }
@@ -215,7 +215,7 @@ impl Dossier {
         let graph = &mut self.graph;
         let is_seam = |op: Op| op == Op(0) || graph.seams.binary_search(&op).is_ok();
         let pieces = Vec::from_iter(graph.pieces(ops.clone()));
-        let weight: u64 = pieces.iter().map(|piece| piece.weight()).sum();
+        let weight: u64 = pieces.iter().map(|piece| piece.size()).sum();
         if !is_seam(ops.start) || !is_seam(ops.end) || weight > limits::PACK_TARGET_WEIGHT {
             return None;
         }

@@ -14,8 +14,8 @@ mod fetch;
 mod name;
 mod past;
 mod piece;
+mod size;
 mod snapshot;
-mod weight;
 mod well_formed;
 
 use std::{

@@ -186,17 +186,6 @@ impl<'a> Piece<'a> {
         }
     }
 
-    /// Whether it is the first to use its `after`, which later operations may share.
-    pub(super) fn stores_after(&self) -> bool {
-        let first_user = |set: SetId| self.graph.link_sets[set.number() as usize].first_user;
-        self.after_set().is_some_and(|set| first_user(set) == self.first())
-    }
-
-    /// Whether it is typing that carries on from earlier keystrokes of its run.
-    pub(super) fn continues_typing(&self) -> bool {
-        matches!(self.run.body, Body::Typing { .. }) && self.skipped() > 0
-    }
-
     /// How many operations of its run come before it.
     fn skipped(&self) -> u32 {
         self.first - self.run.first.0

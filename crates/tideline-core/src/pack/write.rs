@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, ops::Range};
 use super::{Block, LaneStart, VERSION, Witness, tag};
 use crate::{
     Char, Log, Op,
-    bits::Bits,
     codec::Put,
     graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece, SetId},
     limits,
@@ -50,11 +49,9 @@ impl Graph {
 
     /// Where to end a pack, if all of `pieces` would make it too heavy.
     fn seam_to_stop_at(&self, pieces: &[Piece]) -> Option<Op> {
-        // The receiver weighs the pack alone, whatever earlier operations paid for here.
-        let (mut weight, mut sets) = (0, Bits::default());
+        let mut weight = 0;
         let too_far = pieces.iter().find(|piece| {
-            let is_new_set = piece.after_set().is_some_and(|set| sets.insert(set.number()));
-            weight += piece.weight_with(is_new_set) + piece.run_discount();
+            weight += piece.size();
             weight > limits::PACK_TARGET_WEIGHT
         })?;
         let seams_up_to = |op: Op| self.seams.partition_point(|&seam| seam <= op);

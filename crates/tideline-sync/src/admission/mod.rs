@@ -165,7 +165,7 @@ impl Offer<'_> {
         for piece in graph.pieces(self.batch.added()) {
             let growth = by_branch.entry(piece.branch()).or_default();
             growth.operations += piece.count() as usize;
-            growth.weight += piece.weight();
+            growth.weight += piece.size();
         }
         let mut by_log = BTreeMap::<_, Growth>::new();
         for (id, grown) in by_branch {
@@ -195,13 +195,12 @@ impl Offer<'_> {
                 let new = graph
                     .pieces_on(id, branch.end_before(self.batch.added().start)..branch.seqs.end);
                 excess.edit_weight +=
-                    load.total - load.counted + new.map(|piece| piece.weight()).sum::<u64>();
+                    load.total - load.counted + new.map(|piece| piece.size()).sum::<u64>();
                 excess.edit_branches += usize::from(load.counted == 0);
             }
         }
         for entry in graph.ledger().entries().filter(|&entry| self.is_unwarranted(entry)) {
-            let units =
-                1 + graph.piece(graph.op_of(entry)).weight() / limits::PERMISSION_UNIT_WEIGHT;
+            let units = 1 + graph.piece(graph.op_of(entry)).size() / limits::PERMISSION_UNIT_WEIGHT;
             by_author.entry(graph.ledger().get(entry).author).or_default().permissions +=
                 units as usize;
         }

@@ -109,11 +109,11 @@ fn deep_chains_and_crowds_of_siblings_need_no_stack() -> Result<()> {
     std::thread::Builder::new().stack_size(STACK_BYTES).spawn(build)?.join().expect("no panic")
 }
 
-/// A set of links that many edits share is weighed with the first of them. Bob gives Cy only those
-/// first edits, so that what Ann must relay looks light to her, and is heavy when it arrives.
+/// Pairs of edits share a set of links. Bob gives Cy only the first of each pair, so Ann must relay
+/// every set again with the second.
 #[test]
 fn a_relayed_pack_is_not_too_heavy_because_its_links_were_paid_for_elsewhere() -> Result<()> {
-    const SETS_PER_PACK: usize = 30;
+    const SETS_PER_PACK: usize = 5;
     let [mut ann, mut bob] = Writer::pair([0; 32])?;
     let author = bob.signer.key();
     let edit = |name: &str| Edit::NewDocument { name: name.into() };
@@ -123,7 +123,7 @@ fn a_relayed_pack_is_not_too_heavy_because_its_links_were_paid_for_elsewhere() -
     let keystrokes = Vec::from_iter((draft.added().start.0..=last.0).map(Op));
     draft.seal_as(&bob.signer, 0)?.commit();
     let mut tips = [last; 2];
-    for _ in 0..3 {
+    for _ in 0..18 {
         let mut draft = bob.dossier.draft();
         for _ in 0..SETS_PER_PACK {
             let after = draft.link_set(keystrokes.clone())?;

@@ -121,7 +121,7 @@ impl Scribe {
             self.writers.extend(hand.is_editor.then_some(index));
 
             let pieces = draft.graph().pieces(start..draft.graph().end());
-            self.weight_since_seam += pieces.map(|piece| piece.weight()).sum::<u64>();
+            self.weight_since_seam += pieces.map(|piece| piece.size()).sum::<u64>();
             if self.weight_since_seam >= SEAM_WEIGHT {
                 draft.seam(|graph, op| world.keyring.prove(graph, op))?;
                 self.weight_since_seam = 0;

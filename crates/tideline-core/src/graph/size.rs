@@ -1,0 +1,74 @@
+//! The size of an operation: about the bytes of disk that it takes, in a block, as a stored id and
+//! in a snapshot. It depends on the operation alone, so every peer charges an author the same,
+//! however the operations were packed or cut into runs.
+//!
+//! Where an operation takes more memory than four times its bytes on disk, its size is raised to
+//! match. What it cannot include is the signature at the tip of a fork, because a fork is two
+//! operations and neither is in the other's past.
+
+use std::ops::Range;
+
+use super::{Effect, Piece};
+use crate::{Char, Edit, Op, rule::Entry};
+
+/// Typing or erasing one character.
+const KEYSTROKE: u64 = 48;
+/// An insertion or deletion of several characters, before those are counted.
+const TEXT_EDIT: u64 = 128;
+/// A document, comment, reply or setting, before its text is counted. Each is also indexed.
+const CATALOGUE_EDIT: u64 = 256;
+/// A permission operation with its signature, before its encoding and links are counted.
+const PERMISSION: u64 = 1024;
+/// One range of a deletion.
+const DELETED_RANGE: u64 = 16;
+/// A character deleted twice is counted in a map, though only at the two ragged ends of a range.
+const RAGGED_CHAR: u64 = 4;
+/// The most characters that those two ends can hold.
+const RAGGED_CHARS: u64 = 126;
+/// A link in an `after` or a `keep`, which a block may have to spell out as a name.
+const LINK: u64 = 44;
+/// A claimed grant, which is also recorded for the rest of its log.
+const CLAIM: u64 = 256;
+/// A link in a revocation's `after`, with the signature that it pins in the block and the snapshot.
+const SIGNED_LINK: u64 = 256;
+
+impl Piece<'_> {
+    /// The sum of the sizes of its operations, in bytes.
+    pub fn size(&self) -> u64 {
+        let content = match self.effect() {
+            Effect::Typed { .. } | Effect::Erased { .. } => u64::from(self.count()) * KEYSTROKE,
+            Effect::Pasted { chars, .. } => {
+                let bytes = self.graph.chars(chars).iter().map(|char| char.len_utf8()).sum();
+                TEXT_EDIT + text_size(bytes)
+            }
+            Effect::Edit(Edit::Delete { ranges }) => TEXT_EDIT + ranges_size(ranges),
+            Effect::NewDocument { name, .. } => CATALOGUE_EDIT + text_size(name.len()),
+            Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
+            Effect::Permission { entry, kept_edits } => {
+                return self.permission_size(entry, kept_edits);
+            }
+        };
+        content + self.after().len() as u64 * LINK + self.claims().len() as u64 * CLAIM
+    }
+
+    fn permission_size(&self, entry: Entry, kept_edits: &[Op]) -> u64 {
+        let ledger = self.graph.ledger();
+        let mut encoding = Vec::new();
+        ledger.get(entry).encode(&mut encoding);
+        let after_link = if ledger.is_revocation(entry) { SIGNED_LINK } else { LINK };
+        PERMISSION
+            + 2 * encoding.len() as u64
+            + self.after().len() as u64 * after_link
+            + kept_edits.len() as u64 * LINK
+    }
+}
+
+/// Text is stored in a block and again in the snapshot, which also records its order.
+fn text_size(bytes: usize) -> u64 {
+    bytes as u64 * 9 / 4
+}
+
+fn ranges_size(ranges: &[Range<Char>]) -> u64 {
+    let ragged: u64 = ranges.iter().map(|range| RAGGED_CHARS.min(range.len() as u64)).sum();
+    ranges.len() as u64 * DELETED_RANGE + ragged * RAGGED_CHAR
+}
