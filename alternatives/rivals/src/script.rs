@@ -83,7 +83,7 @@ impl Page {
         for piece in graph.pieces_between(have, want) {
             let strokes = match piece.effect() {
                 Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
-                    vec![self.insert(graph.chars(chars.clone()), chars)]
+                    vec![self.insert(&Vec::from_iter(graph.chars(chars.clone())), chars)]
                 }
                 Effect::Erased { chars, .. } => self.erase(chars),
                 _ => continue,

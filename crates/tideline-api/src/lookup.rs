@@ -45,7 +45,7 @@ pub(crate) fn person(view: &View, typed: &str) -> Result<Key, Problem> {
 
 /// Finds an operation.
 pub(crate) fn operation(graph: &Graph, typed: &str) -> Result<Op, Problem> {
-    let ids = graph.ids().iter().zip(0..);
+    let ids = graph.ids().zip(0..);
     let candidates = ids.map(|(id, index)| Candidate { value: Op(index), id: id.0, name: None });
     pick(typed, candidates, "operation", "`tideline log` lists the dossier's operations")
 }

@@ -223,7 +223,8 @@ pub(crate) async fn sync(
     let rounds = service.peer.sync(id, key, address.as_slice(), observer).await?.rounds;
     let mut digest = None;
     if detail.wants_digest() {
-        digest = Some(service.peer.with(id, |open| open.dossier().now().digest()).await?);
+        let copy = service.copy(&id.to_string()).await?;
+        digest = Some(service.aside(move || copy.now().digest()).await?);
     }
     Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds }))
 }

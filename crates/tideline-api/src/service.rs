@@ -2,12 +2,18 @@
 
 use std::sync::Arc;
 
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Role, graph::Name};
 use tideline_node::{Error, OpenDossier, Peer};
+use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
 use crate::{Problem, lookup, metrics::Metrics, network::Activity};
+
+/// How many views are worked out at once. Each keeps a version of a dossier in memory, and a limit
+/// that is well above the number of cores lets a quick view pass slow ones.
+const CONCURRENT_VIEWS: usize = 16;
 
 /// A peer, ready to be asked things. Clones are the same service.
 #[derive(Clone)]
@@ -15,13 +21,15 @@ pub struct Service {
     pub(crate) peer: Peer,
     pub(crate) activity: Arc<Activity>,
     pub(crate) metrics: Metrics,
+    views: Arc<Semaphore>,
 }
 
 impl Service {
     /// Serves this peer. It stays offline until [`Service::go_online`], or a request that needs the
     /// network.
     pub fn new(peer: Peer) -> Self {
-        Self { peer, activity: Arc::default(), metrics: Metrics::default() }
+        let views = Arc::new(Semaphore::new(CONCURRENT_VIEWS));
+        Self { peer, activity: Arc::default(), metrics: Metrics::default(), views }
     }
 
     /// The id of a dossier that is here. A whole id is found without a look at any other dossier.
@@ -43,7 +51,36 @@ impl Service {
         }
     }
 
-    /// Does something with a dossier, during which nothing else happens to it.
+    /// Answers a request from a copy of a dossier. However long that takes, no save waits for it.
+    pub(crate) async fn view<R: IntoResponse>(
+        &self,
+        dossier: &str,
+        answer: impl FnOnce(&Dossier) -> Result<R, Problem> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        let copy = self.copy(dossier).await?;
+        self.aside(move || answer(&copy).map(R::into_response)).await?
+    }
+
+    /// A dossier as it is now, which later changes do not touch.
+    pub(crate) async fn copy(&self, dossier: &str) -> Result<Dossier, Problem> {
+        self.with(dossier, |desk| Ok(desk.dossier().clone())).await
+    }
+
+    /// Runs slow work on a thread that neither a dossier nor another request is waiting for.
+    pub(crate) async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let permit = self.views.clone().acquire_owned().await.map_err(Problem::unexpected)?;
+        let work = move || {
+            let _until_done = permit;
+            work()
+        };
+        tokio::task::spawn_blocking(work).await.map_err(Problem::unexpected)
+    }
+
+    /// Does something with a dossier, during which nothing else happens to it. Saves wait for it,
+    /// so its cost must not grow with the dossier: whatever does belongs in [`Service::view`].
     pub(crate) async fn with<T: Send + 'static>(
         &self,
         dossier: &str,

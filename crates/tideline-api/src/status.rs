@@ -5,8 +5,8 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::View;
-use tideline_node::{Access, Progress};
+use tideline_core::{Dossier, Key, View};
+use tideline_node::{Access, Progress, Report};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
@@ -101,15 +101,31 @@ pub(crate) async fn status(
     Path(dossier): Path<String>,
     Query(detail): Query<Detail>,
 ) -> Answer<Status> {
-    let online = service.activity.is_online();
-    service.with(&dossier, move |desk| Ok(Json(survey(desk, detail, online)))).await
+    let (me, online) = (service.peer.key(), service.activity.is_online());
+    let observe = move |desk: &mut Desk| {
+        let is_removal_expected =
+            desk.dossier().roster().role(me).is_some() && desk.open.outlook().role(me).is_none();
+        let report = desk.open.report();
+        Ok((desk.dossier().clone(), Circumstances { me, online, is_removal_expected, report }))
+    };
+    let (copy, circumstances) = service.with(&dossier, observe).await?;
+    service.aside(move || Json(survey(&copy, circumstances, detail))).await
 }
 
-fn survey(desk: &Desk, detail: Detail, online: bool) -> Status {
-    let (view, report) = (desk.dossier().now(), desk.open.report());
-    let mut alerts = alerts::of_permissions(&view, desk.me());
-    if view.roster().role(desk.me()).is_some() && desk.open.outlook().role(desk.me()).is_none() {
-        alerts.push(Concern::RemovalExpected.about(&view, desk.me()));
+/// What a status says beyond the dossier itself.
+struct Circumstances {
+    me: Key,
+    online: bool,
+    is_removal_expected: bool,
+    report: Report,
+}
+
+fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> Status {
+    let Circumstances { me, online, is_removal_expected, report } = circumstances;
+    let view = dossier.now();
+    let mut alerts = alerts::of_permissions(&view, me);
+    if is_removal_expected {
+        alerts.push(Concern::RemovalExpected.about(&view, me));
     }
     let flooders = report.floods.iter().map(|flood| flood.author);
     let flooders = flooders.filter(|&author| view.roster().role(author).is_some());
@@ -119,9 +135,9 @@ fn survey(desk: &Desk, detail: Detail, online: bool) -> Status {
         operations: view.graph().end().0,
         excluded: view.excluded_count(),
         held: report.held,
-        dossier: desk.dossier().id().to_string(),
+        dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
-        standing: view.roster().standing(desk.me()).map(Standing::from),
+        standing: view.roster().standing(me).map(Standing::from),
         complete: report.complete,
         damage: report.damage,
         disk_full: report.disk_full,

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use crate::paged::Paged;
+
 /// A growable set of indexes.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Bits(Vec<u64>);
+pub(crate) struct Bits(Paged<u64>);
 
 impl Bits {
     pub fn contains(&self, index: u32) -> bool {
@@ -70,7 +72,7 @@ pub(crate) fn stretches(mut word: u64, base: u32) -> impl Iterator<Item = Range<
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Groups {
     /// For each 64 indexes: those that start a group, and how many groups start before them.
-    words: Vec<(u64, u32)>,
+    words: Paged<(u64, u32)>,
     count: u32,
 }
 
@@ -92,8 +94,8 @@ impl Groups {
     pub fn truncate(&mut self, index: u32) -> usize {
         self.count = self.starting_before(index);
         self.words.truncate(index as usize / 64 + 1);
-        if let Some((starts, _)) = self.words.get_mut(index as usize / 64) {
-            *starts &= low_bits(index % 64);
+        if self.words.len() > index as usize / 64 {
+            self.words[index as usize / 64].0 &= low_bits(index % 64);
         }
         self.count as usize
     }

@@ -77,6 +77,7 @@ pub mod graph;
 pub mod limits;
 mod operation;
 pub mod pack;
+mod paged;
 pub mod rule;
 mod text;
 

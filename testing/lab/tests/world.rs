@@ -26,7 +26,7 @@ fn assert_a_real_peer_agrees(world: &mut World, who: Key) -> Result<()> {
         verifying.receive(&block.pack)?;
         loading.stage_stored(&block.pack, &block.ids)?.commit();
     }
-    assert_eq!(verifying.graph().ids(), loading.graph().ids());
+    assert!(verifying.graph().ids().eq(loading.graph().ids()));
     assert_eq!(verifying.graph().ids().len(), view.count(world.graph()));
     assert_eq!(verifying.now().digest(), world.seen(&view).digest());
     Ok(())

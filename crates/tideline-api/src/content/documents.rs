@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{ActError, Anchor, Author, Char, Dossier, Op, Refusal, Role, Splice};
@@ -75,16 +76,16 @@ pub struct Imported {
 pub(crate) async fn documents(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Answer<Vec<Document>> {
+) -> Result<Response, Problem> {
     let list = |dossier: &Dossier| {
         let describe = |it: tideline_core::Document| Document {
             id: it.id.to_string(),
             name: it.name,
             length: dossier.length(it.root),
         };
-        dossier.now().documents().into_iter().map(describe).collect()
+        Ok(Json(Vec::from_iter(dossier.now().documents().into_iter().map(describe))))
     };
-    service.with(&dossier, move |desk| Ok(Json(list(desk.dossier())))).await
+    service.view(&dossier, list).await
 }
 
 /// The text of one document.
@@ -93,12 +94,12 @@ pub(crate) async fn documents(
 pub(crate) async fn text(
     State(service): State<Service>,
     Path((dossier, name)): Path<(String, String)>,
-) -> Result<String, Problem> {
-    let read = move |desk: &mut Desk| {
-        let view = desk.dossier().now();
+) -> Result<Response, Problem> {
+    let read = move |dossier: &Dossier| {
+        let view = dossier.now();
         Ok(view.text(lookup::document(&view, &name)?.root))
     };
-    service.with(&dossier, read).await
+    service.view(&dossier, read).await
 }
 
 /// Signs an edit, and answers once it is durable.

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, ops::Range};
 use axum::{
     Json,
     extract::{Path, Query, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Key, Op, Role, graph::Effect};
@@ -87,9 +88,9 @@ pub(crate) async fn excluded(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(Whose { by }): Query<Whose>,
-) -> Answer<Excluded> {
+) -> Result<Response, Problem> {
     let by = by.as_deref().map(lookup::key).transpose()?;
-    service.with(&dossier, move |desk| Ok(Json(survey(desk.dossier(), by)))).await
+    service.view(&dossier, move |dossier| Ok(Json(survey(dossier, by)))).await
 }
 
 /// Signs excluded passages as one's own work.

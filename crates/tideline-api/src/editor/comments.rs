@@ -3,6 +3,7 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Role, Setting, View};
@@ -59,11 +60,11 @@ pub(super) enum Commentary {
 pub(super) async fn threads(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Answer<Vec<Thread>> {
+) -> Result<Response, Problem> {
     let list = |dossier: &Dossier| {
-        dossier.now().threads().iter().map(|thread| describe(dossier, thread)).collect()
+        Ok(Json(Vec::from_iter(dossier.now().threads().iter().map(|it| describe(dossier, it)))))
     };
-    service.with(&dossier, move |desk| Ok(Json(list(desk.dossier())))).await
+    service.view(&dossier, list).await
 }
 
 /// Comments, replies, resolves or reopens.

@@ -3,9 +3,10 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::Deserialize;
-use tideline_core::{Anchor, Op, Role, Setting, View};
+use tideline_core::{Anchor, Dossier, Op, Role, Setting, View};
 use utoipa::ToSchema;
 
 use super::find_document;
@@ -40,17 +41,16 @@ pub(super) enum Filing {
 pub(super) async fn deleted(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Answer<Vec<Document>> {
-    let list = |desk: &mut Desk| {
-        let dossier = desk.dossier();
+) -> Result<Response, Problem> {
+    let list = |dossier: &Dossier| {
         let documents = dossier.now().deleted_documents().into_iter().map(|it| Document {
             id: it.id.to_string(),
             name: it.name,
             length: dossier.length(it.root),
         });
-        Ok(Json(documents.collect()))
+        Ok(Json(Vec::from_iter(documents)))
     };
-    service.with(&dossier, list).await
+    service.view(&dossier, list).await
 }
 
 /// Changes the list of documents.

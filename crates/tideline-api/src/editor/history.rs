@@ -3,13 +3,14 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::Serialize;
 use tideline_core::{Char, Difference, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
 use super::{chars_of, claimed_at_s, find_document, slice, view_after};
-use crate::{Answer, Person, Problem, Service, bundle::Bundle, service::Desk};
+use crate::{Person, Problem, Service, bundle};
 
 const CONTEXT_CHARS: usize = 120;
 /// A comparison lists no more than a person would read.
@@ -59,9 +60,9 @@ enum Fate {
 pub(super) async fn version(
     State(service): State<Service>,
     Path((dossier, document, version)): Path<(String, String, u32)>,
-) -> Answer<Version> {
-    let read = move |desk: &mut Desk| {
-        let (dossier, graph) = (desk.dossier(), desk.dossier().graph());
+) -> Result<Response, Problem> {
+    let read = move |dossier: &Dossier| {
+        let graph = dossier.graph();
         let root = find_document(&dossier.now(), &document)?.root;
         let last = Op(version.clamp(1, graph.end().0) - 1);
         Ok(Json(Version {
@@ -70,7 +71,7 @@ pub(super) async fn version(
             claimed_at_s: claimed_at_s(graph, last),
         }))
     };
-    service.with(&dossier, read).await
+    service.view(&dossier, read).await
 }
 
 /// How a document changed from one version to another.
@@ -79,13 +80,12 @@ pub(super) async fn version(
 pub(super) async fn comparison(
     State(service): State<Service>,
     Path((dossier, document, from, to)): Path<(String, String, u32, u32)>,
-) -> Answer<Comparison> {
-    let read = move |desk: &mut Desk| {
-        let dossier = desk.dossier();
+) -> Result<Response, Problem> {
+    let read = move |dossier: &Dossier| {
         let root = find_document(&dossier.now(), &document)?.root;
         Ok(Json(compare(&view_after(dossier, from), &view_after(dossier, to), root)))
     };
-    service.with(&dossier, read).await
+    service.view(&dossier, read).await
 }
 
 /// A bundle that `tideline verify` can check by itself: a version and all its history, excluded
@@ -95,24 +95,11 @@ pub(super) async fn comparison(
 pub(super) async fn evidence(
     State(service): State<Service>,
     Path((dossier, version)): Path<(String, u32)>,
-) -> Result<Vec<u8>, Problem> {
-    let id = service.find(&dossier).await?;
-    let wanted = service.with(&dossier, move |desk| Ok(provable(desk.dossier(), version))).await?;
-    let (mut packs, mut cuts) = (Vec::new(), (Cut::default(), wanted));
-    // A pack at a time, so that saving and syncing go on meanwhile.
-    loop {
-        let (mut have, wanted) = cuts;
-        let next = move |desk: &mut Desk| {
-            Ok((desk.dossier().graph().next_pack(&mut have, &wanted), (have, wanted)))
-        };
-        let (Some(pack), next_cuts) = service.with(&dossier, next).await? else {
-            return Ok(
-                Bundle { dossier: id, packs: packs.iter().map(Vec::as_slice).collect() }.encode()
-            );
-        };
-        packs.push(pack);
-        cuts = next_cuts;
-    }
+) -> Result<Response, Problem> {
+    let pack = move |dossier: &Dossier| {
+        Ok(bundle::between(dossier.graph(), Cut::default(), &provable(dossier, version)))
+    };
+    service.view(&dossier, pack).await
 }
 
 fn provable(dossier: &Dossier, version: u32) -> Cut {
@@ -185,7 +172,7 @@ impl Run {
     fn of(view: &View, difference: &Difference) -> Self {
         let graph = view.graph();
         Self {
-            text: graph.chars(difference.chars.clone()).iter().collect(),
+            text: graph.chars(difference.chars.clone()).collect(),
             fate: if difference.is_added { Fate::Added } else { Fate::Removed },
             author: Some(graph.author(graph.origin(difference.chars.start).0).to_string()),
         }

@@ -3,10 +3,12 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
+use tideline_core::Dossier;
 
 use super::find_document;
-use crate::{Answer, Service, service::Desk};
+use crate::{Problem, Service};
 
 /// The passages of a document that this person wrote and that still show, in reading order.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/own-work/{document}",
@@ -14,12 +16,13 @@ use crate::{Answer, Service, service::Desk};
 pub(super) async fn own_work(
     State(service): State<Service>,
     Path((dossier, document)): Path<(String, String)>,
-) -> Answer<Vec<String>> {
-    let read = move |desk: &mut Desk| {
-        let (view, graph) = (desk.dossier().now(), desk.dossier().graph());
+) -> Result<Response, Problem> {
+    let me = service.peer.key();
+    let read = move |dossier: &Dossier| {
+        let (view, graph) = (dossier.now(), dossier.graph());
         let (mut passages, mut passage) = (Vec::new(), String::new());
         for char in view.shown_chars(find_document(&view, &document)?.root).flatten() {
-            if graph.author(graph.origin(char).0) == desk.me() {
+            if graph.author(graph.origin(char).0) == me {
                 passage.extend(graph.chars(char..char + 1));
             } else if !passage.is_empty() {
                 passages.push(std::mem::take(&mut passage));
@@ -30,5 +33,5 @@ pub(super) async fn own_work(
         }
         Ok(Json(passages))
     };
-    service.with(&dossier, read).await
+    service.view(&dossier, read).await
 }

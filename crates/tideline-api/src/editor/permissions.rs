@@ -3,13 +3,14 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::Serialize;
-use tideline_core::{Action, Reason, View, rule::Entry};
+use tideline_core::{Action, Dossier, Reason, View, rule::Entry};
 use utoipa::ToSchema;
 
 use super::claimed_at_s;
-use crate::{Answer, Person, Role, Service, history::why, service::Desk};
+use crate::{Person, Problem, Role, Service, history::why};
 
 /// An attacker can sign any number. The log has the rest.
 const LISTED: usize = 1000;
@@ -48,13 +49,13 @@ enum DeedKind {
 pub(super) async fn permissions(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Answer<Vec<Deed>> {
-    let list = |desk: &mut Desk| {
-        let view = desk.dossier().now();
+) -> Result<Response, Problem> {
+    let list = |dossier: &Dossier| {
+        let view = dossier.now();
         let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(LISTED));
-        Ok(Json(entries.map(|entry| describe(&view, entry)).collect()))
+        Ok(Json(Vec::from_iter(entries.map(|entry| describe(&view, entry)))))
     };
-    service.with(&dossier, list).await
+    service.view(&dossier, list).await
 }
 
 fn describe(view: &View, entry: Entry) -> Deed {

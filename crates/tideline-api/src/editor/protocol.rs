@@ -75,7 +75,10 @@ impl Moment {
     }
 
     pub fn is_in(&self, graph: &Graph) -> bool {
-        let last = self.operations.checked_sub(1).and_then(|it| graph.ids().get(it as usize));
+        let last = self
+            .operations
+            .checked_sub(1)
+            .and_then(|it| (it < graph.end().0).then(|| graph.id(Op(it))));
         last.is_some_and(|id| id.to_string() == self.last)
     }
 }

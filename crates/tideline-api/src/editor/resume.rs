@@ -56,22 +56,22 @@ fn own_ops(dossier: &Dossier, me: Key, since: Op) -> impl Iterator<Item = Op> {
 }
 
 /// What one operation did to the document.
-struct Stroke<'a> {
+struct Stroke {
     op: Op,
     deleted: usize,
-    inserted: &'a [char],
+    inserted: Vec<char>,
 }
 
-impl<'a> Stroke<'a> {
-    fn of(dossier: &'a Dossier, root: Char, op: Op) -> Option<Self> {
+impl Stroke {
+    fn of(dossier: &Dossier, root: Char, op: Op) -> Option<Self> {
         let graph = dossier.graph();
         let (first, deleted, inserted) = match graph.piece(op).effect() {
             Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
-                (chars.start, 0, graph.chars(chars))
+                (chars.start, 0, graph.chars(chars).collect())
             }
-            Effect::Erased { chars, .. } => (chars.start, chars.len(), &[][..]),
+            Effect::Erased { chars, .. } => (chars.start, chars.len(), Vec::new()),
             Effect::Edit(Edit::Delete { ranges }) => {
-                (ranges.first()?.start, ranges.iter().map(|chars| chars.len()).sum(), &[][..])
+                (ranges.first()?.start, ranges.iter().map(|chars| chars.len()).sum(), Vec::new())
             }
             _ => return None,
         };
@@ -80,13 +80,13 @@ impl<'a> Stroke<'a> {
 }
 
 /// Consumes the strokes that add up to one edit and returns the last, unless they are another's.
-fn take_edit<'a>(strokes: &mut impl Iterator<Item = Stroke<'a>>, steps: &[Step]) -> Option<Op> {
+fn take_edit(strokes: &mut impl Iterator<Item = Stroke>, steps: &[Step]) -> Option<Op> {
     let text = Vec::from_iter(steps.iter().flat_map(|step| step.insert.chars()));
     let mut to_insert = &text[..];
     let mut to_delete: usize = steps.iter().map(|step| step.delete as usize).sum();
     loop {
         let stroke = strokes.next()?;
-        to_insert = to_insert.strip_prefix(stroke.inserted)?;
+        to_insert = to_insert.strip_prefix(&stroke.inserted[..])?;
         to_delete = to_delete.checked_sub(stroke.deleted)?;
         if to_insert.is_empty() && to_delete == 0 {
             return Some(stroke.op);

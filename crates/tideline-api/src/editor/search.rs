@@ -3,12 +3,14 @@
 use axum::{
     Json,
     extract::{Path, Query, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
+use tideline_core::Dossier;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{chars_of, slice};
-use crate::{Answer, Problem, Service, service::Desk};
+use crate::{Problem, Service};
 
 const HITS: usize = 200;
 const CONTEXT_CHARS: usize = 70;
@@ -36,19 +38,16 @@ pub(super) async fn search(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(Wanted { words }): Query<Wanted>,
-) -> Answer<Vec<Hit>> {
-    let read = |desk: &mut Desk| {
-        let view = desk.dossier().now();
-        let documents = view.documents().into_iter();
-        Ok(Vec::from_iter(documents.map(|it| (it.id.to_string(), chars_of(&view, it.root)))))
+) -> Result<Response, Problem> {
+    let scan = move |dossier: &Dossier| {
+        let (view, wanted) = (dossier.now(), Vec::from_iter(words.chars().map(fold)));
+        let hits = view.documents().into_iter().flat_map(|document| {
+            let text = chars_of(&view, document.root);
+            Vec::from_iter(hits_in(&document.id.to_string(), &text, &wanted).take(HITS))
+        });
+        Ok(Json(Vec::from_iter(hits.take(HITS))))
     };
-    let texts = service.with(&dossier, read).await?;
-    let scan = move || {
-        let wanted = Vec::from_iter(words.chars().map(fold));
-        let hits = texts.iter().flat_map(|(document, text)| hits_in(document, text, &wanted));
-        Json(hits.take(HITS).collect())
-    };
-    tokio::task::spawn_blocking(scan).await.map_err(Problem::unexpected)
+    service.view(&dossier, scan).await
 }
 
 fn hits_in(document: &str, text: &[char], wanted: &[char]) -> impl Iterator<Item = Hit> {

@@ -4,16 +4,17 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::Serialize;
 use tideline_core::{
-    Edit, Key, Log, Op, View,
+    Dossier, Edit, Key, Log, Op, View,
     graph::{Effect, Piece},
 };
 use utoipa::ToSchema;
 
 use super::claimed_at_s;
-use crate::{Answer, Service, lookup, service::Desk};
+use crate::{Problem, Service, lookup};
 
 const LISTED: usize = 300;
 const STINT_CHARS: usize = 160;
@@ -38,12 +39,12 @@ pub(super) struct Stint {
 pub(super) async fn stints(
     State(service): State<Service>,
     Path((dossier, who)): Path<(String, String)>,
-) -> Answer<Vec<Stint>> {
-    let list = move |desk: &mut Desk| {
-        let view = desk.dossier().now();
+) -> Result<Response, Problem> {
+    let list = move |dossier: &Dossier| {
+        let view = dossier.now();
         Ok(Json(latest(&view, lookup::person(&view, &who)?)))
     };
-    service.with(&dossier, list).await
+    service.view(&dossier, list).await
 }
 
 /// The end of what someone's excluded edits insert. Unlike the list of excluded work it reads no
@@ -53,9 +54,9 @@ pub(super) async fn stints(
 pub(super) async fn last_excluded(
     State(service): State<Service>,
     Path((dossier, who)): Path<(String, String)>,
-) -> Answer<String> {
-    let read = move |desk: &mut Desk| {
-        let view = desk.dossier().now();
+) -> Result<Response, Problem> {
+    let read = move |dossier: &Dossier| {
+        let view = dossier.now();
         let mut text = String::new();
         let mut pieces = view.excluded_edits(lookup::key(&who)?);
         while let Some(piece) = pieces.pop().filter(|_| text.len() < STINT_CHARS / 2) {
@@ -63,7 +64,7 @@ pub(super) async fn last_excluded(
         }
         Ok(Json(text))
     };
-    service.with(&dossier, read).await
+    service.view(&dossier, read).await
 }
 
 fn latest(view: &View, who: Key) -> Vec<Stint> {
@@ -103,7 +104,7 @@ fn goes_on(text: &str, next: &str) -> bool {
 fn work(view: &View, piece: &Piece) -> (String, usize) {
     match piece.effect() {
         Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
-            (view.graph().chars(chars).iter().take(STINT_CHARS).collect(), 0)
+            (view.graph().chars(chars).take(STINT_CHARS).collect(), 0)
         }
         Effect::Erased { chars, .. } => (String::new(), chars.len()),
         Effect::Edit(Edit::Delete { ranges }) => {

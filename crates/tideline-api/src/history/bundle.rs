@@ -51,9 +51,13 @@ impl<'a> Bundle<'a> {
 }
 
 /// A bundle of all that `graph` holds beyond `have`.
-pub(crate) fn beyond(graph: &Graph, mut have: Cut) -> Vec<u8> {
-    let whole = graph.whole();
-    let packs = Vec::from_iter(std::iter::from_fn(|| graph.next_pack(&mut have, &whole)));
+pub(crate) fn beyond(graph: &Graph, have: Cut) -> Vec<u8> {
+    between(graph, have, &graph.whole())
+}
+
+/// A bundle of what is in `want` and not in `have`.
+pub(crate) fn between(graph: &Graph, mut have: Cut, want: &Cut) -> Vec<u8> {
+    let packs = Vec::from_iter(std::iter::from_fn(|| graph.next_pack(&mut have, want)));
     let packs = packs.iter().map(Vec::as_slice).collect();
     Bundle { dossier: graph.ledger().dossier(), packs }.encode()
 }

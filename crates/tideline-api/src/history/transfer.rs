@@ -6,9 +6,13 @@ use axum::{
     Json,
     body::Bytes,
     extract::{Path, Query, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::graph::{Cut, Name};
+use tideline_core::{
+    Dossier,
+    graph::{Cut, Name},
+};
 use tideline_node::{Error, OpenDossier};
 use utoipa::ToSchema;
 
@@ -69,15 +73,15 @@ pub(crate) async fn tips(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(detail): Query<Detail>,
-) -> Answer<Tips> {
-    let list = move |desk: &mut Desk| {
-        let (view, graph) = (desk.dossier().now(), desk.dossier().graph());
+) -> Result<Response, Problem> {
+    let list = move |dossier: &Dossier| {
+        let (view, graph) = (dossier.now(), dossier.graph());
         let names =
             graph.whole().tips(graph).into_iter().map(|tip| service::spell(&graph.name(tip)));
         let digest = detail.wants_digest().then(|| view.digest().to_string());
         Ok(Json(Tips { names: names.collect(), digest }))
     };
-    service.with(&dossier, list).await
+    service.view(&dossier, list).await
 }
 
 /// A bundle of the whole history.
@@ -87,12 +91,13 @@ pub(crate) async fn write_bundle(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Result<Vec<u8>, Problem> {
-    let pack = |desk: &mut Desk| {
+    let copy = |desk: &mut Desk| {
         // Its reader would take part of a history for the whole.
         desk.require_complete()?;
-        Ok(bundle::beyond(desk.dossier().graph(), Cut::default()))
+        Ok(desk.dossier().clone())
     };
-    service.with(&dossier, pack).await
+    let copy = service.with(&dossier, copy).await?;
+    service.aside(move || bundle::beyond(copy.graph(), Cut::default())).await
 }
 
 /// A bundle of all but these operations and their past. Names that are not known here are ignored.
@@ -102,13 +107,13 @@ pub(crate) async fn missing(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Json(names): Json<Names>,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<Response, Problem> {
     let names = names.parse()?;
-    let pack = move |desk: &mut Desk| {
-        let graph = desk.dossier().graph();
+    let pack = move |dossier: &Dossier| {
+        let graph = dossier.graph();
         Ok(bundle::beyond(graph, graph.history(names.iter().filter_map(|it| graph.locate(it)))))
     };
-    service.with(&dossier, pack).await
+    service.view(&dossier, pack).await
 }
 
 /// Takes in a bundle, with every check of a sync and none of its budgets. Given the whole id of a

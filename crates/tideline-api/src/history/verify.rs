@@ -53,10 +53,11 @@ pub(crate) async fn verify_dossier(
             let cause = "part of this copy is missing or was damaged on disk";
             return Err(Kind::Conflict.because(cause, "a sync with any member mends it"));
         }
-        let dossier = desk.dossier();
-        Ok((bundle::beyond(dossier.graph(), Cut::default()), dossier.now().digest()))
+        Ok(desk.dossier().clone())
     };
-    let (bytes, shown) = service.with(&dossier, read).await?;
+    let copy = service.with(&dossier, read).await?;
+    let pack = move || (bundle::beyond(copy.graph(), Cut::default()), copy.now().digest());
+    let (bytes, shown) = service.aside(pack).await?;
     let verified = check_aside(bytes.into()).await?;
     if verified.digest != shown.to_string() {
         let cause = "this peer shows something other than its operations say";

@@ -3,12 +3,13 @@
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Action, Char, Dossier, Edit, Op, Reason, Setting, View, graph::Effect};
 use utoipa::ToSchema;
 
-use crate::{Answer, Person, Service, count, excerpt, lookup};
+use crate::{Person, Problem, Service, count, excerpt, lookup};
 
 /// An operation and its verdict.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -42,11 +43,11 @@ pub struct Ground {
 pub(crate) async fn why(
     State(service): State<Service>,
     Path((dossier, op)): Path<(String, String)>,
-) -> Answer<Explanation> {
-    let find = move |dossier: &Dossier| lookup::operation(dossier.graph(), &op);
-    service
-        .with(&dossier, move |desk| Ok(Json(explain(desk.dossier(), find(desk.dossier())?))))
-        .await
+) -> Result<Response, Problem> {
+    let answer = move |dossier: &Dossier| {
+        Ok(Json(explain(dossier, lookup::operation(dossier.graph(), &op)?)))
+    };
+    service.view(&dossier, answer).await
 }
 
 pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {
@@ -105,7 +106,7 @@ fn ground(view: &View, op: Op) -> Ground {
 fn summary(dossier: &Dossier, op: Op) -> String {
     let (view, graph) = (dossier.now(), dossier.graph());
     let document = |char: Char| excerpt(view.document_name(dossier.root_of(char)).chars());
-    let quote = |chars| excerpt(graph.chars(chars).iter().copied());
+    let quote = |chars| excerpt(graph.chars(chars));
     match graph.piece(op).effect() {
         Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
             format!("inserted {} in {}", quote(chars.clone()), document(chars.start))
@@ -115,7 +116,7 @@ fn summary(dossier: &Dossier, op: Op) -> String {
         }
         Effect::NewDocument { name, .. } => format!("made the document {}", excerpt(name.chars())),
         Effect::Edit(Edit::Delete { ranges }) => {
-            let text = ranges.iter().flat_map(|chars| graph.chars(chars.clone())).copied();
+            let text = ranges.iter().flat_map(|chars| graph.chars(chars.clone()));
             format!("deleted {} from {}", excerpt(text), document(ranges[0].start))
         }
         Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {

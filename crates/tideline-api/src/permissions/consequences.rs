@@ -119,11 +119,11 @@ fn by_author(view: &View, edits: &Edits) -> Vec<Work> {
 fn work(view: &View, author: Key, edits: &Edits) -> Work {
     let graph = view.graph();
     let pieces = edits.iter().flat_map(|(branch, seqs)| graph.pieces_on(*branch, seqs.clone()));
-    let inserted = pieces.flat_map(|piece| match piece.effect() {
-        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => graph.chars(chars),
-        _ => &[],
+    let inserted = pieces.map(|piece| match piece.effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => chars,
+        _ => 0..0,
     });
-    let mut inserted = inserted.copied().peekable();
+    let mut inserted = inserted.flat_map(|chars| graph.chars(chars)).peekable();
     Work {
         author: Person::of(view, author),
         edits: edits.iter().map(|(_, seqs)| seqs.len()).sum(),

@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use axum::{
     Json,
     extract::{Path, State},
+    response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Setting, View};
+use tideline_core::{Dossier, Setting, View};
 use utoipa::ToSchema;
 
-use crate::{Answer, Person, Removal, Role, Service, Signed, Standing, lookup, service::Desk};
+use crate::{
+    Answer, Person, Problem, Removal, Role, Service, Signed, Standing, lookup, service::Desk,
+};
 
 /// The permission state, by key. It is the same on every peer that holds the same operations.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -59,15 +62,15 @@ pub struct Naming {
 pub(crate) async fn members(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Answer<Members> {
-    let list = |desk: &mut Desk| {
-        let roster = desk.dossier().roster();
+) -> Result<Response, Problem> {
+    let list = |dossier: &Dossier| {
+        let roster = dossier.roster();
         Ok(Json(Members {
             members: roster.members().map(|(key, role)| (key.to_string(), role.into())).collect(),
             removed: roster.removed().map(|(key, how)| (key.to_string(), how.into())).collect(),
         }))
     };
-    service.with(&dossier, list).await
+    service.view(&dossier, list).await
 }
 
 /// Everyone, with names, seniority and trustees.
@@ -76,8 +79,9 @@ pub(crate) async fn members(
 pub(crate) async fn people(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-) -> Answer<People> {
-    service.with(&dossier, |desk| Ok(Json(profiles(&desk.dossier().now(), desk.me())))).await
+) -> Result<Response, Problem> {
+    let me = service.peer.key();
+    service.view(&dossier, move |dossier| Ok(Json(profiles(&dossier.now(), me)))).await
 }
 
 /// Names someone.

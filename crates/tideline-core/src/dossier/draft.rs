@@ -1,6 +1,8 @@
 //! Operations that are well formed but not yet proven.
 
-use std::{collections::btree_map, ops::Range};
+use std::ops::Range;
+
+use imbl::ordmap;
 
 use super::{Batch, Dossier};
 use crate::{
@@ -262,7 +264,7 @@ impl<'a> Draft<'a> {
 
     /// Keeps a signature that no pack requires yet. The caller answers for its being good.
     pub fn keep_proof(&mut self, op: Op, proof: Proof) {
-        if let btree_map::Entry::Vacant(slot) = self.dossier.graph.proofs.entry(op) {
+        if let ordmap::Entry::Vacant(slot) = self.dossier.graph.proofs.entry(op) {
             slot.insert(proof);
             if op < self.start.end {
                 self.newly_proven.push(op);

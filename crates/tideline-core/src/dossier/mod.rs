@@ -49,6 +49,9 @@ use crate::{
 };
 
 /// The operations of a dossier, and all that follows from them.
+///
+/// A clone shares nearly all its memory with the original until one of them changes. A host can
+/// therefore hand a clone to another thread to be read, however slowly, while the original goes on.
 #[derive(Clone, Debug)]
 pub struct Dossier {
     graph: Graph,

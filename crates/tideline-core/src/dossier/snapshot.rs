@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// To be raised whenever the bytes change. Old snapshots are then ignored.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Folds ids, in order, into a check against accidents. An attacker has no say in local order.
 fn fold(check: u64, id: &[u8; 32]) -> u64 {
@@ -28,7 +28,7 @@ impl Dossier {
         let mut out = vec![VERSION];
         out.put(&self.id().0);
         out.put_number(self.graph.end().0);
-        out.put(&self.graph.ids().iter().fold(0, |check, id| fold(check, &id.0)).to_le_bytes());
+        out.put(&self.graph.ids().fold(0, |check, id| fold(check, &id.0)).to_le_bytes());
         self.graph.write_snapshot(&mut out);
         self.text.write_snapshot(&mut out);
         out
@@ -56,7 +56,7 @@ impl Restore {
         )?;
         let ids_wanted = from.number()? as usize;
         let expected_check = u64::from_le_bytes(from.array()?);
-        let graph = Regrowth::begin(dossier, ids_wanted, from)?;
+        let graph = Regrowth::begin(dossier, from)?;
         Ok(Self {
             unread_bytes: from.rest().len(),
             snapshot,

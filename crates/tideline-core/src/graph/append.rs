@@ -1,6 +1,10 @@
 //! Growing the graph, and cutting it back. It only ever grows at the end, so to refuse a pack
 //! halfway through is to return to a [`Mark`].
 
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
 use super::{
     Body, BranchId, Graph, LinkSet, Run, SetId, Single,
     name::{INDEXED_FORK_OPS, shorten},
@@ -45,7 +49,7 @@ impl Graph {
         let undone =
             self.pieces(mark.end..self.end()).map(|piece| (piece.branch(), piece.seqs().start));
         for (id, end) in Vec::from_iter(undone).into_iter().rev() {
-            let branch = &mut self.branches[id.index()];
+            let branch = Arc::make_mut(&mut self.branches[id.index()]);
             branch.seqs.end = end;
             branch.runs.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
             while branch.claims.pop_if(|&mut (_, from)| from >= end).is_some() {}
@@ -59,18 +63,21 @@ impl Graph {
             }
         }
         self.long_forks.split_off(&BranchId(mark.branches as u32));
-        for id in self.ids.drain(mark.end.0 as usize..) {
+        for &id in self.ids.range(mark.end.0 as usize..self.ids.len()) {
             self.fork_starts.remove(&shorten(id));
         }
+        self.ids.truncate(mark.end.0 as usize);
         self.runs.truncate(self.run_of_op.truncate(mark.end.0));
         self.char_runs.truncate(self.char_run_of_char.truncate(mark.chars));
         self.chars.truncate(mark.chars as usize);
         self.singles.truncate(mark.singles);
         self.link_sets.truncate(mark.link_sets);
-        self.claims.split_off(&mark.end);
-        self.proofs.split_off(&mark.end);
+        remove_from(&mut self.claims, mark.end);
+        remove_from(&mut self.proofs, mark.end);
         self.seams.truncate(mark.seams);
-        self.ledger.truncate(mark.entries);
+        if self.ledger.len() > mark.entries {
+            Arc::make_mut(&mut self.ledger).truncate(mark.entries);
+        }
         self.op_of_entry.truncate(mark.entries);
     }
 
@@ -149,7 +156,7 @@ impl Graph {
         kept_edits: &[Op],
     ) -> Result<Op, Refusal> {
         let author = permission.author;
-        let entry = self.ledger.insert(permission)?;
+        let entry = Arc::make_mut(&mut self.ledger).insert(permission)?;
         if entry.index() == self.op_of_entry.len() {
             let prev = self.ledger.prev_chain(entry).nth(1).map(|prev| self.op_of(prev));
             let branch = self.branch_after(author, Log::Permissions, prev);
@@ -168,7 +175,7 @@ impl Graph {
     }
 
     pub(super) fn single(&mut self, single: Single) -> Body {
-        self.singles.push(single);
+        self.singles.push(single.into());
         Body::Single(self.singles.len() as u32 - 1)
     }
 
@@ -180,10 +187,11 @@ impl Graph {
     }
 
     pub(super) fn record_claims(&mut self, branch: BranchId, claims: &[Op]) {
-        if !claims.is_empty() {
-            self.claims.insert(self.end(), claims.into());
+        if claims.is_empty() {
+            return;
         }
-        let branch = &mut self.branches[branch.index()];
+        self.claims.insert(self.end(), claims.into());
+        let branch = Arc::make_mut(&mut self.branches[branch.index()]);
         for &grant in claims {
             if branch.claims.iter().all(|&(claimed, _)| claimed != grant) {
                 branch.claims.push((grant, branch.seqs.end));
@@ -220,7 +228,7 @@ impl Graph {
         body: Body,
     ) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
-        let along = &mut self.branches[branch.index()];
+        let along = Arc::make_mut(&mut self.branches[branch.index()]);
         along.runs.push((seq, first));
         along.run_of_seq.start(seq - along.seqs.start);
         self.run_of_op.start(first.0);
@@ -233,7 +241,7 @@ impl Graph {
         let first = self.end();
         self.ids.extend(ids);
         let count = self.end().0 - first.0;
-        let branch = &mut self.branches[branch_id.index()];
+        let branch = Arc::make_mut(&mut self.branches[branch_id.index()]);
         let old_length = branch.seqs.len() as u32;
         branch.seqs.end += count;
         let is_young = old_length <= INDEXED_FORK_OPS;
@@ -247,5 +255,12 @@ impl Graph {
                 self.long_forks.insert(branch_id);
             }
         }
+    }
+}
+
+/// Removes the entries of `first` and of every later operation.
+fn remove_from<V: Clone>(map: &mut OrdMap<Op, V>, first: Op) {
+    for op in Vec::from_iter(map.range(first..).map(|(&op, _)| op)) {
+        map.remove(&op);
     }
 }

@@ -75,7 +75,7 @@ impl Graph {
     pub fn branches(
         &self,
     ) -> impl DoubleEndedIterator<Item = (BranchId, &Branch)> + ExactSizeIterator {
-        self.branches.iter().enumerate().map(|(index, branch)| (BranchId(index as u32), branch))
+        self.branches.iter().enumerate().map(|(index, branch)| (BranchId(index as u32), &**branch))
     }
 
     /// The branches of one log: one, unless its author forked or never wrote.
@@ -123,7 +123,7 @@ impl Graph {
             branch.seqs = seq + 1..seq + 1;
             branch.claims.extend(parent.claims.iter().filter(|&&(_, from)| from <= seq));
         }
-        self.branches.push(branch);
+        self.branches.push(branch.into());
         self.logs.entry((author, log)).or_default().push(id);
         id
     }

@@ -122,7 +122,7 @@ impl Graph {
             end if end == branch.seqs.start => 0,
             end => end,
         };
-        Cut { ends: self.branches.iter().map(end).collect() }
+        Cut { ends: self.branches().map(|(_, branch)| end(branch)).collect() }
     }
 
     /// `ops`, and all that they reach by `prev`.

@@ -21,7 +21,10 @@ mod well_formed;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
+
+use imbl::OrdMap;
 
 pub(crate) use append::{Mark, Place};
 pub use branch::{Branch, BranchId};
@@ -34,6 +37,7 @@ pub(crate) use snapshot::Regrowth;
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
     bits::Groups,
+    paged::Paged,
     rule::{Entry, Ledger},
 };
 
@@ -83,36 +87,37 @@ impl SetId {
 #[derive(Clone, Debug)]
 struct LinkSet {
     first_user: Op,
-    ops: Box<[Op]>,
+    ops: Arc<[Op]>,
 }
 
-/// All the operations that one replica holds, counted or not.
+/// All the operations that one replica holds, counted or not. Whatever grows with their number is
+/// copied on write, so a clone is cheap.
 #[derive(Clone, Debug)]
 pub struct Graph {
-    ids: Vec<OpId>,
-    runs: Vec<Run>,
+    ids: Paged<OpId>,
+    runs: Paged<Run>,
     run_of_op: Groups,
-    singles: Vec<Single>,
-    link_sets: Vec<LinkSet>,
+    singles: Paged<Arc<Single>>,
+    link_sets: Paged<LinkSet>,
     /// The grants that an edit names, for the few that name any.
-    claims: BTreeMap<Op, Box<[Op]>>,
+    claims: OrdMap<Op, Arc<[Op]>>,
 
-    chars: Vec<char>,
+    chars: Paged<char>,
     /// The runs that made characters, in order.
-    char_runs: Vec<u32>,
+    char_runs: Paged<u32>,
     char_run_of_char: Groups,
 
-    branches: Vec<Branch>,
+    branches: Vec<Arc<Branch>>,
     logs: BTreeMap<(Key, Log), Vec<BranchId>>,
     /// The first few operations of every branch but a log's first. See [`Graph::locate`].
-    fork_starts: BTreeMap<name::ShortId, Op>,
+    fork_starts: OrdMap<name::ShortId, Op>,
     /// The forks that have ever had more operations than those.
     long_forks: BTreeSet<BranchId>,
 
-    ledger: Ledger,
+    ledger: Arc<Ledger>,
     op_of_entry: Vec<Op>,
 
-    pub(crate) proofs: BTreeMap<Op, Proof>,
+    pub(crate) proofs: OrdMap<Op, Proof>,
     /// Lengths at which every tip has a proof, so that a pack may end there.
     pub(crate) seams: Vec<Op>,
 }
@@ -120,22 +125,22 @@ pub struct Graph {
 impl Graph {
     pub(crate) fn new(dossier: OpId) -> Self {
         Self {
-            ids: Vec::new(),
-            runs: Vec::new(),
+            ids: Paged::default(),
+            runs: Paged::default(),
             run_of_op: Groups::default(),
-            singles: Vec::new(),
-            link_sets: Vec::new(),
-            claims: BTreeMap::new(),
-            chars: Vec::new(),
-            char_runs: Vec::new(),
+            singles: Paged::default(),
+            link_sets: Paged::default(),
+            claims: OrdMap::new(),
+            chars: Paged::default(),
+            char_runs: Paged::default(),
             char_run_of_char: Groups::default(),
             branches: Vec::new(),
             logs: BTreeMap::new(),
-            fork_starts: BTreeMap::new(),
+            fork_starts: OrdMap::new(),
             long_forks: BTreeSet::new(),
-            ledger: Ledger::new(dossier),
+            ledger: Arc::new(Ledger::new(dossier)),
             op_of_entry: Vec::new(),
-            proofs: BTreeMap::new(),
+            proofs: OrdMap::new(),
             seams: Vec::new(),
         }
     }
@@ -156,13 +161,13 @@ impl Graph {
     }
 
     /// The ids of all operations, in order.
-    pub fn ids(&self) -> &[OpId] {
-        &self.ids
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = OpId> + DoubleEndedIterator {
+        (0..self.ids.len()).map(|index| self.ids[index])
     }
 
     /// Finds an operation by id alone. This scans; [`Graph::locate`] does not.
     pub fn find(&self, id: OpId) -> Option<Op> {
-        self.ids.iter().rposition(|other| *other == id).map(|index| Op(index as u32))
+        self.ids().rposition(|other| other == id).map(|index| Op(index as u32))
     }
 
     /// Who signed an operation.
@@ -202,8 +207,8 @@ impl Graph {
     }
 
     /// The characters with these handles.
-    pub fn chars(&self, range: Range<Char>) -> &[char] {
-        &self.chars[range.start as usize..range.end as usize]
+    pub fn chars(&self, range: Range<Char>) -> impl DoubleEndedIterator<Item = char> + Clone {
+        self.chars.range(range.start as usize..range.end as usize).copied()
     }
 
     /// The operation that made a character, and all the characters that it made.

@@ -103,8 +103,8 @@ impl<'a> Piece<'a> {
     /// The grants that its first operation names. The others name none.
     pub fn claims(&self) -> &'a [Op] {
         // Every new operation is asked this, and few come before the last that names a grant.
-        match self.graph.claims.last_key_value() {
-            Some((&last, _)) if self.first() <= last => {
+        match self.graph.claims.get_max() {
+            Some(&(last, _)) if self.first() <= last => {
                 self.graph.claims.get(&self.first()).map_or(&[], |claims| claims)
             }
             _ => &[],
@@ -124,7 +124,7 @@ impl<'a> Piece<'a> {
                 let start = if backward { first + 1 - skipped - count } else { first + skipped };
                 Effect::Erased { chars: start..start + count, backward }
             }
-            Body::Single(index) => match &self.graph.singles[index as usize] {
+            Body::Single(index) => match &*self.graph.singles[index as usize] {
                 Single::Paste { anchor, chars } => {
                     Effect::Pasted { anchor: *anchor, chars: chars.clone() }
                 }
@@ -141,7 +141,7 @@ impl<'a> Piece<'a> {
     pub fn edit(&self) -> Option<Edit> {
         Some(match self.graph.piece(self.first()).effect() {
             Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
-                Edit::Insert { anchor, text: self.graph.chars(chars).iter().collect() }
+                Edit::Insert { anchor, text: self.graph.chars(chars).collect() }
             }
             Effect::Erased { chars, .. } => Edit::Delete { ranges: vec![chars] },
             Effect::NewDocument { name, .. } => Edit::NewDocument { name: name.into() },

@@ -38,7 +38,7 @@ impl Piece<'_> {
         let content = match self.effect() {
             Effect::Typed { .. } | Effect::Erased { .. } => u64::from(self.count()) * KEYSTROKE,
             Effect::Pasted { chars, .. } => {
-                let bytes = self.graph.chars(chars).iter().map(|char| char.len_utf8()).sum();
+                let bytes = self.graph.chars(chars).map(char::len_utf8).sum();
                 TEXT_EDIT + text_size(bytes)
             }
             Effect::Edit(Edit::Delete { ranges }) => TEXT_EDIT + ranges_size(ranges),

@@ -56,7 +56,7 @@ fn read_ops(end: Op, from: &mut Reader) -> Result<Vec<Op>, Malformed> {
 
 impl Graph {
     pub(crate) fn write_snapshot(&self, out: &mut Vec<u8>) {
-        out.put_bytes(String::from_iter(&self.chars).as_bytes());
+        out.put_bytes(String::from_iter(self.chars.iter()).as_bytes());
         (0..self.runs.len()).for_each(|index| self.write_run(index, out));
         put_ops(&self.seams, self.end(), out);
         out.put_list(&Vec::from_iter(&self.proofs), |(op, proof), out| {
@@ -77,7 +77,7 @@ impl Graph {
                 out.put_number(first);
                 out.put_byte(backward.into());
             }
-            Body::Single(single) => match &self.singles[single as usize] {
+            Body::Single(single) => match &*self.singles[single as usize] {
                 Single::Paste { anchor, chars } => {
                     self.write_links(tag::PASTE, run, out);
                     anchor.encode(&mut ByHandle, out);
@@ -138,12 +138,9 @@ pub(crate) struct Regrowth {
 }
 
 impl Regrowth {
-    pub fn begin(dossier: OpId, operations: usize, from: &mut Reader) -> Result<Self, Malformed> {
+    pub fn begin(dossier: OpId, from: &mut Reader) -> Result<Self, Malformed> {
         let mut graph = Graph::new(dossier);
-        graph.ids.reserve(operations);
-        let text = from.text(usize::MAX, WHAT)?;
-        graph.chars.reserve(text.len());
-        graph.chars.extend(text.chars());
+        graph.chars.extend(from.text(usize::MAX, WHAT)?.chars());
         Ok(Self { graph, next_char: 0, rest_of_run: 0 })
     }
 

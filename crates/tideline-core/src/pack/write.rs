@@ -66,7 +66,7 @@ impl Graph {
             &Cut::default(),
             &Vec::from_iter(self.pieces(ops.clone())),
         )?;
-        let ids = self.ids()[ops.start.0 as usize..ops.end.0 as usize].iter();
+        let ids = (ops.start.0..ops.end.0).map(|op| self.id(Op(op)));
         Some(Block { pack, ids: ids.map(|id| id.0).collect::<Vec<_>>().into_flattened() })
     }
 

@@ -12,9 +12,10 @@ mod depth;
 mod order;
 mod visibility;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use depth::Depth;
+use imbl::OrdMap;
 use order::{FETCH_CHARS, Gap, Order};
 pub(crate) use visibility::Visibility;
 
@@ -42,7 +43,7 @@ pub struct TextChange {
 pub(crate) struct Text {
     order: Order,
     /// The children at each anchor that has more than one, which only concurrency brings about.
-    siblings: BTreeMap<(Char, Side), BTreeMap<OpId, Char>>,
+    siblings: OrdMap<(Char, Side, OpId), Char>,
     pub visibility: Visibility,
 }
 
@@ -83,14 +84,17 @@ impl Text {
         };
         let Some(child) = self.some_child(anchor, depth) else { return beside_parent };
         let id_of = |char| graph.id(graph.origin(char).0);
-        let siblings = self.siblings.entry((anchor.char, anchor.side));
-        let siblings = siblings.or_insert_with(|| BTreeMap::from([(id_of(child), child)]));
-        let id = id_of(new);
+        let key_of = |char| (anchor.char, anchor.side, id_of(char));
+        self.siblings.insert(key_of(child), child);
+        let key = key_of(new);
         let inner_neighbour = match anchor.side {
-            Side::Before => siblings.range(id..).next().map(|(_, &char)| char),
-            Side::After => siblings.range(..id).next_back().map(|(_, &char)| char),
+            Side::Before => self.siblings.get_next(&key),
+            Side::After => self.siblings.get_prev(&key),
         };
-        siblings.insert(id, new);
+        let inner_neighbour = inner_neighbour
+            .filter(|&(&(parent, side, _), _)| (parent, side) == (anchor.char, anchor.side))
+            .map(|(_, &char)| char);
+        self.siblings.insert(key, new);
         match (inner_neighbour, anchor.side) {
             (None, _) => beside_parent,
             (Some(sibling), Side::Before) => {
@@ -166,7 +170,7 @@ impl Text {
         let document = graph.id(graph.origin(root).0);
         let at = self.order.rank(chars.start) - self.order.rank(root);
         let (delete, insert) = if show {
-            (0, graph.chars(chars).iter().collect())
+            (0, graph.chars(chars).collect())
         } else {
             (chars.len() as u32, String::new())
         };
@@ -189,10 +193,10 @@ impl Text {
 impl Text {
     pub fn write_snapshot(&self, out: &mut Vec<u8>) {
         self.order.write_snapshot(out);
-        out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side), children), out| {
+        out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side, _), &child), out| {
             out.put_number(parent);
             out.put_byte(side as u8);
-            out.put_list(&Vec::from_iter(children.values()), |&&child, out| out.put_number(child));
+            out.put_number(child);
         });
     }
 
@@ -200,12 +204,10 @@ impl Text {
     pub fn read_snapshot(&mut self, graph: &Graph, from: &mut Reader) -> Result<(), Malformed> {
         self.order = Order::read_snapshot(graph.char_count(), self.visibility.take_shown(), from)?;
         let siblings = from.list(usize::MAX, "a snapshot", |from| {
-            let anchor = (from.number()?, if from.flag()? { Side::After } else { Side::Before });
-            let children = from.list(usize::MAX, "a snapshot", Reader::number)?.into_iter();
-            Ok::<_, Malformed>((
-                anchor,
-                children.map(|child| (graph.id(graph.origin(child).0), child)).collect(),
-            ))
+            let parent = from.number()?;
+            let side = if from.flag()? { Side::After } else { Side::Before };
+            let child = from.number()?;
+            Ok::<_, Malformed>(((parent, side, graph.id(graph.origin(child).0)), child))
         })?;
         self.siblings = siblings.into_iter().collect();
         Ok(())

@@ -2,10 +2,9 @@
 //! names. This knows nothing of their order, so deleting a range costs the same however it has been
 //! fragmented since.
 
-use std::{
-    collections::{BTreeMap, btree_map},
-    ops::Range,
-};
+use std::ops::Range;
+
+use imbl::{OrdMap, ordmap};
 
 use crate::{
     Char, Edit,
@@ -19,10 +18,10 @@ pub(crate) struct Visibility {
     /// Characters deleted one by one, or at the ragged ends of a range.
     deleted: Bits,
     /// How many more times than once each of those was.
-    deleted_again: BTreeMap<Char, u32>,
+    deleted_again: OrdMap<Char, u32>,
     /// The middles of ranges, as counts on aligned blocks: `blocks[k][i]` is for the 2ᵏ words from
     /// word `i · 2ᵏ`. A range touches two blocks a level at most.
-    blocks: Vec<BTreeMap<u32, u32>>,
+    blocks: Vec<OrdMap<u32, u32>>,
     /// Where [`Visibility::word`] may have changed since [`Visibility::take_touched`].
     touched: Vec<Range<u32>>,
 }
@@ -90,7 +89,7 @@ impl Visibility {
         while start < end {
             let level = start.trailing_zeros().min((end - start).ilog2()) as usize;
             if self.blocks.len() <= level {
-                self.blocks.resize_with(level + 1, BTreeMap::new);
+                self.blocks.resize_with(level + 1, OrdMap::new);
             }
             let words = start..start + (1 << level);
             let deletions = adjust(&mut self.blocks[level], start >> level, counts);
@@ -127,10 +126,10 @@ impl Visibility {
 }
 
 /// Counts up or down, keeping no zeros, and returns the new count.
-fn adjust(counts: &mut BTreeMap<u32, u32>, key: u32, up: bool) -> u32 {
+fn adjust(counts: &mut OrdMap<u32, u32>, key: u32, up: bool) -> u32 {
     match (counts.entry(key), up) {
         (entry, true) => *entry.and_modify(|count| *count += 1).or_insert(1),
-        (btree_map::Entry::Occupied(mut entry), false) if *entry.get() > 1 => {
+        (ordmap::Entry::Occupied(mut entry), false) if *entry.get() > 1 => {
             *entry.get_mut() -= 1;
             *entry.get()
         }

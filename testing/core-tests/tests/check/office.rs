@@ -21,7 +21,7 @@ fn laptops_that_have_heard_everything_agree_with_each_other_the_model_and_their_
         for laptop in &office.laptops {
             assert_eq!(laptop.dossier.now().digest(), first.digest(), "seed {seed}");
             let restarted = laptop.restart()?;
-            assert_eq!(restarted.graph().ids(), laptop.dossier.graph().ids(), "seed {seed}");
+            assert!(restarted.graph().ids().eq(laptop.dossier.graph().ids()), "seed {seed}");
             assert_eq!(restarted.now().digest(), first.digest(), "seed {seed}");
         }
     }
@@ -37,7 +37,7 @@ fn false_clocks_change_nothing() -> Result<()> {
             let mut office = Office::run(seed, 100, clock)?;
             office.settle()?;
             let dossier = &office.laptops[0].dossier;
-            Ok((dossier.graph().ids().to_vec(), dossier.now().digest()))
+            Ok((Vec::from_iter(dossier.graph().ids()), dossier.now().digest()))
         };
         let truth = state(TRUE_CLOCK)?;
         for clock in clocks {

@@ -165,7 +165,7 @@ fn the_essentials_and_their_past_decide_all_that_is_shown() -> Result<()> {
 
 fn restore(snapshot: Vec<u8>, source: &Dossier) -> Result<Dossier> {
     let mut restore = Restore::begin(source.id(), snapshot)?;
-    for ids in source.graph().ids().chunks(7) {
+    for ids in Vec::from_iter(source.graph().ids()).chunks(7) {
         restore.feed(&Vec::from_iter(ids.iter().flat_map(|id| id.0)))?;
     }
     Ok(restore.finish()?)
@@ -204,7 +204,7 @@ fn a_snapshot_is_refused_with_the_same_operations_in_another_order() -> Result<(
     let source = wild_dossier(30, SHORT_BURST, dice)?;
     let mut reordered = Dossier::new(source.id());
     deliver(&mut reordered, &random_packs(source.graph(), dice), |_, _| {})?;
-    ensure!(reordered.graph().ids() != source.graph().ids(), "the order should have changed");
+    ensure!(reordered.graph().ids().ne(source.graph().ids()), "the order should have changed");
     ensure!(restore(source.snapshot(), &reordered).is_err());
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use tideline_core::{Block, Key, graph::Cut};
+use tideline_core::{Block, Key, Op, graph::Cut};
 use tideline_store::Home;
 
 use super::World;
@@ -40,8 +40,7 @@ impl World {
             let pack = graph.next_pack(&mut have, want).context("a view cannot be proven")?;
             let mut ids = Vec::new();
             for piece in graph.pieces_between(&had, &have) {
-                let ops = piece.first().0 as usize..=piece.last().0 as usize;
-                graph.ids()[ops].iter().for_each(|id| ids.extend_from_slice(&id.0));
+                ids.extend((piece.first().0..=piece.last().0).flat_map(|op| graph.id(Op(op)).0));
             }
             blocks.push(Block { pack, ids });
         }

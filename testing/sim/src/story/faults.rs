@@ -82,17 +82,16 @@ impl Story {
         let mut lost = self.restart(who, home)?;
         let survivors =
             self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
-        survivors.for_each(|id| _ = lost.remove(id));
+        survivors.for_each(|id| _ = lost.remove(&id));
         self.acknowledged.retain(|id| !lost.contains(id));
         Ok(())
     }
 
     /// Returns what the laptop held before and does not now.
     fn restart(&mut self, who: &str, home: Home) -> Result<BTreeSet<OpId>> {
-        let mut lost =
-            BTreeSet::from_iter(self.laptop(who)?.dossier().graph().ids().iter().copied());
+        let mut lost = BTreeSet::from_iter(self.laptop(who)?.dossier().graph().ids());
         self.fleet.start(self.signers[who].clone(), home);
-        self.laptop(who)?.dossier().graph().ids().iter().for_each(|id| _ = lost.remove(id));
+        self.laptop(who)?.dossier().graph().ids().for_each(|id| _ = lost.remove(&id));
         Ok(lost)
     }
 }

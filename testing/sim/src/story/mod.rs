@@ -186,7 +186,7 @@ impl Story {
         laptop.clock_skew_s = self.dice.random();
         let before = laptop.dossier().graph().ids().len();
         let is_saved = sign(laptop, now).is_ok();
-        let added = &laptop.dossier().graph().ids()[before..];
+        let added = Vec::from_iter(laptop.dossier().graph().ids().skip(before));
         anyhow::ensure!(is_saved || added.is_empty(), "{who} is shown what was not saved");
         self.acknowledged.extend(added);
         Ok(if is_saved { "" } else { ", in vain" })

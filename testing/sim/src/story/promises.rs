@@ -47,7 +47,7 @@ pub(crate) fn tells_outsiders_nothing_new(
 
 /// The verdicts, roster and text are the naive model's, unless there is not even a create.
 pub(super) fn check_against_model(dossier: &Dossier) -> Result<()> {
-    if dossier.graph().ids().is_empty() { Ok(()) } else { oracle::check(&dossier.now()) }
+    if dossier.graph().ledger().is_empty() { Ok(()) } else { oracle::check(&dossier.now()) }
 }
 
 impl Story {
@@ -59,7 +59,7 @@ impl Story {
         self.check_convergence(&within_reach, &members)?;
         self.check_outcasts_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
-        let survivors = BTreeSet::from_iter(held.copied());
+        let survivors = BTreeSet::from_iter(held);
         ensure!(survivors.is_superset(&self.acknowledged), "a saved operation is lost");
         for name in HONEST {
             self.check_authenticity(name)?;

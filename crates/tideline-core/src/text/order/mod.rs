@@ -12,7 +12,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 
 use super::depth::Depth;
-use crate::{Char, Side, bits::Bits};
+use crate::{Char, Side, bits::Bits, paged::Paged};
 
 /// The children of a branch node, and the spans of a leaf.
 const FANOUT: usize = 32;
@@ -105,11 +105,11 @@ pub(super) enum Gap {
 #[derive(Clone, Debug)]
 pub(super) struct Order {
     /// The first leaf is always leaf 0.
-    leaves: Vec<Leaf>,
+    leaves: Paged<Leaf>,
     last_leaf: u32,
-    inners: Vec<Inner>,
+    inners: Paged<Inner>,
     root: u32,
-    leaf_of: Vec<u32>,
+    leaf_of: Paged<u32>,
     shown: Bits,
 }
 
@@ -117,11 +117,11 @@ impl Default for Order {
     fn default() -> Self {
         let children = ArrayVec::from_iter([Child::summing(0, std::iter::empty())]);
         Self {
-            leaves: vec![Leaf { parent: 0, next: None, spans: ArrayVec::new() }],
+            leaves: Paged::from_iter([Leaf { parent: 0, next: None, spans: ArrayVec::new() }]),
             last_leaf: 0,
-            inners: vec![Inner { parent: None, over_leaves: true, children }],
+            inners: Paged::from_iter([Inner { parent: None, over_leaves: true, children }]),
             root: 0,
-            leaf_of: Vec::new(),
+            leaf_of: Paged::default(),
             shown: Bits::default(),
         }
     }

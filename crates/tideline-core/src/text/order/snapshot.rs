@@ -30,10 +30,9 @@ impl Order {
         if count == 0 {
             return Ok(Self::default());
         }
-        let leaves = Vec::with_capacity(count.div_ceil(FILL));
-        let inners = Vec::new();
-        let mut order =
-            Self { leaves, last_leaf: 0, inners, root: 0, leaf_of: vec![0; chars as usize], shown };
+        let (leaves, inners) = Default::default();
+        let leaf_of = std::iter::repeat_n(0, chars as usize).collect();
+        let mut order = Self { leaves, last_leaf: 0, inners, root: 0, leaf_of, shown };
         let mut level = Vec::new();
         for first in (0..count).step_by(FILL) {
             level.push(order.read_leaf(FILL.min(count - first), from)?);
@@ -56,7 +55,7 @@ impl Order {
         }
         for span in &mut spans {
             let chars = span.chars();
-            self.leaf_of[chars.start as usize..chars.end as usize].fill(leaf);
+            self.leaf_of.fill(chars.start as usize..chars.end as usize, leaf);
             span.shown = self.count_shown(chars) as u8;
         }
         if let Some(previous) = self.leaves.last_mut() {

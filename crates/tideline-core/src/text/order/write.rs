@@ -101,7 +101,7 @@ impl Order {
         let spans: ArrayVec<Span, FANOUT> = old.spans.drain(FANOUT / 2..).collect();
         let (parent, next) = (old.parent, old.next.replace(new));
         for chars in spans.iter().map(Span::chars) {
-            self.leaf_of[chars.start as usize..chars.end as usize].fill(new);
+            self.leaf_of.fill(chars.start as usize..chars.end as usize, new);
         }
         self.leaves.push(Leaf { parent, next, spans });
         if next.is_none() {

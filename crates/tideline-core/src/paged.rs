@@ -1,0 +1,176 @@
+//! A vector whose clones share their memory until one of them writes.
+
+use std::{
+    ops::{Index, IndexMut, Range},
+    sync::Arc,
+};
+
+/// About how much memory a page takes. A clone costs one pointer for each page, and the first write
+/// to a page that is shared copies that page.
+const PAGE_BYTES: usize = 32 << 10;
+
+/// A growable array in pages, which are copied on write. Elements should be cheap to clone.
+#[derive(Clone, Debug)]
+pub(crate) struct Paged<T> {
+    /// Each holds exactly [`Paged::PAGE`] elements.
+    full: Vec<Arc<[T]>>,
+    /// The rest, which are fewer. They are never shared, so appending needs no check.
+    tail: Vec<T>,
+}
+
+impl<T> Default for Paged<T> {
+    fn default() -> Self {
+        Self { full: Vec::new(), tail: Vec::new() }
+    }
+}
+
+impl<T: Clone> Paged<T> {
+    /// The elements in a page. A power of two makes indexing a shift and a mask.
+    const PAGE: usize = 1 << (PAGE_BYTES / size_of::<T>()).ilog2();
+
+    pub fn len(&self) -> usize {
+        self.full.len() * Self::PAGE + self.tail.len()
+    }
+
+    pub fn get(&self, index: usize) -> Option<&T> {
+        match self.full.get(index / Self::PAGE) {
+            Some(page) => page.get(index % Self::PAGE),
+            None => self.tail.get(index - self.full.len() * Self::PAGE),
+        }
+    }
+
+    pub fn last(&self) -> Option<&T> {
+        self.get(self.len().checked_sub(1)?)
+    }
+
+    pub fn last_mut(&mut self) -> Option<&mut T> {
+        let last = self.len().checked_sub(1)?;
+        Some(&mut self[last])
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> + Clone {
+        self.range(0..self.len())
+    }
+
+    /// The elements at these indexes, which must exist.
+    pub fn range(&self, indexes: Range<usize>) -> impl DoubleEndedIterator<Item = &T> + Clone {
+        let Range { start, end } = indexes;
+        (start / Self::PAGE..end.div_ceil(Self::PAGE)).flat_map(move |number| {
+            let page = self.full.get(number).map_or(&self.tail[..], |page| page);
+            let first = number * Self::PAGE;
+            &page[start.saturating_sub(first)..Self::PAGE.min(end - first)]
+        })
+    }
+
+    pub fn push(&mut self, element: T) {
+        self.tail.push(element);
+        self.seal_if_full();
+    }
+
+    /// Sets the elements at these indexes, which must exist.
+    pub fn fill(&mut self, indexes: Range<usize>, element: T) {
+        let Range { start, end } = indexes;
+        for number in start / Self::PAGE..end.div_ceil(Self::PAGE) {
+            let first = number * Self::PAGE;
+            self.page_mut(number)[start.saturating_sub(first)..Self::PAGE.min(end - first)]
+                .fill(element.clone());
+        }
+    }
+
+    pub fn resize(&mut self, length: usize, element: T) {
+        self.truncate(length);
+        self.extend(std::iter::repeat_n(element, length - self.len()));
+    }
+
+    pub fn truncate(&mut self, length: usize) {
+        if let Some(page) = self.full.get(length / Self::PAGE) {
+            self.tail = page.to_vec();
+            self.full.truncate(length / Self::PAGE);
+        }
+        self.tail.truncate(length - self.full.len() * Self::PAGE);
+    }
+
+    fn page_mut(&mut self, number: usize) -> &mut [T] {
+        self.full.get_mut(number).map_or(&mut self.tail, Arc::make_mut)
+    }
+
+    /// Says whether the tail became a page.
+    fn seal_if_full(&mut self) -> bool {
+        let is_full = self.tail.len() == Self::PAGE;
+        if is_full {
+            self.full.push(self.tail.drain(..).collect());
+        }
+        is_full
+    }
+}
+
+impl<T: Clone> Extend<T> for Paged<T> {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, elements: I) {
+        let mut elements = elements.into_iter();
+        loop {
+            self.tail.extend(elements.by_ref().take(Self::PAGE - self.tail.len()));
+            if !self.seal_if_full() {
+                return;
+            }
+        }
+    }
+}
+
+impl<T: Clone> FromIterator<T> for Paged<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Self {
+        let mut paged = Self::default();
+        paged.extend(elements);
+        paged
+    }
+}
+
+impl<T: Clone> Index<usize> for Paged<T> {
+    type Output = T;
+
+    fn index(&self, index: usize) -> &T {
+        match self.full.get(index / Self::PAGE) {
+            Some(page) => &page[index % Self::PAGE],
+            None => &self.tail[index - self.full.len() * Self::PAGE],
+        }
+    }
+}
+
+impl<T: Clone> IndexMut<usize> for Paged<T> {
+    fn index_mut(&mut self, index: usize) -> &mut T {
+        let number = (index / Self::PAGE).min(self.full.len());
+        &mut self.page_mut(number)[index - number * Self::PAGE]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE: usize = Paged::<usize>::PAGE;
+
+    #[test]
+    fn it_reads_as_a_vector_does_at_the_edges_of_pages() {
+        let edges = [0, 1, PAGE - 1, PAGE, PAGE + 1, 2 * PAGE, 2 * PAGE + 7];
+        for (length, start) in edges.iter().flat_map(|&end| edges.map(|start| (end, start))) {
+            let mut paged = Paged::from_iter(0..3 * PAGE);
+            paged.truncate(length);
+            assert_eq!((paged.len(), paged.last().copied()), (length, length.checked_sub(1)));
+            assert_eq!(paged.get(start).copied(), (start < length).then_some(start));
+            if start <= length {
+                assert!(paged.range(start..length).copied().eq(start..length));
+                paged.fill(start..length, 0);
+                assert_eq!(paged.iter().sum::<usize>(), (0..start).sum::<usize>());
+            }
+        }
+    }
+
+    #[test]
+    fn a_clone_does_not_see_later_writes() {
+        let mut paged = Paged::from_iter(0..2 * PAGE + 1);
+        let clone = paged.clone();
+        paged[0] = 9;
+        paged.truncate(PAGE + 1);
+        paged.resize(3 * PAGE, 9);
+        assert!(clone.iter().copied().eq(0..2 * PAGE + 1));
+    }
+}
