@@ -109,7 +109,7 @@ impl Commentary {
 }
 
 fn find_thread<'a>(view: &View<'a>, id: &str) -> Result<core::Thread<'a>, Problem> {
-    let thread = view.threads().into_iter().find(|it| view.graph().id(it.op).to_string() == id);
+    let thread = id.parse().ok().and_then(|id| view.thread_with_id(id));
     thread.ok_or_else(|| Kind::NotFound.because("that comment is excluded", "start a new one"))
 }
 

@@ -49,8 +49,7 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
 /// someone can have been in the middle of a sentence.
 fn find_document(view: &View, id: &str) -> Result<tideline_core::Document, Problem> {
     let missing = || Kind::NotFound.because("that document is gone", "choose another");
-    let mut documents = view.documents().into_iter().chain(view.deleted_documents());
-    documents.find(|it| it.id.to_string() == id).ok_or_else(missing)
+    id.parse().ok().and_then(|id| view.document_with_id(id)).ok_or_else(missing)
 }
 
 /// The dossier as it was when this peer held only its first `operations`.

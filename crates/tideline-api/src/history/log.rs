@@ -1,6 +1,6 @@
 //! A dossier's history in the scenario form of `docs/RULE.md`.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     body::Body,
@@ -15,8 +15,8 @@ use utoipa::ToSchema;
 
 use crate::{Problem, Role, Service};
 
-/// Few enough that writing them keeps no other request waiting.
-const LINES_PER_CHUNK: u32 = 500;
+/// The log is written only as fast as it is read, about this much at a time.
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// One operation.
 #[derive(Serialize, ToSchema)]
@@ -49,20 +49,21 @@ pub(crate) async fn log(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
-    // A copy gives a slow reader the verdicts of one moment, and holds up nobody.
-    let copy = service.with(&dossier, |desk| Ok(desk.dossier().clone())).await?;
-    let end = copy.graph().end().0;
-    let chunks = (0..end)
-        .step_by(LINES_PER_CHUNK as usize)
-        .map(move |start| lines(&copy.now(), start..end.min(start + LINES_PER_CHUNK)));
-    Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(stream::iter(chunks))))
+    // The copy gives a slow reader the verdicts of one moment.
+    let copy = Arc::new(service.copy(&dossier).await?);
+    let chunks = stream::try_unfold(Op(0), move |start| {
+        let (service, copy) = (service.clone(), copy.clone());
+        async move { service.aside(move || chunk(&copy.now(), start)).await? }
+    });
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }
 
-fn lines(view: &View, ops: Range<u32>) -> serde_json::Result<Vec<u8>> {
+/// Some lines from `start` on, and the operation that comes after them, unless there are no more.
+fn chunk(view: &View, start: Op) -> Result<Option<(Vec<u8>, Op)>, Problem> {
     let graph = view.graph();
-    let mut out = Vec::new();
+    let (mut out, mut op) = (Vec::new(), start);
     let id = |op| graph.id(op).to_string();
-    for op in ops.map(Op) {
+    while op < graph.end() && out.len() < CHUNK_BYTES {
         let line = LogLine {
             id: id(op),
             by: graph.author(op).to_string(),
@@ -71,10 +72,11 @@ fn lines(view: &View, ops: Range<u32>) -> serde_json::Result<Vec<u8>> {
             after: graph.piece(op).links().into_iter().map(id).collect(),
             excluded: view.is_excluded(op),
         };
-        serde_json::to_writer(&mut out, &line)?;
+        serde_json::to_writer(&mut out, &line).map_err(Problem::unexpected)?;
         out.push(b'\n');
+        op.0 += 1;
     }
-    Ok(out)
+    Ok((op > start).then_some((out, op)))
 }
 
 fn content(view: &View, op: Op) -> LogContent {

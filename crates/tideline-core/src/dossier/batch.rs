@@ -115,7 +115,7 @@ impl<'a> Batch<'a> {
         let (dossier, graph) = (&*self.0.dossier, self.graph());
         let roster = self.roster().into_owned();
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
-        let mut pasts = BTreeMap::new();
+        let mut pasts = dossier.verdicts.pasts.clone();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);
         let affected = BTreeSet::from_iter(roster.differences(graph.ledger(), &dossier.roster));
         for &branch in affected.into_iter().flat_map(|who| graph.branches_of(who, Log::Edits)) {

@@ -1,10 +1,11 @@
 //! An index of the edits that are not text. It records no verdicts, so none can go stale.
 
-use std::collections::{BTreeMap, BTreeSet};
+use imbl::{OrdMap, OrdSet};
 
 use crate::{
     Edit, Key, Op, OpId, Role, Setting,
     graph::{Effect, Graph},
+    paged::Paged,
 };
 
 /// Something that has one value at a time.
@@ -29,34 +30,51 @@ impl Subject {
     }
 }
 
-/// Operations by how long a chain of their kind leads to them, then by id: an order that respects
-/// what each author had seen, and is the same on every replica.
-pub(super) type Succession = BTreeSet<(u32, OpId, Op)>;
+/// A setting or reply, ordered by how long a chain of its kind leads to it and then by id. That
+/// respects what each author had seen, and is the same on every replica.
+pub(super) type Succession = (u32, OpId, Op);
 
+/// Comes before every [`Succession`].
+pub(super) const EARLIEST: Succession = (0, OpId([0; 32]), Op(0));
+/// Comes after every [`Succession`].
+pub(super) const LATEST: Succession = (u32::MAX, OpId([u8::MAX; 32]), Op(u32::MAX));
+
+/// Each list is in order of arrival.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Catalogue {
-    pub documents: Vec<Op>,
-    /// Each comment with its replies.
-    pub threads: BTreeMap<Op, Succession>,
-    pub settings: BTreeMap<Subject, Succession>,
-    /// Those of the settings that [need an admin](Setting::needs_admin), in order of arrival.
-    pub admin_settings: Vec<Op>,
+    pub documents: Paged<Op>,
+    pub comments: Paged<Op>,
+    pub settings: Paged<Op>,
+    /// Those of the settings that [need an admin](Setting::needs_admin).
+    pub admin_settings: Paged<Op>,
+    /// The documents and comments.
+    pub by_id: OrdMap<OpId, Op>,
+    /// Each reply, after the comment that began its thread.
+    replies: OrdSet<(Op, Succession)>,
     /// For each setting and reply: the first operation of its chain, and its distance from that.
-    chains: BTreeMap<Op, (Op, u32)>,
+    chains: OrdMap<Op, (Op, u32)>,
 }
 
 impl Catalogue {
     /// Indexes an operation, and says whether it belongs here.
     pub fn take_in(&mut self, graph: &Graph, op: Op, effect: &Effect) -> bool {
         match effect {
-            Effect::NewDocument { .. } => self.documents.push(op),
-            Effect::Edit(Edit::Comment { .. }) => _ = self.threads.insert(op, Succession::new()),
+            Effect::NewDocument { .. } => {
+                self.documents.push(op);
+                self.by_id.insert(graph.id(op), op);
+            }
+            Effect::Edit(Edit::Comment { .. }) => {
+                self.comments.push(op);
+                self.by_id.insert(graph.id(op), op);
+            }
             Effect::Edit(Edit::Reply { to, .. }) => {
-                let (comment, distance) = self.chain(op, Some(*to));
-                self.threads.entry(comment).or_default().insert((distance, graph.id(op), op));
+                let comment = self.chain(op, *to);
+                self.replies.insert((comment, self.succession(graph, op)));
             }
             Effect::Edit(Edit::Set { setting, replaces }) => {
-                let (_, distance) = self.chain(op, *replaces);
+                if let Some(earlier) = *replaces {
+                    self.chain(op, earlier);
+                }
                 if setting.needs_admin() {
                     // A seat that covers an edit has arrived before it, so this one never will be.
                     let seats = graph.ledger().seats_of(graph.author(op));
@@ -65,18 +83,27 @@ impl Catalogue {
                     }
                     self.admin_settings.push(op);
                 }
-                let succession = self.settings.entry(Subject::of(setting)).or_default();
-                succession.insert((distance, graph.id(op), op));
+                self.settings.push(op);
             }
             _ => return false,
         }
         true
     }
 
-    /// Records that `op` follows another, and returns the first of their chain and how far back it is.
-    fn chain(&mut self, op: Op, follows: Option<Op>) -> (Op, u32) {
-        let Some(earlier) = follows else { return (op, 0) };
+    /// The replies to a comment, in order.
+    pub fn replies(&self, comment: Op) -> impl Iterator<Item = Op> {
+        self.replies.range((comment, EARLIEST)..=(comment, LATEST)).map(|&(_, (.., reply))| reply)
+    }
+
+    /// The place of a setting or reply among the others of its subject or thread.
+    pub fn succession(&self, graph: &Graph, op: Op) -> Succession {
+        (self.chains.get(&op).map_or(0, |&(_, distance)| distance), graph.id(op), op)
+    }
+
+    /// Records that `op` follows `earlier`, and returns the first operation of their chain.
+    fn chain(&mut self, op: Op, earlier: Op) -> Op {
         let (first, distance) = self.chains.get(&earlier).copied().unwrap_or((earlier, 0));
-        *self.chains.entry(op).or_insert((first, distance + 1))
+        self.chains.insert(op, (first, distance + 1));
+        first
     }
 }

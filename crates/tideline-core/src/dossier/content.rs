@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use super::{View, catalogue::Subject};
+use super::{View, catalogue::Subject, directory};
 use crate::{Char, Edit, Key, Op, OpId, Setting, bits::stretches, graph::Effect};
 
 /// A document that is shown.
@@ -61,19 +61,31 @@ impl<'a> View<'a> {
     }
 
     fn list_documents(&self, deleted: bool) -> Vec<Document> {
-        let graph = self.graph();
-        let mut documents = Vec::new();
-        for &op in self.dossier.catalogue.documents.iter().filter(|&&op| self.holds(op)) {
-            let root = graph.chars_of(op).start;
-            let is_wanted = self.counts(op) || self.shown_chars(root).next().is_some();
-            if is_wanted && self.flag(Subject::DocumentDeleted(op)) == deleted {
-                let name = self.document_name(root).to_owned();
-                documents.push(Document { op, id: graph.id(op), root, name });
-            }
-        }
+        let all = self.dossier.catalogue.documents.iter().copied();
+        let wanted = all.filter(|&op| self.document_exists(op) && self.is_deleted(op) == deleted);
+        let mut documents = Vec::from_iter(wanted.map(|op| self.describe(op)));
         documents.sort_unstable_by(|one, other| (&one.name, one.id).cmp(&(&other.name, other.id)));
         number_namesakes(&mut documents);
         documents
+    }
+
+    /// Whether the document that `op` made is among the listed or the deleted.
+    pub(super) fn document_exists(&self, op: Op) -> bool {
+        let root = self.graph().chars_of(op).start;
+        let shows_text = || match self.is_present() {
+            true => self.dossier.length(root) > 0,
+            false => self.shown_chars(root).next().is_some(),
+        };
+        self.holds(op) && (self.counts(op) || shows_text())
+    }
+
+    pub(super) fn is_deleted(&self, document: Op) -> bool {
+        self.flag(Subject::DocumentDeleted(document))
+    }
+
+    fn describe(&self, op: Op) -> Document {
+        let root = self.graph().chars_of(op).start;
+        Document { op, id: self.graph().id(op), root, name: self.document_name(root).to_owned() }
     }
 
     /// The name of the document with this root, shown or not, before any numbering.
@@ -85,7 +97,18 @@ impl<'a> View<'a> {
 
     /// The document with this name.
     pub fn document(&self, name: &str) -> Option<Document> {
-        self.documents().into_iter().find(|document| document.name == name)
+        if !self.is_present() {
+            return self.documents().into_iter().find(|document| document.name == name);
+        }
+        let op = self.dossier.directory.find(name)?;
+        Some(Document { name: name.to_owned(), ..self.describe(op) })
+    }
+
+    /// The document with this id, deleted or not. Its name is given before any numbering.
+    pub fn document_with_id(&self, id: OpId) -> Option<Document> {
+        let &op = self.dossier.catalogue.by_id.get(&id)?;
+        let is_document = matches!(self.graph().piece(op).effect(), Effect::NewDocument { .. });
+        (is_document && self.document_exists(op)).then(|| self.describe(op))
     }
 
     /// The text of the document with this root.
@@ -113,28 +136,32 @@ impl<'a> View<'a> {
 
     /// The comments of which anything counts, by id.
     pub fn threads(&self) -> Vec<Thread<'a>> {
-        let graph = self.graph();
-        let mut threads = Vec::new();
-        for (&op, replies) in &self.dossier.catalogue.threads {
-            let Effect::Edit(&Edit::Comment { first, last, .. }) = graph.piece(op).effect() else {
-                continue;
-            };
-            let ops = [op].into_iter().chain(replies.iter().map(|&(_, _, reply)| reply));
-            let remarks = Vec::from_iter(ops.filter_map(|op| self.remark(op)));
-            if !remarks.is_empty() {
-                let document = graph.origin(self.dossier.text.root_of(first)).0;
-                threads.push(Thread {
-                    op,
-                    document,
-                    first,
-                    last,
-                    resolved: self.flag(Subject::Resolved(op)),
-                    remarks,
-                });
-            }
-        }
-        threads.sort_unstable_by_key(|thread| graph.id(thread.op));
+        let comments = self.dossier.catalogue.comments.iter();
+        let mut threads = Vec::from_iter(comments.filter_map(|&op| self.thread(op)));
+        threads.sort_by_cached_key(|thread| self.graph().id(thread.op));
         threads
+    }
+
+    /// The one among the [threads](View::threads) whose comment has this id.
+    pub fn thread_with_id(&self, id: OpId) -> Option<Thread<'a>> {
+        self.thread(*self.dossier.catalogue.by_id.get(&id)?)
+    }
+
+    fn thread(&self, op: Op) -> Option<Thread<'a>> {
+        let graph = self.graph();
+        let Effect::Edit(&Edit::Comment { first, last, .. }) = graph.piece(op).effect() else {
+            return None;
+        };
+        let ops = [op].into_iter().chain(self.dossier.catalogue.replies(op));
+        let remarks = Vec::from_iter(ops.filter_map(|op| self.remark(op)));
+        (!remarks.is_empty()).then(|| Thread {
+            op,
+            document: graph.origin(self.dossier.text.root_of(first)).0,
+            first,
+            last,
+            resolved: self.flag(Subject::Resolved(op)),
+            remarks,
+        })
     }
 
     fn remark(&self, op: Op) -> Option<Remark<'a>> {
@@ -157,8 +184,7 @@ impl<'a> View<'a> {
     }
 
     fn in_force(&self, subject: Subject) -> Option<(Op, &'a Edit)> {
-        let candidates = self.dossier.catalogue.settings.get(&subject)?;
-        let &(_, _, op) = candidates.iter().rfind(|&&(_, _, op)| self.takes_effect(op))?;
+        let op = self.settings().in_force(subject)?;
         let Effect::Edit(edit) = self.graph().piece(op).effect() else { return None };
         Some((op, edit))
     }
@@ -182,7 +208,7 @@ fn number_namesakes(documents: &mut [Document]) {
         let number = last_numbers.entry(document.name.clone()).or_insert(0);
         *number += 1;
         while *number > 1 {
-            let numbered = format!("{} ({number})", document.name);
+            let numbered = directory::numbered(&document.name, *number);
             if taken.insert(numbered.clone()) {
                 document.name = numbered;
                 break;

@@ -1,7 +1,9 @@
 //! The second sweep, for edits. Along a branch, a seat is held from some edit on and a revocation
 //! keeps up to some edit, so what a seat covers is one range, found without visiting any edit.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use imbl::OrdMap;
 
 use crate::{
     Role,
@@ -51,18 +53,20 @@ impl Windows {
     }
 }
 
+/// The past of each grant that has been asked for. It takes a walk and never changes, so it is kept.
+pub(super) type Pasts = OrdMap<Entry, Arc<Cut>>;
+
 /// Works out [`Windows`] under one roster.
 pub(super) struct Coverage<'a> {
     graph: &'a Graph,
     roster: &'a Roster,
     /// For a revocation, the edits that its `keep` reaches.
     keeps: BTreeMap<Entry, Cut>,
-    /// For a grant, its past. This takes a walk and never changes, so the caller keeps it.
-    pasts: &'a mut BTreeMap<Entry, Cut>,
+    pasts: &'a mut Pasts,
 }
 
 impl<'a> Coverage<'a> {
-    pub fn new(graph: &'a Graph, roster: &'a Roster, pasts: &'a mut BTreeMap<Entry, Cut>) -> Self {
+    pub fn new(graph: &'a Graph, roster: &'a Roster, pasts: &'a mut Pasts) -> Self {
         Self { graph, roster, keeps: BTreeMap::new(), pasts }
     }
 
@@ -120,8 +124,10 @@ impl<'a> Coverage<'a> {
         // What arrived after a grant cannot be in its past, so an ordinary removal needs no walk.
         match self.roster.appointment(revocation) {
             Some(grant) if end < graph.branch(id).end_before(graph.op_of(grant)) => {
-                let past =
-                    self.pasts.entry(grant).or_insert_with(|| graph.past(graph.op_of(grant)));
+                let past = self
+                    .pasts
+                    .entry(grant)
+                    .or_insert_with(|| graph.past(graph.op_of(grant)).into());
                 end.max(past.end(id))
             }
             _ => end,

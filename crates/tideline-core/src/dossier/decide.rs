@@ -8,14 +8,15 @@ use std::{
 
 use super::{
     Dossier, Update,
-    coverage::{Coverage, Windows},
+    coverage::{Coverage, Pasts, Windows},
     names::NameWarnings,
+    reindex::Revised,
 };
 use crate::{
     Key, Log,
     bits::Bits,
     graph::{BranchId, Cut, Effect, Graph, Mark, Piece},
-    rule::{Entry, Roster},
+    rule::Roster,
     text::Visibility,
 };
 
@@ -40,7 +41,7 @@ pub(super) struct Verdicts {
     loads: Vec<Load>,
     /// Some of what counted edits reach by `after`, which new operations need not link again.
     pub linked: Cut,
-    pub pasts: BTreeMap<Entry, Cut>,
+    pub pasts: Pasts,
 }
 
 impl Verdicts {
@@ -52,13 +53,25 @@ impl Verdicts {
 impl Dossier {
     pub(super) fn decide(&mut self, since: Mark, list_changes: bool) -> Update {
         self.text.place_all(&self.graph, since.end..self.graph.end());
-        let mut update = self.judge(since);
-        self.text.refresh(&self.graph, list_changes.then_some(&mut update.text));
+        let (mut update, revised) = self.judge(since);
+        let Self { graph, directory, text, .. } = self;
+        let mut documents = BTreeSet::new();
+        text.refresh(|text, chars, show| {
+            if !directory.excluded.is_empty() {
+                let document = graph.origin(text.root_of(chars.start)).0;
+                documents.extend(directory.excluded.get(&document));
+            }
+            if list_changes {
+                text.report(graph, chars, show, &mut update.text);
+            }
+        });
+        update.catalogue |= !documents.is_empty();
+        self.reindex(update.added.clone(), revised, documents);
         update
     }
 
     /// Brings every verdict up to date, and with them which characters should be shown.
-    pub(super) fn judge(&mut self, since: Mark) -> Update {
+    pub(super) fn judge(&mut self, since: Mark) -> (Update, Revised) {
         let added = since.end..self.graph.end();
         let permissions = self.graph.ledger().len() > since.entries;
         let mut update = Update {
@@ -76,12 +89,12 @@ impl Dossier {
             affected.extend(roster.differences(self.graph.ledger(), &self.roster));
             self.roster = roster;
         }
-        self.revise(affected, &mut update);
+        let revised = self.revise(affected, &mut update);
         self.count_new(&update);
         if permissions || update.catalogue || self.graph.branches().len() > since.branches {
             self.verdicts.name_warnings.take();
         }
-        update
+        (update, revised)
     }
 
     /// Does what no verdict affects, and returns the authors who have new branches or new seats.
@@ -109,9 +122,10 @@ impl Dossier {
     }
 
     /// Works out these authors' windows afresh, and flips the earlier edits whose verdict changed.
-    fn revise(&mut self, affected: BTreeSet<Key>, update: &mut Update) {
+    fn revise(&mut self, affected: BTreeSet<Key>, update: &mut Update) -> Revised {
         let Self { graph, roster, verdicts, text, .. } = self;
         let mut coverage = Coverage::new(graph, roster, &mut verdicts.pasts);
+        let mut revised = Revised::new();
         for author in affected {
             for &branch in graph.branches_of(author, Log::Edits) {
                 let old = &mut verdicts.windows[branch.index()];
@@ -120,6 +134,7 @@ impl Dossier {
                 for (seqs, counts) in Windows::changes(old, &new, end) {
                     let tally = if counts { &mut update.restored } else { &mut update.excluded };
                     *tally.entry(author).or_default() += seqs.len() as u64;
+                    revised.push((branch, seqs.clone()));
                     for piece in graph.pieces_on(branch, seqs) {
                         flip(&piece, counts, &mut verdicts.loads, &mut text.visibility);
                     }
@@ -129,6 +144,12 @@ impl Dossier {
                 let new = coverage.admin_windows(branch);
                 let old = verdicts.admin_windows.remove(&branch);
                 update.catalogue |= update.permissions && old != new;
+                let changes = Windows::changes(
+                    &old.unwrap_or_default(),
+                    &new.clone().unwrap_or_default(),
+                    end,
+                );
+                revised.extend(changes.into_iter().map(|(seqs, _)| (branch, seqs)));
                 verdicts.admin_windows.extend(new.map(|windows| (branch, windows)));
             }
         }
@@ -136,6 +157,7 @@ impl Dossier {
             verdicts.linked = Cut::default();
         }
         update.catalogue |= !update.excluded.is_empty() || !update.restored.is_empty();
+        revised
     }
 
     fn count_new(&mut self, update: &Update) {

@@ -13,11 +13,14 @@ mod coverage;
 mod decide;
 mod difference;
 mod digest;
+mod directory;
 mod draft;
 mod lapsed;
 mod names;
 mod passage;
 mod reason;
+mod reindex;
+mod settings;
 mod snapshot;
 mod typing;
 mod view;
@@ -59,6 +62,8 @@ pub struct Dossier {
     verdicts: decide::Verdicts,
     text: Text,
     catalogue: catalogue::Catalogue,
+    settings: settings::Settings,
+    directory: directory::Directory,
     /// Operations whose signatures must outlive compaction: see [`crate::pack`].
     pinned: Bits,
     /// History that [`Dossier::claim_lapsed`] has walked, and need not walk again.
@@ -74,6 +79,8 @@ impl Dossier {
             verdicts: decide::Verdicts::default(),
             text: Text::default(),
             catalogue: catalogue::Catalogue::default(),
+            settings: settings::Settings::default(),
+            directory: directory::Directory::default(),
             pinned: Bits::default(),
             signed_past: Cut::default(),
         }

@@ -1,6 +1,6 @@
 //! Why an operation counts, or does not.
 
-use std::{collections::BTreeMap, mem::discriminant};
+use std::mem::discriminant;
 
 use super::{View, coverage::Coverage};
 use crate::{
@@ -75,7 +75,7 @@ impl View<'_> {
         let (graph, roster) = (self.graph(), self.roster());
         let (branch, seq) = graph.position(op);
         let grant = graph.op_of(seat.grant);
-        let mut pasts = BTreeMap::new();
+        let mut pasts = self.pasts.borrow_mut();
         let mut coverage = Coverage::new(graph, roster, &mut pasts);
         if coverage.held_from(seat, branch).is_none_or(|from| seq < from) {
             Reason::NoSeat

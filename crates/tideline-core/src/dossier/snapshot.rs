@@ -5,6 +5,8 @@
 //! the ids, which are most of the bytes: those come from the blocks, and must be the very ids that
 //! it was made with. So a snapshot that is stale, or from another log, is simply not used.
 
+use std::collections::BTreeSet;
+
 use super::Dossier;
 use crate::{
     Malformed, OpId, Refusal,
@@ -94,8 +96,9 @@ impl Restore {
         let graph = self.graph.finish(&mut from)?;
         let mut dossier = Dossier::new(graph.ledger().dossier());
         let start = std::mem::replace(&mut dossier.graph, graph).mark();
-        dossier.judge(start);
+        let (update, revised) = dossier.judge(start);
         dossier.text.read_snapshot(&dossier.graph, &mut from)?;
+        dossier.reindex(update.added, revised, BTreeSet::new());
         from.finish()?;
         Ok(dossier)
     }

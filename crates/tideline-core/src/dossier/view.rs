@@ -1,11 +1,18 @@
 //! One version of a dossier, and the verdicts in it.
 
-use std::{borrow::Cow, cell::OnceCell, collections::BTreeMap, ops::Range, sync::OnceLock};
+use std::{
+    borrow::Cow,
+    cell::{OnceCell, RefCell},
+    collections::BTreeMap,
+    ops::Range,
+    sync::OnceLock,
+};
 
 use super::{
     Dossier,
-    coverage::{Coverage, Windows},
+    coverage::{Coverage, Pasts, Windows},
     names::NameWarnings,
+    settings::Settings,
 };
 use crate::{
     Digest, Edit, Log, Op,
@@ -23,7 +30,9 @@ pub struct View<'a> {
     roster: Cow<'a, Roster>,
     windows: Cow<'a, [Windows]>,
     admin_windows: Cow<'a, BTreeMap<BranchId, Windows>>,
+    pub(super) pasts: RefCell<Pasts>,
     shown_in_past: OnceCell<Bits>,
+    settings_in_past: OnceCell<Settings>,
     name_warnings_in_past: OnceLock<NameWarnings>,
 }
 
@@ -37,7 +46,9 @@ impl<'a> View<'a> {
             roster,
             windows,
             admin_windows: Cow::Borrowed(&dossier.verdicts.admin_windows),
+            pasts: dossier.verdicts.pasts.clone().into(),
             shown_in_past: OnceCell::new(),
+            settings_in_past: OnceCell::new(),
             name_warnings_in_past: OnceLock::new(),
         }
     }
@@ -47,7 +58,7 @@ impl<'a> View<'a> {
         let roster = Roster::decide_among(graph.ledger(), &|entry| {
             version.contains(graph, graph.op_of(entry))
         });
-        let mut pasts = BTreeMap::new();
+        let mut pasts = dossier.verdicts.pasts.clone();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);
         let windows = graph.branches().map(|(branch, _)| coverage.windows(branch)).collect();
         let of_admins = |(branch, _)| Some((branch, coverage.admin_windows(branch)?));
@@ -58,7 +69,9 @@ impl<'a> View<'a> {
             roster: Cow::Owned(roster),
             windows,
             admin_windows,
+            pasts: pasts.into(),
             shown_in_past: OnceCell::new(),
+            settings_in_past: OnceCell::new(),
             name_warnings_in_past: OnceLock::new(),
         }
     }
@@ -183,6 +196,25 @@ impl<'a> View<'a> {
             Some(_) => &self.name_warnings_in_past,
             None => &self.dossier.verdicts.name_warnings,
         }
+    }
+
+    /// Whether this is the dossier as it is now.
+    pub(super) fn is_present(&self) -> bool {
+        self.version.is_none()
+    }
+
+    /// The settings that take effect.
+    pub(super) fn settings(&self) -> &Settings {
+        if self.is_present() {
+            return &self.dossier.settings;
+        }
+        self.settings_in_past.get_or_init(|| {
+            let (catalogue, mut settings) = (&self.dossier.catalogue, Settings::default());
+            for &op in catalogue.settings.iter().filter(|&&op| self.takes_effect(op)) {
+                settings.revise(self.graph(), catalogue, op, true);
+            }
+            settings
+        })
     }
 
     /// The characters that are shown.

@@ -134,38 +134,34 @@ impl Text {
         self.order.previous_within(char, Side::Before, self.order.depth(char).left)
     }
 
-    /// Shows and hides whatever [`Text::visibility`] now says to, listing the changes if asked.
-    pub fn refresh(&mut self, graph: &Graph, mut changes: Option<&mut Vec<TextChange>>) {
+    /// Shows and hides whatever [`Text::visibility`] now says to. `changed` is told of each stretch
+    /// of adjacent characters as soon as it is done, and whether that was to show it.
+    pub fn refresh(&mut self, mut changed: impl FnMut(&Self, Range<Char>, bool)) {
         for word in self.visibility.take_touched() {
             let old = self.order.shown().word(word);
             let new = self.visibility.word(word);
             self.order.fetch(stretches(old ^ new, word * 64).flatten());
             for (bits, show) in [(old & !new, false), (new & !old, true)] {
-                for chars in stretches(bits, word * 64) {
-                    self.toggle(graph, chars, show, changes.as_deref_mut());
+                for mut chars in stretches(bits, word * 64) {
+                    // Their handles are consecutive, but their places may not be.
+                    while !chars.is_empty() {
+                        let adjacent = self.order.toggle(chars.clone(), show);
+                        chars.start = adjacent.end;
+                        changed(self, adjacent, show);
+                    }
                 }
             }
         }
     }
 
-    /// Shows or hides characters whose handles are consecutive, though their places may not be.
-    fn toggle(
-        &mut self,
+    /// Adds to `changes` that these adjacent characters have just been shown or hidden.
+    pub fn report(
+        &self,
         graph: &Graph,
-        mut chars: Range<Char>,
+        chars: Range<Char>,
         show: bool,
-        mut changes: Option<&mut Vec<TextChange>>,
+        changes: &mut Vec<TextChange>,
     ) {
-        while !chars.is_empty() {
-            let changed = self.order.toggle(chars.clone(), show);
-            chars.start = changed.end;
-            if let Some(changes) = &mut changes {
-                self.report(graph, changed, show, changes);
-            }
-        }
-    }
-
-    fn report(&self, graph: &Graph, chars: Range<Char>, show: bool, changes: &mut Vec<TextChange>) {
         let root = self.root_of(chars.start);
         let document = graph.id(graph.origin(root).0);
         let at = self.order.rank(chars.start) - self.order.rank(root);

@@ -1,6 +1,7 @@
 //! The engine against the model, against other people's data, and against hostile bytes.
 
 mod bytes;
+mod catalogue;
 mod content;
 mod lapsed;
 mod limits;

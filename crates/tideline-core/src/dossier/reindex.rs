@@ -1,0 +1,54 @@
+//! Keeping the settings in force and the directory in step with the verdicts and the text.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use super::Dossier;
+use crate::{
+    Edit, Op, Setting,
+    graph::{BranchId, Effect},
+};
+
+/// The edits whose verdicts changed, or which an admin seat began or ceased to cover.
+pub(super) type Revised = Vec<(BranchId, Range<u32>)>;
+
+impl Dossier {
+    /// Takes account of new operations, revised verdicts, and `documents` whose text has changed.
+    pub(super) fn reindex(
+        &mut self,
+        added: Range<Op>,
+        revised: Revised,
+        mut documents: BTreeSet<Op>,
+    ) {
+        let (mut settings, view) = (std::mem::take(&mut self.settings), self.now());
+        let revised = revised.into_iter().flat_map(|(id, seqs)| self.graph.pieces_on(id, seqs));
+        for piece in self.graph.pieces(added).chain(revised) {
+            let op = piece.first();
+            match piece.effect() {
+                Effect::NewDocument { .. } => _ = documents.insert(op),
+                Effect::Edit(Edit::Set { setting, .. }) => {
+                    settings.revise(&self.graph, &self.catalogue, op, view.takes_effect(op));
+                    if let Setting::DocumentName(document, _)
+                    | Setting::DocumentDeleted(document, _) = *setting
+                    {
+                        documents.insert(document);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.settings = settings;
+
+        let (mut directory, view) = (std::mem::take(&mut self.directory), self.now());
+        for document in documents {
+            let is_listed = view.document_exists(document) && !view.is_deleted(document);
+            let name = is_listed.then(|| view.document_name(self.graph.chars_of(document).start));
+            directory.revise(document, self.graph.id(document), name);
+            if view.counts(document) {
+                directory.excluded.remove(&document);
+            } else {
+                directory.excluded.insert(document);
+            }
+        }
+        self.directory = directory;
+    }
+}
