@@ -12,7 +12,9 @@ use tideline_core::{Founding, Key, Setting};
 use tideline_store::Durability;
 use utoipa::ToSchema;
 
-use crate::{Answer, Problem, Role, Service, lookup, service::random_bytes};
+use crate::{
+    Answer, Problem, Role, Service, fingerprint::fingerprint, lookup, service::random_bytes,
+};
 
 const NAME_RECORD: &str = "name";
 
@@ -21,7 +23,9 @@ const NAME_RECORD: &str = "name";
 pub struct Identity {
     /// Their key.
     pub key: String,
-    /// The name that they go by in dossiers that they make.
+    /// Their key as words, which an admin can check with them before giving them a role.
+    pub fingerprint: String,
+    /// The name that they go by in dossiers that they make. Elsewhere, an admin names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
 }
@@ -78,7 +82,8 @@ pub struct Created {
 /// This peer's key, and its person's name.
 #[utoipa::path(get, path = "/api/identity", responses((status = OK, body = Identity)))]
 pub(crate) async fn identity(State(service): State<Service>) -> Answer<Identity> {
-    Ok(Json(Identity { key: service.peer.key().to_string(), name: service.own_name()? }))
+    let (key, name) = (service.peer.key(), service.own_name()?);
+    Ok(Json(Identity { key: key.to_string(), fingerprint: fingerprint(key), name }))
 }
 
 /// Sets the name that this person goes by in dossiers that they make.
@@ -88,7 +93,7 @@ pub(crate) async fn rename_self(
     State(service): State<Service>,
     Json(OwnName { name }): Json<OwnName>,
 ) -> Answer<Identity> {
-    lookup::new_name(&name)?;
+    lookup::new_person_name(&name)?;
     let records = service.peer.home().records();
     let save = move || records.put(NAME_RECORD, name.as_bytes(), Durability::Durable);
     tokio::task::spawn_blocking(save).await.map_err(Problem::unexpected)??;

@@ -13,11 +13,12 @@
 //! | `server`, `guard`, `metrics` | The routes, who may use them, and how they are doing |
 //! | `dossiers`, `content`, `permissions`, `history`, `network`, `status` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
-//! | `service`, `lookup`, `terms`, `problem` | What every handler works with |
+//! | `service`, `lookup`, `terms`, `fingerprint`, `problem` | What every handler works with |
 
 mod content;
 mod dossiers;
 mod editor;
+mod fingerprint;
 mod guard;
 mod history;
 mod lookup;
@@ -48,13 +49,14 @@ pub use permissions::{
     alerts::{Alert, Concern},
     consequences::{Change, Consequences, LastSeen, Work},
     dismissal::{Dismissal, Prospect},
-    people::{Members, Naming, People, Profile},
+    names::{IdentityCheck, Naming},
+    people::{Members, People, Profile},
 };
 pub use problem::{Kind, Problem};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Status, SyncState};
-pub use terms::{Person, Removal, Role, Standing, count, excerpt};
+pub use terms::{NameWarning, Person, Removal, Role, Standing, count, excerpt};
 
 /// What a handler returns.
 type Answer<T> = Result<axum::Json<T>, Problem>;

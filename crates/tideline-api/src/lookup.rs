@@ -1,53 +1,80 @@
 //! From what a person typed to what they meant: a whole id, a name, or a unique start of an id.
 
-use std::fmt::Display;
-
 use tideline_core::{
-    Document, Key, Op, OpId, View,
+    Document, Key, Op, OpId, View, appearance,
     codec::Reader,
     graph::{Graph, Name},
     limits,
 };
 
-use crate::{Kind, Problem};
+use crate::{Kind, Person, Problem, Standing};
 
-/// From this length on, a name that is also the start of another id is no accident.
-const DELIBERATE_PREFIX_DIGITS: usize = 8;
-
-/// Something that can be asked for.
-struct Candidate<'a, T> {
-    value: T,
-    id: [u8; 32],
-    name: Option<&'a str>,
-}
+/// A dossier's name that is shorter than this is often the start of another dossier's id by chance.
+const DELIBERATE_PREFIX_DIGITS: usize = 4;
+/// How many candidates an error lists.
+const CANDIDATES_LISTED: usize = 5;
 
 /// Finds a dossier among these ids and titles.
 pub(crate) fn dossier<'a>(
     typed: &str,
     dossiers: impl Iterator<Item = (OpId, Option<&'a str>)>,
 ) -> Result<OpId, Problem> {
-    let candidates = dossiers.map(|(value, name)| Candidate { value, id: value.0, name });
-    pick(typed, candidates, "dossier", "`tideline list` shows the dossiers in this home")
+    let prefix = Prefix::read(typed);
+    let has_prefix = |(id, _): &(OpId, _)| prefix.starts(&id.0);
+    let has_name = |(_, title): &(_, Option<&str>)| *title == Some(typed);
+    let mut matches = Vec::from_iter(dossiers.filter(|it| has_prefix(it) || has_name(it)));
+    if typed.parse::<OpId>().is_ok() {
+        matches.retain(has_prefix);
+    } else if typed.len() < DELIBERATE_PREFIX_DIGITS && matches.iter().any(has_name) {
+        matches.retain(has_name);
+    }
+    let describe =
+        |(id, title): &(OpId, Option<&str>)| format!("{id:.12} {:?}", title.unwrap_or_default());
+    let hint = "`tideline list` shows the dossiers in this home";
+    sole(typed, matches, "dossier", describe, hint).map(|(id, _)| id)
 }
 
 /// Finds someone. A whole key is taken as it is, even if the dossier has never known it.
+///
+/// Anything else must fit exactly one person. Whoever's key starts with it is a candidate, and so is
+/// whoever's name so much as looks like it.
 pub(crate) fn person(view: &View, typed: &str) -> Result<Key, Problem> {
-    if typed.parse::<Key>().is_ok() {
+    if is_whole_key(typed) {
         return key(typed);
     }
-    let people = view.roster().people();
-    let candidates =
-        people.map(|(value, _)| Candidate { value, id: value.0, name: view.person_name(value) });
+    // Keys are printed in one case, so `Dee` and `Ada` are names.
+    let is_mixed_case = typed.contains(char::is_uppercase) && typed.contains(char::is_lowercase);
+    let prefix = Prefix::read(if is_mixed_case { "" } else { typed });
+    let everyone = view.roster().people().map(|(who, _)| who);
+    let mut matches = Vec::from_iter(everyone.filter(|who| prefix.starts(&who.0)));
+    matches.extend(view.people_named_like(typed).filter(|who| !prefix.starts(&who.0)));
+    let describe = |&who: &Key| {
+        let name = Person::of(view, who).name.map_or("no name".into(), |name| format!("“{name}”"));
+        let standing = view.roster().standing(who).map(|it| format!(", {}", Standing::from(it)));
+        format!("{who} ({name}{})", standing.unwrap_or_default())
+    };
     let hint = "`tideline members` lists the dossier's people; for anyone new, \
         give all 64 digits that their `tideline id` prints";
-    pick(typed, candidates, "person", hint)
+    let who = sole(typed, matches, "person", describe, hint)?;
+    if !prefix.starts(&who.0) && view.person_name(who) != Some(typed) {
+        let hint = format!("the nearest is {}", describe(&who));
+        return Err(Kind::NotFound.because(format!("no person here matches {typed:?}"), hint));
+    }
+    Ok(who)
+}
+
+/// Whether this says who is meant beyond doubt, as a name or the start of a key cannot.
+pub(crate) fn is_whole_key(typed: &str) -> bool {
+    typed.parse::<Key>().is_ok()
 }
 
 /// Finds an operation.
 pub(crate) fn operation(graph: &Graph, typed: &str) -> Result<Op, Problem> {
-    let ids = graph.ids().zip(0..);
-    let candidates = ids.map(|(id, index)| Candidate { value: Op(index), id: id.0, name: None });
-    pick(typed, candidates, "operation", "`tideline log` lists the dossier's operations")
+    let prefix = Prefix::read(typed);
+    let ops = graph.ids().zip(0..).filter(|(id, _)| prefix.starts(&id.0));
+    let matches = ops.map(|(_, index)| Op(index)).take(CANDIDATES_LISTED).collect();
+    let describe = |&op: &Op| format!("{:.16}", graph.id(op));
+    sole(typed, matches, "operation", describe, "`tideline log` lists the dossier's operations")
 }
 
 /// Finds a document by its exact name.
@@ -84,34 +111,46 @@ pub(crate) fn new_name(name: &str) -> Result<(), Problem> {
     Ok(())
 }
 
-fn pick<'a, T>(
-    typed: &str,
-    candidates: impl Iterator<Item = Candidate<'a, T>>,
-    what: &str,
-    hint: impl Display,
-) -> Result<T, Problem> {
-    let digits = typed.chars().map(|digit| digit.to_digit(16).map(|digit| digit as u8));
-    let digits = digits.collect::<Option<Vec<u8>>>().unwrap_or_default();
-    let has_prefix = |it: &Candidate<T>| !digits.is_empty() && starts_with(&it.id, &digits);
-    let has_name = |it: &Candidate<T>| it.name == Some(typed);
-    let mut matches = Vec::from_iter(candidates.filter(|it| has_prefix(it) || has_name(it)));
-    if digits.len() == 64 && matches.iter().any(has_prefix) {
-        matches.retain(has_prefix);
-    } else if digits.len() < DELIBERATE_PREFIX_DIGITS && matches.iter().any(has_name) {
-        matches.retain(has_name);
-    }
-    if matches.len() > 1 {
-        let ids = Vec::from_iter(matches.iter().take(5).map(|it| hex::encode(&it.id[..6])));
-        let cause = format!("{typed:?} could be more than one {what}");
-        return Err(Kind::Invalid.because(cause, format!("say which: {}", ids.join(", "))));
-    }
-    let unknown = || Kind::NotFound.because(format!("no {what} here matches {typed:?}"), hint);
-    matches.pop().map(|it| it.value).ok_or_else(unknown)
+/// Checks a name that is about to be given to a person.
+pub(crate) fn new_person_name(name: &str) -> Result<(), Problem> {
+    new_name(name)?;
+    let Some(hidden) = name.chars().find(|&char| appearance::is_hidden(char)) else {
+        return Ok(());
+    };
+    let cause = format!("that name has a hidden character, U+{:04X}", u32::from(hidden));
+    Err(Kind::Invalid.because(cause, "type the name instead of pasting it"))
 }
 
-fn starts_with(id: &[u8; 32], digits: &[u8]) -> bool {
-    let own = id.iter().flat_map(|byte| [byte >> 4, byte & 0xf]);
-    own.take(digits.len()).eq(digits.iter().copied())
+/// The one match, or an error that says that there is none, or lists them.
+fn sole<T>(
+    typed: &str,
+    mut matches: Vec<T>,
+    what: &str,
+    describe: impl Fn(&T) -> String,
+    hint: &str,
+) -> Result<T, Problem> {
+    if matches.len() > 1 {
+        let candidates = Vec::from_iter(matches.iter().take(CANDIDATES_LISTED).map(describe));
+        let cause = format!("{typed:?} could be more than one {what}");
+        return Err(Kind::Invalid.because(cause, format!("say which: {}", candidates.join("; "))));
+    }
+    let unknown = || Kind::NotFound.because(format!("no {what} here matches {typed:?}"), hint);
+    matches.pop().ok_or_else(unknown)
+}
+
+/// The hexadecimal digits that were typed. There are none if anything else was typed with them.
+struct Prefix(Vec<u8>);
+
+impl Prefix {
+    fn read(typed: &str) -> Self {
+        let digits = typed.chars().map(|digit| digit.to_digit(16).map(|digit| digit as u8));
+        Self(digits.collect::<Option<_>>().unwrap_or_default())
+    }
+
+    fn starts(&self, id: &[u8; 32]) -> bool {
+        let own = id.iter().flat_map(|byte| [byte >> 4, byte & 0xf]);
+        !self.0.is_empty() && own.take(self.0.len()).eq(self.0.iter().copied())
+    }
 }
 
 #[cfg(test)]
@@ -140,7 +179,7 @@ mod tests {
 
     #[test]
     fn a_name_cannot_pose_as_another_id() {
-        assert_eq!(find("abababab", "abababab"), Err(Kind::Invalid));
+        assert_eq!(find("abab", "abab"), Err(Kind::Invalid));
         assert_eq!(find(&FIRST.to_string(), &FIRST.to_string()), Ok(FIRST));
     }
 }

@@ -26,7 +26,7 @@ use crate::{
     dossiers, editor, guard,
     history::{log, transfer, verify, why},
     metrics, network,
-    permissions::{acts, dismissal, people},
+    permissions::{acts, dismissal, names, people},
     problem, service, status,
 };
 
@@ -57,7 +57,9 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(excluded::restore))
         .routes(routes!(people::members))
         .routes(routes!(people::people))
-        .routes(routes!(people::name))
+        .routes(routes!(names::name))
+        .routes(routes!(names::preview_name))
+        .routes(routes!(names::fingerprint_of))
         .routes(routes!(acts::preview))
         .routes(routes!(acts::grant))
         .routes(routes!(acts::revoke))

@@ -3,7 +3,11 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Key, View, rule};
+use tideline_core::{
+    Key, View,
+    appearance::{self, SHOWN_KEY_DIGITS},
+    rule,
+};
 use utoipa::ToSchema;
 
 /// What a seat allows.
@@ -89,21 +93,76 @@ impl fmt::Display for Standing {
 pub struct Person {
     /// Their key.
     pub key: String,
-    /// Their name. Any editor can change it, so it is never shown without the start of the key.
+    /// The name that an admin gave them, with `\u{fffd}` for each character that would be hidden.
     pub name: Option<String>,
+    /// Why a reader might mistake who this is. It must be shown wherever the name is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<NameWarning>,
 }
 
 impl Person {
     pub(crate) fn of(view: &View, key: Key) -> Self {
-        Self { key: key.to_string(), name: view.person_name(key).map(String::from) }
+        Self::new(key, view.person_name(key), view.name_warning(key).map(NameWarning::from))
+    }
+
+    pub(crate) fn new(key: Key, name: Option<&str>, warning: Option<NameWarning>) -> Self {
+        let name = name.map(|name| name.replace(appearance::is_hidden, "\u{fffd}"));
+        Self { key: key.to_string(), name, warning }
     }
 }
 
 impl fmt::Display for Person {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(&match &self.name {
-            Some(name) => format!("{} ({:.8})", name.replace(char::is_control, " "), self.key),
-            None => format!("{:.8}", self.key),
+        let key = match self.warning {
+            Some(NameWarning::SimilarKey) => self.key.clone(),
+            _ => format!("{:.SHOWN_KEY_DIGITS$}", self.key),
+        };
+        // The quotes keep a name that looks like a key from passing for the real one after it.
+        formatter.pad(&match (&self.name, self.warning) {
+            (Some(name), Some(warning)) => format!("“{name}” ({key}; beware: {warning})"),
+            (Some(name), None) => format!("{name} ({key})"),
+            (None, Some(warning)) => format!("{key} (beware: {warning})"),
+            (None, None) => key,
+        })
+    }
+}
+
+/// Why a reader might mistake who someone is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NameWarning {
+    /// Someone else's key starts with the same eight digits.
+    SimilarKey,
+    /// Someone else's name looks the same.
+    SimilarName,
+    /// The name has hidden characters, or no letter or digit.
+    Unreadable,
+    /// Part of the name looks like a key.
+    LikeKey,
+    /// Part of the name looks like "you".
+    LikeYou,
+}
+
+impl From<appearance::NameWarning> for NameWarning {
+    fn from(warning: appearance::NameWarning) -> Self {
+        match warning {
+            appearance::NameWarning::SimilarKey => Self::SimilarKey,
+            appearance::NameWarning::SimilarName => Self::SimilarName,
+            appearance::NameWarning::Unreadable => Self::Unreadable,
+            appearance::NameWarning::LikeKey => Self::LikeKey,
+            appearance::NameWarning::LikeYou => Self::LikeYou,
+        }
+    }
+}
+
+impl fmt::Display for NameWarning {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::SimilarKey => "another key starts alike",
+            Self::SimilarName => "another name looks alike",
+            Self::Unreadable => "the name has hidden characters",
+            Self::LikeKey => "the name looks like a key",
+            Self::LikeYou => "the name looks like “you”",
         })
     }
 }

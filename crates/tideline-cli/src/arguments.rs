@@ -14,7 +14,7 @@ pub struct Arguments {
     /// Where your key and dossiers are kept [default: ~/.tideline]
     #[arg(long, global = true, env = "TIDELINE_HOME", value_name = "DIR")]
     pub home: Option<PathBuf>,
-    /// Print JSON, and ask no questions (implies --yes)
+    /// Print JSON, and ask no questions (implies --yes, except for a promotion by name)
     #[arg(long, global = true)]
     pub json: bool,
     #[command(subcommand)]
@@ -35,7 +35,7 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum Request {
-    /// Show your key, which an admin needs to invite you
+    /// Show your key, which an admin needs to invite you, and its fingerprint
     Id {
         /// Set the name that you go by in dossiers that you make
         #[arg(long)]
@@ -56,8 +56,14 @@ pub enum Request {
     Join { ticket: String },
     /// List the people of a dossier
     Members { dossier: String },
-    /// Say what someone is called in a dossier
-    Name { dossier: String, who: String, name: String },
+    /// Say what someone is called in a dossier; only an admin can
+    Name {
+        dossier: String,
+        who: String,
+        name: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Remove someone; whatever of their work you have not received is excluded
     #[command(override_usage = "tideline revoke [OPTIONS] <DOSSIER> <WHO>\n       \
         tideline revoke [OPTIONS] --everywhere <WHO>")]
@@ -158,7 +164,8 @@ pub struct New {
 #[derive(Args)]
 pub struct Grant {
     pub dossier: String,
-    /// What their `tideline id` prints; or if they are in the dossier already, their name
+    /// What their `tideline id` prints; or if they are in the dossier already, their name, for which
+    /// a promotion needs a terminal or --yes
     pub key: String,
     /// reader, editor or admin
     #[arg(long)]

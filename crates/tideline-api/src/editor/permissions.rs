@@ -1,4 +1,6 @@
-//! The permission operations as a small graph, from which the editor draws their history.
+//! The permission operations as a small graph, with the changes of people's names among them.
+
+use std::collections::BTreeMap;
 
 use axum::{
     Json,
@@ -6,7 +8,7 @@ use axum::{
     response::Response,
 };
 use serde::Serialize;
-use tideline_core::{Action, Dossier, Reason, View, rule::Entry};
+use tideline_core::{Action, Dossier, NameChange, Reason, View, rule::Entry};
 use utoipa::ToSchema;
 
 use super::claimed_at_s;
@@ -24,7 +26,10 @@ pub(super) struct Deed {
     who: Option<Person>,
     /// The role that it, or that motion, grants.
     role: Option<Role>,
-    /// The ids of the permission operations that it follows directly.
+    /// The name that it gives, and the one that it replaces.
+    name: Option<String>,
+    former_name: Option<String>,
+    /// The ids of the permission operations that it follows directly. A change of name has none.
     follows: Vec<String>,
     stands: bool,
     /// Whether a quorum of the trustees has endorsed it.
@@ -41,9 +46,10 @@ enum DeedKind {
     Grant,
     Revoke,
     Endorse,
+    Name,
 }
 
-/// The last thousand permission operations, ancestors first.
+/// The last thousand permission operations and the last thousand changes of name, ancestors first.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/permissions",
     responses((status = OK, body = Vec<Deed>)))]
 pub(super) async fn permissions(
@@ -53,7 +59,10 @@ pub(super) async fn permissions(
     let list = |dossier: &Dossier| {
         let view = dossier.now();
         let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(LISTED));
-        Ok(Json(Vec::from_iter(entries.map(|entry| describe(&view, entry)))))
+        let acts = entries.map(|entry| (view.graph().op_of(entry), describe(&view, entry)));
+        let names = view.name_changes().rev().take(LISTED);
+        let names = names.map(|change| (change.op, describe_name(&view, change)));
+        Ok(Json(Vec::from_iter(BTreeMap::from_iter(acts.chain(names)).into_values())))
     };
     service.view(&dossier, list).await
 }
@@ -77,10 +86,31 @@ fn describe(view: &View, entry: Entry) -> Deed {
         } else {
             None
         },
+        name: None,
+        former_name: None,
         follows: permission.links().map(ToString::to_string).collect(),
         stands: !view.is_excluded(op),
         is_carried: matches!(view.reason(op), Reason::Carried),
         grounds: why::grounds(view, op),
         claimed_at_s: claimed_at_s(view.graph(), op),
+    }
+}
+
+fn describe_name(view: &View, NameChange { op, who, name, former }: NameChange) -> Deed {
+    let graph = view.graph();
+    let shown = |name| Person::new(who, name, None).name;
+    Deed {
+        id: graph.id(op).to_string(),
+        kind: DeedKind::Name,
+        author: Person::of(view, graph.author(op)),
+        who: Some(Person::of(view, who)),
+        role: None,
+        name: shown(Some(name)),
+        former_name: shown(former),
+        follows: Vec::new(),
+        stands: view.takes_effect(op),
+        is_carried: false,
+        grounds: why::grounds(view, op),
+        claimed_at_s: claimed_at_s(graph, op),
     }
 }

@@ -84,6 +84,10 @@ fn ground(view: &View, op: Op) -> Ground {
     let (sentence, cause) = match view.reason(op) {
         Reason::Create => ("It made the dossier, and always stands.".into(), None),
         Reason::Carried => ("A quorum of the trustees has endorsed it.".into(), None),
+        Reason::Seat { grant } if !view.takes_effect(op) => (
+            format!("It changes nothing, because no admin seat of {author} covers it."),
+            Some(grant),
+        ),
         Reason::Seat { grant } => {
             (format!("It is covered by a seat that {} gave.", by(grant)), Some(grant))
         }

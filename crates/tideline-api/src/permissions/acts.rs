@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Act, Op, Preview, Refusal, Setting, rule::Standing};
 use utoipa::{IntoParams, ToSchema};
 
-use super::consequences::Consequences;
-use crate::{Answer, Kind, Problem, Removal, Role, Service, Signed, lookup, service::Desk};
+use super::{consequences::Consequences, names::IdentityCheck};
+use crate::{Answer, Kind, Person, Problem, Removal, Role, Service, Signed, lookup, service::Desk};
 
 /// Gives someone exactly this role. To lower a role is to revoke, then grant.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Grant {
-    /// Their key; or if the dossier knows them, the start of it or their name.
+    /// Their key; or if the dossier knows them, the start of it or their name. A promotion needs
+    /// either the whole key or the outline of a preview, which says whose key that is.
     #[serde(alias = "key")]
     pub who: String,
     /// The role.
@@ -106,9 +107,20 @@ pub(crate) async fn grant(
 ) -> Answer<Granted> {
     let ticket = service.peer.ticket(service.find(&dossier).await?).to_string();
     let carry_out = move |desk: &mut Desk| {
+        let is_sure = lookup::is_whole_key(&request.who) || agreement.shown.is_some();
         let act = Intention::Grant(request.clone()).agreed_act(desk, agreement)?;
         let view = desk.dossier().now();
         let who = lookup::person(&view, &request.who)?;
+        // A further seat of the same role can outlive the first, so it is a promotion too.
+        if !is_sure && view.roster().role(who) <= Some(request.role.into()) {
+            let cause =
+                format!("nothing was signed, since nobody checked who {:?} is", request.who);
+            let hint = format!(
+                "if you mean {}, add --yes or give their key, {who}",
+                Person::of(&view, who)
+            );
+            return Err(Kind::Conflict.because(cause, hint));
+        }
         let naming = request.name.map(|name| view.set(Setting::PersonName(who, name)));
         let op = desk.sign(|author| {
             author.act(&act)?;
@@ -173,7 +185,13 @@ pub(crate) async fn contest(
 impl Intention {
     pub(crate) fn foresee(&self, desk: &mut Desk) -> Result<Consequences, Problem> {
         let (act, preview) = self.plan(desk)?;
-        Ok(Consequences::of(&desk.dossier().now(), desk.me(), &act, &preview))
+        let view = desk.dossier().now();
+        let mut consequences = Consequences::of(&view, desk.me(), &act, &preview);
+        if let Self::Grant(Grant { who, name, .. }) = self {
+            let who = lookup::person(&view, who)?;
+            consequences.subjects = vec![IdentityCheck::of(&view, who, name.as_deref())];
+        }
+        Ok(consequences)
     }
 
     fn agreed_act(&self, desk: &mut Desk, agreement: Agreement) -> Result<Act, Problem> {
@@ -209,7 +227,7 @@ impl Intention {
         let (view, me) = (desk.dossier().now(), desk.me());
         Ok(match self {
             Self::Grant(Grant { who, role, name }) => {
-                name.as_deref().map_or(Ok(()), lookup::new_name)?;
+                name.as_deref().map_or(Ok(()), lookup::new_person_name)?;
                 view.plan_grant(me, lookup::person(&view, who)?, (*role).into())?
             }
             Self::Revoke(Revoke { who, since }) => {

@@ -9,11 +9,17 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
+use super::names::IdentityCheck;
 use crate::{Person, Standing, excerpt};
+
+/// A contest can name any number of puppets, and checking each means comparing every name.
+const SUBJECTS_CHECKED: usize = 16;
 
 /// What an act would change, as far as this peer knows.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Consequences {
+    /// Whom it names, so that the signer can make sure of them.
+    pub subjects: Vec<IdentityCheck>,
     /// Everyone whom it names, or whose standing it would change.
     pub people: Vec<Change>,
     /// The edits here that would no longer count.
@@ -68,7 +74,9 @@ impl Consequences {
         let (before, after) = (view.roster(), &preview.roster);
         let everyone = before.people().chain(after.people()).map(|(who, _)| who);
         let changed = everyone.filter(|&who| before.standing(who) != after.standing(who));
-        let named = act.deeds.iter().filter_map(|deed| subject(view, deed));
+        let named = BTreeSet::from_iter(act.deeds.iter().filter_map(|deed| subject(view, deed)));
+        let others = named.iter().filter(|&&who| who != me).take(SUBJECTS_CHECKED);
+        let subjects = others.map(|&who| IdentityCheck::of(view, who, None)).collect();
         let change = |who| Change {
             person: Person::of(view, who),
             is_you: who == me,
@@ -80,11 +88,11 @@ impl Consequences {
             _ => None,
         });
         let people =
-            Vec::from_iter(BTreeSet::from_iter(named.chain(changed)).into_iter().map(change));
+            Vec::from_iter(BTreeSet::from_iter(changed.chain(named)).into_iter().map(change));
         let [excluded, restored] =
             [&preview.excluded, &preview.restored].map(|it| by_author(view, it));
         let outline = outline(&people, [&excluded, &restored]);
-        Self { people, excluded, restored, revoked: revoked.collect(), outline }
+        Self { subjects, people, excluded, restored, revoked: revoked.collect(), outline }
     }
 }
 

@@ -4,4 +4,5 @@ pub(crate) mod acts;
 pub(crate) mod alerts;
 pub(crate) mod consequences;
 pub(crate) mod dismissal;
+pub(crate) mod names;
 pub(crate) mod people;

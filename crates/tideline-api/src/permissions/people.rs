@@ -8,12 +8,10 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Setting, View};
+use tideline_core::{Dossier, View};
 use utoipa::ToSchema;
 
-use crate::{
-    Answer, Person, Problem, Removal, Role, Service, Signed, Standing, lookup, service::Desk,
-};
+use crate::{Person, Problem, Removal, Role, Service, Standing, fingerprint::fingerprint};
 
 /// The permission state, by key. It is the same on every peer that holds the same operations.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -38,22 +36,14 @@ pub struct People {
 pub struct Profile {
     /// Who.
     pub person: Person,
+    /// Their key as words, to compare with what their own `tideline id` prints.
+    pub fingerprint: String,
     /// Their role, or their removal.
     pub standing: Standing,
     /// Whether their endorsements are votes.
     pub is_trustee: bool,
     /// Whether this is their peer.
     pub is_you: bool,
-}
-
-/// Gives someone a name in one dossier.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Naming {
-    /// Their key, the start of it, or their present name.
-    pub who: String,
-    /// The new name.
-    pub name: String,
 }
 
 /// The members and the removed.
@@ -84,26 +74,6 @@ pub(crate) async fn people(
     service.view(&dossier, move |dossier| Ok(Json(profiles(&dossier.now(), me)))).await
 }
 
-/// Names someone.
-#[utoipa::path(post, path = "/api/dossiers/{dossier}/name",
-    request_body = Naming, responses((status = OK, body = Signed)))]
-pub(crate) async fn name(
-    State(service): State<Service>,
-    Path(dossier): Path<String>,
-    Json(request): Json<Naming>,
-) -> Answer<Signed> {
-    lookup::new_name(&request.name)?;
-    let carry_out = move |desk: &mut Desk| {
-        desk.require(tideline_core::Role::Admin)?;
-        let view = desk.dossier().now();
-        let who = lookup::person(&view, &request.who)?;
-        let edit = view.set(Setting::PersonName(who, request.name));
-        let op = desk.sign(|author| author.edit(&edit))?;
-        Ok(Json(desk.signed(op)))
-    };
-    service.with(&dossier, carry_out).await
-}
-
 fn profiles(view: &View, me: tideline_core::Key) -> People {
     let (ledger, roster) = (view.ledger(), view.roster());
     let mut everyone = Vec::from_iter(roster.people());
@@ -115,6 +85,7 @@ fn profiles(view: &View, me: tideline_core::Key) -> People {
     });
     let describe = |(who, standing): (_, tideline_core::rule::Standing)| Profile {
         person: Person::of(view, who),
+        fingerprint: fingerprint(who),
         standing: standing.into(),
         is_trustee: ledger.trustees().contains(&who),
         is_you: who == me,

@@ -1,58 +1,35 @@
 //! Commands that change permissions. Each shows what it would change before it signs.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
-use indicatif::HumanDuration;
 use serde::Serialize;
 use serde_json::json;
 use tideline_api::{
-    self as api, Change, Consequences, Dismissal, Granted, Intention, Kind, LastSeen, Members,
-    Naming, People, Problem, Profile, Prospect, Refreshed, Removal, Revoked, Signed, Standing,
-    Work, count,
+    self as api, Consequences, Dismissal, Granted, Intention, Kind, Problem, Prospect, Refreshed,
+    Revoked, Signed, Standing,
 };
+use tideline_core::Key;
 
-use super::{Context, Outcome};
+use super::{Context, Outcome, consequences::describe};
 use crate::{
     arguments::{Consent, Grant, Revoke},
     client::within,
-    console::table,
 };
 
 impl Context {
-    pub async fn members(&self, dossier: &str) -> Outcome {
-        if self.console.json {
-            let members: Members = self.client.get(&within(dossier, "members")).await?;
-            return self.console.report(&members, |_| Vec::new());
-        }
-        let People { people, quorum } = self.client.get(&within(dossier, "people")).await?;
-        let row = |Profile { person, standing, is_trustee, is_you }| {
-            let mark = |is: bool, word: &str| if is { word } else { "" }.to_owned();
-            [
-                person.to_string(),
-                standing.to_string(),
-                mark(is_trustee, "trustee"),
-                mark(is_you, "you"),
-            ]
-        };
-        self.console.say(table(people.into_iter().map(row).collect()))?;
-        let quorum = count(quorum, "trustee");
-        self.console.say([format!("Admins are listed senior first. The quorum is {quorum}.")])
-    }
-
-    pub async fn name(&self, dossier: &str, who: String, name: String) -> Outcome {
-        self.sign(&within(dossier, "name"), &Naming { who, name }).await
-    }
-
     pub async fn grant(&mut self, Grant { dossier, key, role, name, consent }: Grant) -> Outcome {
-        let request = api::Grant { who: key, role: role.into(), name };
+        let mut request = api::Grant { who: key, role: role.into(), name };
+        let is_whole_key = request.who.parse::<Key>().is_ok();
         let mut verb = "grant".into();
-        if !self.console.json {
+        if !self.console.json || (consent.yes && !is_whole_key) {
             let consequences = self.preview(&dossier, &Intention::Grant(request.clone())).await?;
             self.console.say(describe(&consequences))?;
-            // Only a demotion takes anything away.
-            if !consequences.revoked.is_empty() && self.console.is_attended() {
+            let is_routine = is_whole_key && is_plain_invitation(&consequences);
+            // With nobody to ask, the peer refuses a promotion unless it is given the whole key.
+            if consent.yes || (self.console.is_attended() && !is_routine) {
                 self.ask_to_sign(consent).await?;
                 verb = as_shown("grant", &consequences, consent);
+                if let Some(subject) = consequences.subjects.first() {
+                    request.who = subject.person.key.clone();
+                }
             }
         }
         let granted: Granted = self.client.post(&within(&dossier, &verb), &request).await?;
@@ -143,7 +120,7 @@ impl Context {
     }
 
     /// A question may go unanswered for hours, and other commands must not wait for that.
-    async fn ask_to_sign(&mut self, consent: Consent) -> Outcome {
+    pub async fn ask_to_sign(&mut self, consent: Consent) -> Outcome {
         let console = self.console;
         if consent.yes || !console.is_attended() {
             return console.ask_to_sign(consent);
@@ -165,49 +142,9 @@ fn removed(Revoked { signed, removal }: &Revoked) -> String {
     format!("{} They are {}.", saved(signed), Standing::Removed(*removal))
 }
 
-fn describe(consequences: &Consequences) -> Vec<String> {
-    let Consequences { people, excluded, restored, revoked, .. } = consequences;
-    let mut lines = Vec::from_iter(people.iter().map(change));
-    lines.extend(excluded.iter().map(|it| work(it, "will be excluded")));
-    lines.extend(restored.iter().map(|it| work(it, "will count again")));
-    if excluded.is_empty() && !revoked.is_empty() {
-        lines.push("No edit that you hold will be excluded.".into());
-    }
-    lines.extend(revoked.iter().map(unseen));
-    lines
-}
-
-fn change(Change { person, is_you, before, after }: &Change) -> String {
-    let who = if *is_you { "You".into() } else { person.to_string() };
-    let verb = if before == after { "stay" } else { "be" };
-    match after {
-        Some(Standing::Member(role)) => format!("{who} will {verb} a member, as {role}."),
-        Some(Standing::Removed(Removal::Final)) => {
-            format!("{who} will {verb} removed. That is final: nothing they sign can undo it.")
-        }
-        Some(Standing::Removed(Removal::Contestable)) => format!(
-            "{who} will {verb} removed. That is contestable until a senior or the trustees \
-             confirm it."
-        ),
-        None => format!("{who} will have no seat."),
-    }
-}
-
-fn work(Work { author, edits, excerpt }: &Work, fate: &str) -> String {
-    let excerpt = excerpt.as_ref().map_or(".".into(), |excerpt| format!(": {excerpt}"));
-    format!("{} by {author} {fate}{excerpt}", count(*edits, "edit"))
-}
-
-fn unseen(LastSeen { person, last_edit_at_s }: &LastSeen) -> String {
-    let age = |at_s: u32| {
-        let then = UNIX_EPOCH + Duration::from_secs(at_s.into());
-        HumanDuration(SystemTime::now().duration_since(then).unwrap_or_default())
-    };
-    let latest = match last_edit_at_s {
-        Some(at_s) => {
-            format!("The last edit that you hold by {person} is dated {} ago", age(*at_s))
-        }
-        None => format!("You hold no edit by {person}"),
-    };
-    format!("{latest}. Any that you have not received will be excluded; to keep them, sync first.")
+/// Whether a grant only brings in a new reader or editor, whom nobody could mistake for another.
+fn is_plain_invitation(Consequences { subjects, people, .. }: &Consequences) -> bool {
+    let admin = Some(Standing::Member(api::Role::Admin));
+    subjects.iter().all(|subject| subject.person.warning.is_none())
+        && people.iter().all(|change| change.before.is_none() && change.after != admin)
 }

@@ -15,7 +15,10 @@ impl Context {
             Some(name) => self.client.post("/api/identity", &json!({ "name": name })).await?,
             None => self.client.get("/api/identity").await?,
         };
-        self.console.report(&identity, |identity| vec![identity.key.clone()])
+        // The key is alone on standard output, for scripts to take.
+        self.console.report(&identity, |identity| vec![identity.key.clone()])?;
+        self.console.warn(&format!("your fingerprint is: {}", identity.fingerprint));
+        Ok(())
     }
 
     pub async fn list_dossiers(&self) -> Outcome {

@@ -1,15 +1,17 @@
 //! What each command asks of the peer, and how it puts the answer.
 
 mod acts;
+mod consequences;
 mod dossiers;
 mod folders;
 mod history;
+mod people;
 mod status;
 mod text;
 mod up;
 
 use clap::CommandFactory;
-use tideline_api::{Intention, Problem, Subject};
+use tideline_api::{Intention, Naming, Problem, Subject};
 use tideline_store::Home;
 
 use crate::{
@@ -61,7 +63,9 @@ impl Context {
             Request::Ticket { dossier } => self.ticket(&dossier).await,
             Request::Join { ticket } => self.join(ticket).await,
             Request::Members { dossier } => self.members(&dossier).await,
-            Request::Name { dossier, who, name } => self.name(&dossier, who, name).await,
+            Request::Name { dossier, who, name, consent } => {
+                self.name(&dossier, Naming { who, name }, consent).await
+            }
             Request::Revoke(revoke) => self.revoke(revoke).await,
             Request::Confirm { dossier, who, consent } => {
                 let request = Subject { who };

@@ -63,7 +63,7 @@ fn a_role_that_is_too_low_changes_nothing() -> Result<()> {
     let eve = colleague(&sandbox, &ann, "Eve", "reader")?;
     let cases = [
         ("edit d notes --at 0 --insert x", "needs the role of editor, and you are a reader"),
-        ("name d Eve Queen", "needs the role of editor"),
+        ("name d Eve Queen", "needs the role of admin"),
         ("grant d Eve --role admin", "needs the role of admin"),
         ("revoke d Ann --yes", "needs the role of admin"),
     ];

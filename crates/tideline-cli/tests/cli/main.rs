@@ -6,8 +6,10 @@ mod bad_input;
 mod crashes;
 mod files;
 mod log;
+mod names;
 mod permissions;
 mod sharing;
+mod terminal;
 
 use anyhow::Result;
 use tideline_core::OpId;

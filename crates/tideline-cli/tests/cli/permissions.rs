@@ -236,7 +236,7 @@ fn a_removal_that_can_never_be_applied_is_remembered_as_a_warning() -> Result<()
     assert_eq!(dee.run("cat d notes")?, "The tide");
     assert_eq!(concerns(&dee)?, ["removal_expected"]);
 
-    ann.run("grant d Dee --role editor")?;
+    ann.run("grant d Dee --role editor --yes")?;
     dee.sync("d", &ann)?;
     assert!(concerns(&dee)?.is_empty());
     Ok(())

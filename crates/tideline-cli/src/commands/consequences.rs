@@ -1,0 +1,67 @@
+//! What an act would change, in sentences.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use indicatif::HumanDuration;
+use tideline_api::{Change, Consequences, IdentityCheck, LastSeen, Removal, Standing, Work, count};
+
+pub fn describe(consequences: &Consequences) -> Vec<String> {
+    let Consequences { subjects, people, excluded, restored, revoked, .. } = consequences;
+    let mut lines = Vec::from_iter(subjects.iter().flat_map(identify));
+    lines.extend(people.iter().map(change));
+    lines.extend(excluded.iter().map(|it| work(it, "will be excluded")));
+    lines.extend(restored.iter().map(|it| work(it, "will count again")));
+    if excluded.is_empty() && !revoked.is_empty() {
+        lines.push("No edit that you hold will be excluded.".into());
+    }
+    lines.extend(revoked.iter().map(unseen));
+    lines
+}
+
+/// Says who is meant, in a way that can be checked with them.
+pub fn identify(
+    IdentityCheck { person, former_name, fingerprint, similar }: &IdentityCheck,
+) -> Vec<String> {
+    let until_now = former_name.as_ref().map(|name| format!(", until now called “{name}”,"));
+    let mut lines = vec![
+        format!("{person}{} has the fingerprint:", until_now.unwrap_or_default()),
+        format!("  {fingerprint}"),
+    ];
+    lines.extend(similar.iter().map(|other| format!("They could be mistaken for {other}.")));
+    lines
+}
+
+fn change(Change { person, is_you, before, after }: &Change) -> String {
+    let who = if *is_you { "You".into() } else { person.to_string() };
+    let verb = if before == after { "stay" } else { "be" };
+    match after {
+        Some(Standing::Member(role)) => format!("{who} will {verb} a member, as {role}."),
+        Some(Standing::Removed(Removal::Final)) => {
+            format!("{who} will {verb} removed. That is final: nothing they sign can undo it.")
+        }
+        Some(Standing::Removed(Removal::Contestable)) => format!(
+            "{who} will {verb} removed. That is contestable until a senior or the trustees \
+             confirm it."
+        ),
+        None => format!("{who} will have no seat."),
+    }
+}
+
+fn work(Work { author, edits, excerpt }: &Work, fate: &str) -> String {
+    let excerpt = excerpt.as_ref().map_or(".".into(), |excerpt| format!(": {excerpt}"));
+    format!("{} by {author} {fate}{excerpt}", count(*edits, "edit"))
+}
+
+fn unseen(LastSeen { person, last_edit_at_s }: &LastSeen) -> String {
+    let age = |at_s: u32| {
+        let then = UNIX_EPOCH + Duration::from_secs(at_s.into());
+        HumanDuration(SystemTime::now().duration_since(then).unwrap_or_default())
+    };
+    let latest = match last_edit_at_s {
+        Some(at_s) => {
+            format!("The last edit that you hold by {person} is dated {} ago", age(*at_s))
+        }
+        None => format!("You hold no edit by {person}"),
+    };
+    format!("{latest}. Any that you have not received will be excluded; to keep them, sync first.")
+}

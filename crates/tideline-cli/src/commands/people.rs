@@ -1,0 +1,44 @@
+//! Commands that list people and name them.
+
+use tideline_api::{IdentityCheck, Members, Naming, People, Profile, count};
+
+use super::{Context, Outcome, consequences::identify};
+use crate::{arguments::Consent, client::within, console::table};
+
+impl Context {
+    pub async fn members(&self, dossier: &str) -> Outcome {
+        if self.console.json {
+            let members: Members = self.client.get(&within(dossier, "members")).await?;
+            return self.console.report(&members, |_| Vec::new());
+        }
+        let People { people, quorum } = self.client.get(&within(dossier, "people")).await?;
+        let row = |Profile { person, standing, is_trustee, is_you, .. }: &Profile| {
+            let mark = |is: bool, word: &str| if is { word } else { "" }.to_owned();
+            [
+                person.to_string(),
+                standing.to_string(),
+                mark(*is_trustee, "trustee"),
+                mark(*is_you, "you"),
+            ]
+        };
+        for (row, profile) in table(people.iter().map(row).collect()).into_iter().zip(&people) {
+            self.console.say([row, format!("    {}", profile.fingerprint)])?;
+        }
+        let quorum = count(quorum, "trustee");
+        self.console.say([
+            format!("Admins are listed senior first. The quorum is {quorum}."),
+            "Under each person is their fingerprint, which their own `tideline id` prints.".into(),
+        ])
+    }
+
+    pub async fn name(&mut self, dossier: &str, mut naming: Naming, consent: Consent) -> Outcome {
+        let check: IdentityCheck =
+            self.client.post(&within(dossier, "preview-name"), &naming).await?;
+        self.console.say(identify(&check))?;
+        if check.person.warning.is_some() && self.console.is_attended() {
+            self.ask_to_sign(consent).await?;
+        }
+        naming.who = check.person.key;
+        self.sign(&within(dossier, "name"), &naming).await
+    }
+}
