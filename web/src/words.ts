@@ -1,6 +1,6 @@
 // How numbers, times and people are put into words.
 
-import type { Person, Standing } from "./peer/types";
+import type { NameWarning, Person, Standing } from "./peer/types";
 
 const NUMBERS = new Intl.NumberFormat("en");
 
@@ -14,13 +14,28 @@ export function claimedTime(seconds?: number | null): string {
   return seconds ? new Date(seconds * 1000).toLocaleString(undefined, style) : "";
 }
 
-export function shortKey(key: string): string {
-  return key.slice(0, 8);
+export function isKey(typed: string): boolean {
+  return /^[0-9a-f]{64}$/.test(typed);
 }
 
-export function nameOf(person: Person): string {
-  return person.name ?? shortKey(person.key);
+/** The start of a person's key, or all of it if someone else's starts alike. */
+export function shownKey({ key, warning }: Person): string {
+  return warning === "similar_key" ? key : key.slice(0, 8);
 }
+
+/** For where there is room only for plain text. The warning comes first, so that no cut loses it. */
+export function nameOf(person: Person): string {
+  if (person.warning) return `⚠ ${person.name ?? "Unnamed"} (${shownKey(person)})`;
+  return person.name ?? shownKey(person);
+}
+
+export const NAME_WARNINGS: Record<NameWarning, string> = {
+  similar_key: "Similar key",
+  similar_name: "Similar name",
+  unreadable: "Hidden characters",
+  like_key: "Name imitates a key",
+  like_you: "Name imitates “you”",
+};
 
 const TINTS = 8;
 const tinted = new Map<string, number>();

@@ -1,15 +1,22 @@
 import type { Person } from "../peer/types";
-import { nameOf, shortKey, tint } from "../words";
+import { NAME_WARNINGS, nameOf, shownKey, tint } from "../words";
 
-/** Any editor can change a name, so wherever it matters the start of the key goes with it. */
+/** A name that could mislead is never shown without its key and a warning. */
 export function Name({ person, withKey }: { person: Person; withKey?: boolean }) {
+  const { key, name, warning } = person;
   return (
-    <span class="name" title={person.key}>
-      <bdi>{nameOf(person)}</bdi>
-      {withKey && person.name && (
+    <span class="name" title={key}>
+      <bdi>{name ?? shownKey(person)}</bdi>
+      {(withKey || warning) && name && (
         <>
           {" "}
-          <code>{shortKey(person.key)}</code>
+          <code>{shownKey(person)}</code>
+        </>
+      )}
+      {warning && (
+        <>
+          {" "}
+          <span class="badge warning">{NAME_WARNINGS[warning]}</span>
         </>
       )}
     </span>

@@ -149,7 +149,10 @@ export class Dossier {
 
   private readonly refreshCatalogue = coalesce(async () => {
     await this.readDocuments();
-    this.people.value = await this.get("people");
+    const [before, now] = [this.people.value, await this.get("people")];
+    this.people.value = now;
+    // Changes of name are in the permission history.
+    if (JSON.stringify(before) !== JSON.stringify(now)) this.refreshPermissions();
     this.threads.value = await this.get("comments");
   });
 

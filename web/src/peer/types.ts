@@ -406,7 +406,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Names someone. */
+        /** Names someone. Only an admin can. */
         post: operations["name"];
         delete?: never;
         options?: never;
@@ -472,7 +472,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The last thousand permission operations, ancestors first. */
+        /** The last thousand permission operations and the last thousand changes of name, ancestors first. */
         get: operations["permissions"];
         put?: never;
         post?: never;
@@ -493,6 +493,23 @@ export interface paths {
         put?: never;
         /** What an act would change. Nothing is signed. */
         post: operations["preview"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/preview-name": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Who would get a name, and whether it could mislead. Nothing is signed. */
+        post: operations["preview_name"];
         delete?: never;
         options?: never;
         head?: never;
@@ -689,6 +706,23 @@ export interface paths {
         put?: never;
         /** Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. */
         post: operations["verify_dossier"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/fingerprints/{key}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The fingerprint of any key. */
+        get: operations["fingerprint_of"];
+        put?: never;
+        post?: never;
         delete?: never;
         options?: never;
         head?: never;
@@ -934,6 +968,8 @@ export interface components {
             restored: components["schemas"]["Work"][];
             /** @description Whom it revokes. Any work of theirs that has not reached this peer will be excluded too. */
             revoked: components["schemas"]["LastSeen"][];
+            /** @description Whom it names, so that the signer can make sure of them. */
+            subjects: components["schemas"]["IdentityCheck"][];
         };
         /** @description Another peer, and the traffic with it. */
         Contact: {
@@ -981,20 +1017,23 @@ export interface components {
             author: components["schemas"]["Person"];
             /** Format: int32 */
             claimed_at_s?: number | null;
-            /** @description The ids of the permission operations that it follows directly. */
+            /** @description The ids of the permission operations that it follows directly. A change of name has none. */
             follows: string[];
+            former_name?: string | null;
             /** @description Why it stands, or does not. */
             grounds: components["schemas"]["Ground"][];
             id: string;
             /** @description Whether a quorum of the trustees has endorsed it. */
             is_carried: boolean;
             kind: components["schemas"]["DeedKind"];
+            /** @description The name that it gives, and the one that it replaces. */
+            name?: string | null;
             role?: components["schemas"]["Role"] | null;
             stands: boolean;
             who?: components["schemas"]["Person"] | null;
         };
         /** @enum {string} */
-        DeedKind: "create" | "grant" | "revoke" | "endorse";
+        DeedKind: "create" | "grant" | "revoke" | "endorse" | "name";
         /** @description What removing someone everywhere would change. Each dossier then takes its own revocation. */
         Dismissal: {
             /** @description The dossiers of which they are a member. Never empty. */
@@ -1081,13 +1120,20 @@ export interface components {
                 document: string;
             };
         };
+        /** @description A key as words. */
+        Fingerprint: {
+            fingerprint: string;
+        };
         /** @description Gives someone exactly this role. To lower a role is to revoke, then grant. */
         Grant: {
             /** @description What to call them. */
             name?: string | null;
             /** @description The role. */
             role: components["schemas"]["Role"];
-            /** @description Their key; or if the dossier knows them, the start of it or their name. */
+            /**
+             * @description Their key; or if the dossier knows them, the start of it or their name. A promotion needs
+             *     either the whole key or the outline of a preview, which says whose key that is.
+             */
             who: string;
         };
         /** @description A grant that is durable. */
@@ -1112,10 +1158,23 @@ export interface components {
         };
         /** @description Whose peer this is. */
         Identity: {
+            /** @description Their key as words, which an admin can check with them before giving them a role. */
+            fingerprint: string;
             /** @description Their key. */
             key: string;
-            /** @description The name that they go by in dossiers that they make. */
+            /** @description The name that they go by in dossiers that they make. Elsewhere, an admin names them. */
             name?: string | null;
+        };
+        /** @description What to look at before signing something about a person, to be sure that it is the right one. */
+        IdentityCheck: {
+            /** @description Their key as words, to compare with what their own `tideline id` prints. */
+            fingerprint: string;
+            /** @description The name that they would lose. */
+            former_name?: string | null;
+            /** @description Who, under the name that they would have afterwards. */
+            person: components["schemas"]["Person"];
+            /** @description Some of the others who could be mistaken for them. */
+            similar: components["schemas"]["Person"][];
         };
         /** @description Gives documents these texts, all or none, making those that are missing. */
         Import: {
@@ -1228,6 +1287,11 @@ export interface components {
             /** Format: int32 */
             operations: number;
         };
+        /**
+         * @description Why a reader might mistake who someone is.
+         * @enum {string}
+         */
+        NameWarning: "similar_key" | "similar_name" | "unreadable" | "like_key" | "like_you";
         /** @description Some operations, each by the `name` that signing it returned. */
         Names: {
             names: string[];
@@ -1360,8 +1424,9 @@ export interface components {
         Person: {
             /** @description Their key. */
             key: string;
-            /** @description Their name. Any editor can change it, so it is never shown without the start of the key. */
+            /** @description The name that an admin gave them, with `\u{fffd}` for each character that would be hidden. */
             name?: string | null;
+            warning?: components["schemas"]["NameWarning"] | null;
         };
         /** @description Why a request failed. One that fails signs nothing. */
         Problem: {
@@ -1374,6 +1439,8 @@ export interface components {
         };
         /** @description One person's place in a dossier. */
         Profile: {
+            /** @description Their key as words, to compare with what their own `tideline id` prints. */
+            fingerprint: string;
             /** @description Whether their endorsements are votes. */
             is_trustee: boolean;
             /** @description Whether this is their peer. */
@@ -1734,11 +1801,13 @@ export type Excluded = components['schemas']['Excluded'];
 export type Explanation = components['schemas']['Explanation'];
 export type Fate = components['schemas']['Fate'];
 export type Filing = components['schemas']['Filing'];
+export type Fingerprint = components['schemas']['Fingerprint'];
 export type Grant = components['schemas']['Grant'];
 export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];
 export type Hit = components['schemas']['Hit'];
 export type Identity = components['schemas']['Identity'];
+export type IdentityCheck = components['schemas']['IdentityCheck'];
 export type Import = components['schemas']['Import'];
 export type Imported = components['schemas']['Imported'];
 export type Intention = components['schemas']['Intention'];
@@ -1750,6 +1819,7 @@ export type LogLine = components['schemas']['LogLine'];
 export type Marks = components['schemas']['Marks'];
 export type Members = components['schemas']['Members'];
 export type Moment = components['schemas']['Moment'];
+export type NameWarning = components['schemas']['NameWarning'];
 export type Names = components['schemas']['Names'];
 export type Naming = components['schemas']['Naming'];
 export type NewDossier = components['schemas']['NewDossier'];
@@ -2827,6 +2897,40 @@ export interface operations {
             };
         };
     };
+    preview_name: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Naming"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["IdentityCheck"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     refresh: {
         parameters: {
             query?: never;
@@ -3172,6 +3276,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Verified"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    fingerprint_of: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                key: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Fingerprint"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -3,7 +3,8 @@
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import { closeDialog, Done, openDialog } from "../parts/Dialog";
-import { Failure, Field, type Fields, Form } from "../parts/Form";
+import { HowToCompare, Identity } from "../parts/Fingerprint";
+import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
 import { post } from "../peer/client";
@@ -12,6 +13,7 @@ import { unhandled } from "../peer/routes";
 import type { Intention, Person, Role } from "../peer/types";
 import { claimedTime, count, nameOf, STANDINGS } from "../words";
 import { Consequences } from "./Consequences";
+import { useIdentityCheck } from "./Naming";
 import type { Within } from "./Shell";
 
 const ROLES: [Role, string][] = [
@@ -62,6 +64,11 @@ function Act({ dossier, act, action, children }: ActProps) {
     >
       {children}
       <Failure message={preview.failure} />
+      {foreseen?.subjects
+        .filter(({ person }) => is("grant") || person.warning)
+        .map((subject) => (
+          <Identity {...subject} />
+        ))}
       {foreseen && <Consequences {...foreseen} />}
       {!foreseen && !preview.failure && (
         <p class="note soft">Working out what this would change…</p>
@@ -100,8 +107,15 @@ function RoleChoice({ role, choose }: { role: Role; choose(role: Role): void }) 
 
 export function Invite({ dossier, person }: Within & { person?: Person }) {
   const [role, setRole] = useState<Role>("editor");
-  async function invite({ key, name }: Fields) {
-    const who = key.trim().toLowerCase();
+  const [typed, setTyped] = useState({ name: person?.name ?? "", key: person?.key ?? "" });
+  const [who, name] = [typed.key.trim().toLowerCase(), typed.name.trim()];
+  const check = useIdentityCheck(dossier, who, name);
+  const field = (which: keyof typeof typed) => ({
+    value: typed[which],
+    onInput: ({ currentTarget }: { currentTarget: HTMLInputElement }) =>
+      setTyped({ ...typed, [which]: currentTarget.value }),
+  });
+  async function invite() {
     // For a member this could be a demotion, which must be previewed.
     const member = dossier.people.value.people.find(
       ({ person, standing }) => person.key === who && ROLES.some(([role]) => role === standing),
@@ -117,21 +131,20 @@ export function Invite({ dossier, person }: Within & { person?: Person }) {
   return (
     <Form action="Invite" submit={invite} cancel={closeDialog}>
       <Field label="Their name">
-        <input name="name" defaultValue={person?.name ?? ""} required dir="auto" />
+        <input {...field("name")} required dir="auto" />
       </Field>
-      <Field
-        label="Their key"
-        hint="It is on their Tideline’s first page. Make sure that it really came from them."
-      >
+      <Field label="Their key" hint="It is on their Tideline’s first page.">
         <input
-          name="key"
-          defaultValue={person?.key}
+          {...field("key")}
           required
           pattern="\s*[0-9a-fA-F]{64}\s*"
           title="64 digits and letters"
           spellcheck={false}
         />
       </Field>
+      <Failure message={check.failure} />
+      {check.value && <Identity {...check.value} />}
+      {check.value && <HowToCompare />}
       <RoleChoice role={role} choose={setRole} />
     </Form>
   );

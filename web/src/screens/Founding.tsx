@@ -76,7 +76,7 @@ function describeQuorum(trustees: number): string {
   return `Any ${Math.floor(trustees / 2) + 1} of the ${trustees} trustees have the last word.`;
 }
 
-export function Join({ me }: { me: Person }) {
+export function Join() {
   const [progress, setProgress] = useState<Progress | null>(null);
   async function join({ ticket }: Fields) {
     let isJoining = true;
@@ -91,7 +91,6 @@ export function Join({ me }: { me: Person }) {
       isJoining = false;
       setProgress(null);
     });
-    await introduce(me, dossier).catch(console.warn);
     enter(dossier);
   }
   return (
@@ -114,15 +113,4 @@ export function Join({ me }: { me: Person }) {
       )}
     </Form>
   );
-}
-
-/** Gives this person their own name in a dossier, unless whoever invited them has. */
-async function introduce(me: Person, dossier: string) {
-  const { people } = await get("dossiers/{dossier}/people", { dossier });
-  if (
-    me.name &&
-    people.some(({ is_you, person, standing }) => is_you && !person.name && standing !== "reader")
-  ) {
-    await post("dossiers/{dossier}/name", { who: me.key, name: me.name }, { dossier });
-  }
 }

@@ -2,11 +2,12 @@
 
 import { useEffect } from "preact/hooks";
 import { openDialog } from "../parts/Dialog";
+import { Fingerprint } from "../parts/Fingerprint";
 import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
 import { get, post } from "../peer/client";
-import type { Person, Summary } from "../peer/types";
+import type { Identity, Summary } from "../peer/types";
 import { link } from "../route";
 import { count, STANDINGS } from "../words";
 import { Join, NewDossier } from "./Founding";
@@ -30,7 +31,10 @@ export function Welcome({ named }: { named(): void }) {
         action="Continue"
         submit={({ name }) => post("identity", { name: name.trim() }).then(named)}
       >
-        <Field label="Your name" hint="Colleagues see it beside your cursor and your comments.">
+        <Field
+          label="Your name"
+          hint="You go by it in dossiers that you make. In others, the admin who invites you names you."
+        >
           <input name="name" required autofocus autocomplete="name" dir="auto" />
         </Field>
       </Form>
@@ -38,7 +42,7 @@ export function Welcome({ named }: { named(): void }) {
   );
 }
 
-export function Home({ me }: { me: Person }) {
+export function Home({ me }: { me: Identity }) {
   const { value: dossiers, failure } = useAnswer(() => get("dossiers"), []);
   useEffect(() => void (document.title = "Tideline"), []);
   return (
@@ -64,7 +68,7 @@ export function Home({ me }: { me: Person }) {
           <button class="primary" onClick={() => openDialog("New dossier", <NewDossier me={me} />)}>
             New dossier
           </button>
-          <button onClick={() => openDialog("Join a dossier", <Join me={me} />)}>
+          <button onClick={() => openDialog("Join a dossier", <Join />)}>
             Join with an invitation
           </button>
         </div>
@@ -75,6 +79,10 @@ export function Home({ me }: { me: Person }) {
           To be invited, give this to one of the dossier’s admins. It is not a secret.
         </p>
         <Shareable what="key" text={me.key} />
+        <p class="soft">
+          To be sure that the key is yours, they may ask you to read them its fingerprint:
+        </p>
+        <Fingerprint words={me.fingerprint} />
       </section>
     </main>
   );

@@ -1,8 +1,8 @@
 // Who is in the dossier, and what needs an admin's attention.
 
 import type { ComponentChildren } from "preact";
-import { closeDialog, openDialog } from "../parts/Dialog";
-import { Field, Form } from "../parts/Form";
+import { Done, openDialog } from "../parts/Dialog";
+import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Alert, Concern, Profile, Role } from "../peer/types";
@@ -16,6 +16,7 @@ import {
   RemoveSince,
   showInvitation,
 } from "./Acts";
+import { Rename } from "./Naming";
 import { PermissionHistory } from "./PermissionHistory";
 import type { Within } from "./Shell";
 
@@ -86,21 +87,17 @@ function Attention({ dossier, alert: { concern, person, message } }: Within & { 
 
 /** The admins come first, from senior to junior. */
 function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: number }) {
-  const { person, standing, is_trustee, is_you } = profile;
+  const { person, fingerprint, standing, is_trustee, is_you } = profile;
   const isMember = standing !== "final" && standing !== "contestable";
   const [isAdmin, name] = [dossier.isAdmin.value, nameOf(person)];
   const governs = isAdmin && !is_you;
   const dialog = (title: string, content: ComponentChildren) => () => openDialog(title, content);
-  const rename = (
-    <Form
-      action="Rename"
-      submit={({ name }) => dossier.post("name", { who: person.key, name }).then(closeDialog)}
-      cancel={closeDialog}
-    >
-      <Field label="Name in this dossier">
-        <input name="name" defaultValue={person.name ?? ""} required dir="auto" />
-      </Field>
-    </Form>
+  const compare = (
+    <>
+      <Fingerprint words={fingerprint} />
+      <HowToCompare />
+      <Done />
+    </>
   );
   return (
     <li class={isMember ? "" : "removed"}>
@@ -114,13 +111,20 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
           {is_trustee && " · Trustee"}
         </small>
       </div>
-      {(isAdmin || (is_you && dossier.canEdit.value)) && (
+      <button
+        class="quiet"
+        aria-label={`Fingerprint of ${name}`}
+        onClick={dialog(`The fingerprint of ${name}`, compare)}
+      >
+        Fingerprint
+      </button>
+      {isAdmin && (
         <Menu
           label="Manage"
           description={`Manage ${name}`}
           choices={[
             governs && isMember && ["Show the invitation", () => showInvitation(dossier, person)],
-            ["Rename…", dialog(`Rename ${name}`, rename)],
+            ["Rename…", dialog(`Rename ${name}`, <Rename dossier={dossier} person={person} />)],
             governs &&
               isMember && [
                 "Change role…",

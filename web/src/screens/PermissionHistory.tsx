@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { Name } from "../parts/Name";
 import type { Deed } from "../peer/types";
-import { claimedTime, tint } from "../words";
+import { claimedTime, shownKey, tint } from "../words";
 import { Duel } from "./Duel";
 import type { Within } from "./Shell";
 
@@ -70,13 +70,22 @@ function duelsIn(deeds: Deed[]): Map<Deed, Deed> {
   return new Map(revocations.flatMap((one) => (rivalOf(one) ? [[one, rivalOf(one)!]] : [])));
 }
 
+/** The name that comes with an invitation is no change, and needs no row of its own. */
+function isIntroduction(deed: Deed, previous?: Deed): boolean {
+  const isFirstName = deed.kind === "name" && !deed.former_name;
+  const invited = previous?.kind === "grant" && previous.author.key === deed.author.key;
+  return isFirstName && invited && previous.who?.key === deed.who?.key;
+}
+
 export function PermissionHistory({ dossier }: Within) {
   const [shown, setShown] = useState(SHOWN_AT_FIRST);
-  const all = dossier.deeds.value;
+  const all = dossier.deeds.value.filter(
+    (deed, index, deeds) => !isIntroduction(deed, deeds[index - 1]),
+  );
   const [rows, duels] = [layOut(all.slice(-shown)), duelsIn(all.slice(-shown))];
   const lanes = Math.min(
     LANES_DRAWN,
-    1 + Math.max(0, ...rows.flatMap((row) => [row.lane, ...row.leaving])),
+    1 + Math.max(0, ...rows.flatMap((row) => [...row.joining, ...row.leaving])),
   );
   const pairs = [...duels].filter(([one, other]) => all.indexOf(one) < all.indexOf(other));
   return (
@@ -121,7 +130,9 @@ function Lines({
           <path d={lines.join("")} />
         </svg>
       ))}
-      <span class={`dot ${tint(deed.author.key)}`} style={{ left: `${x(lane)}px` }} />
+      {deed.kind !== "name" && (
+        <span class={`dot ${tint(deed.author.key)}`} style={{ left: `${x(lane)}px` }} />
+      )}
     </div>
   );
 }
@@ -140,6 +151,16 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
     endorse: (
       <>
         confirmed the {role ? "appointment" : "removal"} of {subject}
+      </>
+    ),
+    name: (
+      <>
+        named <code>{who && shownKey(who)}</code> “<bdi>{deed.name}</bdi>”
+        {deed.former_name && (
+          <>
+            , in place of “<bdi>{deed.former_name}</bdi>”
+          </>
+        )}
       </>
     ),
   }[kind];

@@ -22,8 +22,8 @@ export async function tour(
   stop: (name: string, page: Page) => Promise<void>,
   tail = "",
 ) {
-  const newcomer = await office.browse(await office.laptop("newcomer"));
-  await stop("welcome", newcomer);
+  const stranger = await office.laptop("newcomer");
+  await stop("welcome", await office.browse(stranger));
   const [ann, ben, cat, dee] = await office.found(
     STORY + tail,
     { Ben: "admin", Cat: "admin", Dee: "editor" },
@@ -105,7 +105,12 @@ export async function tour(
     .getByRole("heading", { name: "How it came to this" })
     .evaluate((heading) => heading.scrollIntoView());
   await stop("duel", page);
+  await press(page, `Fingerprint of Cat${tail}`);
+  await within("fingerprint");
   await press(page, "Invite…");
+  await page.getByLabel("Their name").fill(`Сat${tail}`);
+  await page.getByLabel("Their key").fill(stranger.key);
+  await expect(dialog(page)).toContainText("could be mistaken for");
   await within("invite");
   for (const [name, choice] of [
     ["invitation", "Show the invitation"],
