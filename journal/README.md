@@ -16,6 +16,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
+| [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 
