@@ -54,7 +54,7 @@ demo: build
 
 # Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
 # room under TMPDIR and 50 GB of memory. SCRIPTS picks some.
-SCRIPTS ?= return duel siege removed faults
+SCRIPTS ?= return duel siege removed faults strangers
 .PHONY: scripts
 scripts: build
 	failed=0; for name in $(SCRIPTS); do \

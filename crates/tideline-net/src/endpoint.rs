@@ -83,7 +83,10 @@ impl Endpoint {
         };
         let (arrived, arrivals) = mpsc::channel(1);
         let mut lobby = JoinSet::new();
-        lobby.spawn(lobby::run(quic.clone(), arrived));
+        let narrow = quic
+            .create_server_config_builder(vec![PROTOCOL.to_vec()])
+            .set_transport_config(limits::transport_config(limits::NARROW_WINDOW_BYTES));
+        lobby.spawn(lobby::run(quic.clone(), Arc::new(narrow.build()), arrived));
         let shared = Shared {
             discovery: config.discovers().then(|| discovery::start(&quic)).flatten(),
             quic,
@@ -185,7 +188,7 @@ fn builder(config: &Config, relay: Option<RelayUrl>) -> Builder {
     let builder = iroh::Endpoint::builder(presets::Minimal)
         .secret_key(SecretKey::from_bytes(&config.secret))
         .alpns(vec![PROTOCOL.to_vec()])
-        .transport_config(limits::transport_config())
+        .transport_config(limits::transport_config(limits::WIDE_WINDOW_BYTES))
         .net_report_config(probes)
         // By default, a name that the system cannot resolve is sent on to public resolvers.
         .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())

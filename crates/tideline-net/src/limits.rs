@@ -14,8 +14,19 @@ pub(crate) const LOBBY_PLACES: usize = 128;
 /// With this many in the lobby, a newcomer spends a round trip to prove that its address is its own.
 pub(crate) const LOBBY_CROWDED: usize = 64;
 
-/// Unread bytes that a stranger may have us hold.
-const STRANGER_WINDOW_BYTES: u32 = 256 * KIB;
+/// What a caller may send before it is admitted: enough for an ordinary catch-up.
+pub(crate) const WIDE_WINDOW_BYTES: u32 = 256 * KIB;
+/// How many callers may have that window at once.
+pub(crate) const WIDE_WINDOWS: usize = 16;
+/// One that went to a stranger is lent again after this, so strangers get 1.1 Mbit/s of them in all.
+pub(crate) const WASTED_WINDOW_REST: Duration = Duration::from_secs(30);
+/// What the other callers may send: enough for an ordinary hello.
+pub(crate) const NARROW_WINDOW_BYTES: u32 = 2 * KIB;
+/// How long a besieged lobby ignores a socket that proved to be a stranger. It is short, since a new
+/// member is a stranger until their grant has come.
+pub(crate) const STRANGER_IGNORED: Duration = Duration::from_secs(4);
+/// How many such sockets are remembered.
+pub(crate) const REMEMBERED_STRANGERS: usize = 16_384;
 const STRANGER_STREAMS: u32 = 32;
 /// Unread bytes that an admitted peer may have us hold, and unconfirmed bytes that we hold for it.
 pub(crate) const ADMITTED_WINDOW_BYTES: u32 = 8 * MIB;
@@ -39,12 +50,12 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
 
 /// The settings with which every connection starts.
-pub(crate) fn transport_config() -> QuicTransportConfig {
+pub(crate) fn transport_config(first_window_bytes: u32) -> QuicTransportConfig {
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())
         .datagram_receive_buffer_size(None)
-        .receive_window(STRANGER_WINDOW_BYTES.into())
+        .receive_window(first_window_bytes.into())
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .send_window(ADMITTED_WINDOW_BYTES.into())
         .keep_alive_interval(KEEP_ALIVE)

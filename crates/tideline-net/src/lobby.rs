@@ -2,35 +2,101 @@
 //!
 //! A full lobby does not turn newcomers away, or whoever filled it would lock everyone else out.
 //! It pushes out the oldest stranger of the source that holds the most places.
+//!
+//! A caller's first flight leaves before we know who is calling, so the window that lets a member
+//! send a whole catch-up at once also lets each stranger put that much on our link. Only a few such
+//! windows are lent at a time. While all are out, the lobby is *besieged*: callers get a narrow
+//! window, which costs a member one round trip, and sockets that lately proved to be strangers get
+//! no answer at all.
 
-use std::{collections::HashMap, net::SocketAddr, sync::Arc};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Instant};
 
-use iroh::endpoint::Incoming;
-use tokio::sync::{Notify, mpsc, oneshot};
+use iroh::endpoint::{Accepting, ServerConfig};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    task::JoinSet,
+    time::sleep,
+};
 
 use crate::{Connection, connection::socket_address, limits};
 
-/// Shakes hands with everyone who dials, side by side, until the endpoint closes.
-pub(crate) async fn run(endpoint: iroh::Endpoint, arrivals: mpsc::Sender<Connection>) {
+/// Shakes hands with everyone who dials, side by side, until the endpoint closes. `narrow` is the
+/// endpoint's own configuration but for a narrow first window.
+pub(crate) async fn run(
+    endpoint: iroh::Endpoint,
+    narrow: Arc<ServerConfig>,
+    arrivals: mpsc::Sender<Connection>,
+) {
     let mut lobby = Lobby::default();
+    let wide_windows = Arc::new(Semaphore::new(limits::WIDE_WINDOWS));
+    let mut visits = JoinSet::new();
     while let Some(incoming) = endpoint.accept().await {
+        while let Some(ended) = visits.try_join_next() {
+            ended.ok().flatten().into_iter().for_each(|stranger| lobby.remember(stranger));
+        }
+        let source = socket_address(&incoming.remote_addr().into());
+        let wide_window = wide_windows.clone().try_acquire_owned().ok();
+        if wide_window.is_none() && lobby.is_known_stranger(source) {
+            incoming.ignore();
+            continue;
+        }
         if lobby.occupancy() >= limits::LOBBY_CROWDED && !incoming.remote_addr_validated() {
             // Refused only for a packet that already answers a retry, which is then dropped.
             incoming.retry().ok();
             continue;
         }
-        let eviction = lobby.enter(socket_address(&incoming.remote_addr().into()));
-        tokio::spawn(attend(incoming, eviction, arrivals.clone()));
+        let handshake = match wide_window {
+            Some(_) => incoming.accept(),
+            None => incoming.accept_with(narrow.clone()),
+        };
+        if let Ok(handshake) = handshake {
+            let visit = attend(handshake, lobby.enter(source), arrivals.clone());
+            visits.spawn(async move { settle(visit.await, source, wide_window) });
+        }
     }
 }
 
-/// Holds one stranger's place, which is given up by dropping `eviction`.
-async fn attend(incoming: Incoming, mut eviction: Eviction, arrivals: mpsc::Sender<Connection>) {
+/// How a caller left the lobby.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Departure {
+    Admitted,
+    /// It proved its key and its socket, and its connection ended with nobody having admitted it.
+    Stranger,
+    /// It was pushed out before anyone had judged it, or it never finished the handshake, in which
+    /// case its source address may have been someone else's.
+    Unproven,
+}
+
+/// Takes back a caller's wide window, at once only if it was admitted, and returns its socket if it
+/// proved to be a stranger.
+fn settle(
+    departure: Departure,
+    source: Option<SocketAddr>,
+    wide_window: Option<OwnedSemaphorePermit>,
+) -> Option<SocketAddr> {
+    if let Some(wasted) = wide_window.filter(|_| departure != Departure::Admitted) {
+        tokio::spawn(async move {
+            sleep(limits::WASTED_WINDOW_REST).await;
+            drop(wasted);
+        });
+    }
+    source.filter(|_| departure == Departure::Stranger)
+}
+
+/// Holds one caller's place, which is given up by dropping `eviction`.
+async fn attend(
+    handshake: Accepting,
+    mut eviction: Eviction,
+    arrivals: mpsc::Sender<Connection>,
+) -> Departure {
     let quic = tokio::select! {
-        _ = &mut eviction => return,
-        handshake = incoming => match handshake {
+        _ = &mut eviction => return Departure::Unproven,
+        handshake = handshake => match handshake {
             Ok(quic) => quic,
-            Err(error) => return tracing::debug!(%error, "a handshake failed"),
+            Err(error) => {
+                tracing::debug!(%error, "a handshake failed");
+                return Departure::Unproven;
+            }
         },
     };
     let handle = quic.weak_handle();
@@ -43,12 +109,13 @@ async fn attend(incoming: Incoming, mut eviction: Eviction, arrivals: mpsc::Send
     };
     tokio::select! {
         biased;
-        () = admission => {}
-        _ = closed => {}
+        () = admission => Departure::Admitted,
+        _ = closed => Departure::Stranger,
         _ = eviction => {
             if let Some(quic) = handle.upgrade() {
                 quic.close(0_u32.into(), b"too many strangers");
             }
+            Departure::Unproven
         }
     }
 }
@@ -62,13 +129,27 @@ struct Place {
     held: oneshot::Sender<()>,
 }
 
-/// The places, oldest first.
 #[derive(Default)]
 struct Lobby {
+    /// Oldest first.
     places: Vec<Place>,
+    /// The sockets that proved to be strangers, and when.
+    strangers: HashMap<SocketAddr, Instant>,
 }
 
 impl Lobby {
+    fn remember(&mut self, stranger: SocketAddr) {
+        if self.strangers.len() >= limits::REMEMBERED_STRANGERS {
+            self.strangers.clear();
+        }
+        self.strangers.insert(stranger, Instant::now());
+    }
+
+    fn is_known_stranger(&self, source: Option<SocketAddr>) -> bool {
+        let proven_at = source.and_then(|source| self.strangers.get(&source));
+        proven_at.is_some_and(|proven_at| proven_at.elapsed() < limits::STRANGER_IGNORED)
+    }
+
     fn occupancy(&mut self) -> usize {
         self.places.retain(|place| !place.held.is_closed());
         self.places.len()

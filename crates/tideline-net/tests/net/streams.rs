@@ -129,3 +129,20 @@ async fn a_crowd_from_one_socket_pushes_out_only_its_own() -> Result<()> {
     let (to_ben, to_newcomer) = connect(&newcomer, &ben).await?;
     carries_a_frame(&to_ben, &to_newcomer).await
 }
+
+#[tokio::test]
+async fn a_crowd_of_strangers_uses_up_the_wide_windows_and_admission_opens_a_narrow_one()
+-> Result<()> {
+    let (ana, ben) = (Endpoint::bind(loopback(1)).await?, Endpoint::bind(loopback(2)).await?);
+    let attacker = Endpoint::bind(loopback(3)).await?;
+    let mut crowd = Vec::new();
+    for _ in 0..16 {
+        crowd.push(connect(&attacker, &ben).await?);
+    }
+    let (to_ben, to_ana) = connect(&ana, &ben).await?;
+    let (mut sender, _) = to_ben.open_stream().await?;
+    let mut sending = Box::pin(sender.send(vec![1; 100_000]));
+    assert!(timeout(MOMENT, &mut sending).await.is_err(), "a stranger filled a wide window");
+    to_ana.admit();
+    Ok(sending.await?)
+}
