@@ -189,6 +189,9 @@ fn builder(config: &Config, relay: Option<RelayUrl>) -> Builder {
         .secret_key(SecretKey::from_bytes(&config.secret))
         .alpns(vec![PROTOCOL.to_vec()])
         .transport_config(limits::transport_config(limits::WIDE_WINDOW_BYTES))
+        // Resuming a session with a narrower first window than it began with is a protocol error,
+        // so a member who redialled a besieged peer would be turned away.
+        .max_tls_tickets(0)
         .net_report_config(probes)
         // By default, a name that the system cannot resolve is sent on to public resolvers.
         .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
