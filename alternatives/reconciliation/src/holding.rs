@@ -53,8 +53,9 @@ impl<'a> Holding<'a> {
 
     /// What it held at the start beyond `earlier`, ancestors first.
     pub fn since(&self, earlier: &Cut) -> Vec<Op> {
-        let pieces = self.graph.pieces_between(earlier, &self.graph.whole());
-        let later = pieces.iter().flat_map(|piece| piece.first().0..=piece.last().0).map(Op);
+        let whole = self.graph.whole();
+        let pieces = self.graph.pieces_between(earlier, &whole);
+        let later = pieces.flat_map(|piece| piece.first().0..=piece.last().0).map(Op);
         later.filter(|op| self.operations.binary_search(op).is_ok()).collect()
     }
 

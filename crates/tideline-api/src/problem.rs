@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{ActError, Malformed, Refusal};
+use tideline_core::{ActError, Malformed, Refusal, Unprovable};
 use tideline_net::BindError;
 use utoipa::ToSchema;
 
@@ -142,6 +142,12 @@ impl From<Refusal> for Problem {
             Refusal::Malformed(malformed) => malformed.into(),
             _ => Kind::Invalid.because(error, "ask the sender for a fresh, whole copy"),
         }
+    }
+}
+
+impl From<Unprovable> for Problem {
+    fn from(error: Unprovable) -> Self {
+        Self::unexpected(error)
     }
 }
 

@@ -43,6 +43,18 @@ pub enum Refusal {
     Interrupted,
 }
 
+/// The operations asked for do not end where this replica has kept signatures, or not often enough
+/// for them to be cut into packs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("these operations cannot be proven with the signatures that are kept")]
+pub struct Unprovable;
+
+impl From<Unprovable> for Refusal {
+    fn from(_: Unprovable) -> Self {
+        Self::Unproven
+    }
+}
+
 /// Fails with [`Malformed::Invalid`] unless `holds`.
 pub(crate) fn require(holds: bool, rule: &'static str) -> Result<(), Malformed> {
     if holds { Ok(()) } else { Err(Malformed::Invalid(rule)) }

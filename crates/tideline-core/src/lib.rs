@@ -8,9 +8,8 @@
 //! use tideline_core::{Anchor, Founding, Dossier, Role, Signer};
 //!
 //! /// Sends `to` all that `from` holds. A real peer sends only the difference.
-//! fn send(from: &Dossier, to: &mut Dossier) -> Result<(), tideline_core::Refusal> {
-//!     let mut sent = Default::default();
-//!     while let Some(pack) = from.graph().next_pack(&mut sent, &from.graph().whole()) {
+//! fn send(from: &Dossier, to: &mut Dossier) -> Result<(), Box<dyn std::error::Error>> {
+//!     for pack in from.graph().packs(&mut Default::default(), &from.graph().whole())? {
 //!         to.receive(&pack)?;
 //!     }
 //!     Ok(())
@@ -86,10 +85,10 @@ pub use dossier::{
     Links, Load, NameChange, Passage, Preview, Reason, Remark, Restoration, Restore, Splice,
     Thread, Update, View,
 };
-pub use error::{Malformed, Refusal};
+pub use error::{Malformed, Refusal, Unprovable};
 pub use operation::{
     Action, Anchor, Char, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission, Proof,
     Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
-pub use pack::{Block, Fate, Pack, Pen, VerifiedPack};
+pub use pack::{Block, Fate, Pack, PackOptions, Pen, VerifiedPack};
 pub use text::TextChange;

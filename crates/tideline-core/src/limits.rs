@@ -9,20 +9,17 @@ pub const NAME_BYTES: usize = 1024;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
 /// The most operations in one `after`, `basis` or `keep`.
-pub const LINKS: usize = 16_384;
+pub const LINKS: usize = 8192;
 /// The most grants that one edit names.
 pub const CLAIMS: usize = 256;
 /// The most founding admins.
 pub const FOUNDERS: usize = 1024;
 
-/// The most [weight](crate::graph::Piece::size) between two seams, and so in one pack.
-///
-/// The limit is on weight rather than bytes because a relay encodes afresh: whatever one honest
-/// peer accepted, the next must accept too.
-pub const PACK_WEIGHT: u64 = 8 << 20;
-/// The weight at which writers end a pack. No single operation takes it past [`PACK_WEIGHT`].
-pub const PACK_TARGET_WEIGHT: u64 = 4 << 20;
-/// The most operations in one pack, new to its receiver or not. More would be over [`PACK_WEIGHT`].
-pub const PACK_OPERATIONS: usize = 200_000;
-/// The longest encoded pack: [`PACK_WEIGHT`], and room for the lanes and proofs of its branches.
-pub const PACK_BYTES: usize = 12 << 20;
+/// The most [work](crate::pack) in one pack or block: some twenty milliseconds of it. Any single
+/// operation that is within the limits above fits.
+pub const PACK_WORK: u64 = 4 << 20;
+/// The longest encoded pack. Work is never less than bytes, so no honest writer is stopped by this.
+pub const PACK_BYTES: usize = PACK_WORK as usize;
+/// The most work that a pack may ask for each byte of the frame that carries it. A pack that
+/// compresses better than this is padded.
+pub const WORK_PER_FRAME_BYTE: u64 = 256;

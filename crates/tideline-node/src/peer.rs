@@ -169,7 +169,7 @@ impl Peer {
             author.edit(edit)?;
         }
         author.seal()?.commit();
-        let block = dossier.graph().block(Op(0)..dossier.graph().end()).ok_or(Refusal::Unproven)?;
+        let block = dossier.graph().block(Op(0)..dossier.graph().end()).map_err(Refusal::from)?;
         let log = self.home().log(&dossier.id().0)?;
         let begin = move || log.begin(disk::borrowed(&block));
         tokio::task::spawn_blocking(begin).await.map_err(|_| Error::ShuttingDown)??;

@@ -17,6 +17,7 @@
 
 mod access;
 mod admission;
+mod compression;
 mod exchange;
 mod fair_share;
 mod incoming;

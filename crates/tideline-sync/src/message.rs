@@ -4,13 +4,9 @@ use tideline_core::{
     Digest, Key, Malformed, OpId,
     codec::{Put, Reader},
     graph::Name,
-    limits::PACK_BYTES,
 };
 
-use crate::{Notice, limits};
-
-/// Below this, compression costs more than it saves.
-const COMPRESS_FROM_BYTES: usize = 1024;
+use crate::{Notice, compression, limits};
 
 /// The first byte of a frame.
 mod tag {
@@ -160,7 +156,7 @@ impl Message {
             Self::Pack { epoch, spare, bytes } => {
                 tagged(tag::PACK, out).put_number(*epoch);
                 out.put_option(*spare, |key, out| out.put(&key.0));
-                put_compressed(bytes, out);
+                compression::put_pack(bytes, out);
             }
             Self::Declined { spare, why } => {
                 tagged(tag::DECLINED, out).put_option(*spare, |key, out| out.put(&key.0));
@@ -209,7 +205,7 @@ impl Message {
             tag::PACK => Self::Pack {
                 epoch: from.number()?,
                 spare: from.option(Key::decode)?,
-                bytes: decompress(from)?,
+                bytes: compression::read_pack(from)?,
             },
             tag::DECLINED => {
                 Self::Declined { spare: from.option(Key::decode)?, why: Decline::decode(from)? }
@@ -297,28 +293,4 @@ fn tagged(tag: u8, out: &mut Vec<u8>) -> &mut Vec<u8> {
 
 fn names(from: &mut Reader) -> Result<Vec<Name>, Malformed> {
     from.list(limits::NAMES, "a list of names", Name::decode)
-}
-
-/// Appends the plain length, then the bytes: compressed if that is shorter, and otherwise plain.
-fn put_compressed(plain: &[u8], out: &mut Vec<u8>) {
-    out.put_count(plain.len());
-    if plain.len() >= COMPRESS_FROM_BYTES
-        && let Ok(compressed) = zstd::bulk::compress(plain, 1)
-        && compressed.len() < plain.len()
-    {
-        out.put_bytes(&compressed);
-    } else {
-        out.put_bytes(plain);
-    }
-}
-
-fn decompress(from: &mut Reader) -> Result<Vec<u8>, Malformed> {
-    let length = from.count(PACK_BYTES, "a pack")?;
-    let bytes = from.bytes(length, "a compressed pack")?;
-    if bytes.len() == length {
-        return Ok(bytes.into());
-    }
-    // Decompressing straight into a buffer of the stated length leaves a bomb nowhere to go.
-    let plain = zstd::bulk::decompress(bytes, length).ok().filter(|plain| plain.len() == length);
-    plain.ok_or(Malformed::Invalid("a pack does not decompress to its stated length"))
 }

@@ -295,7 +295,7 @@ impl<D: Disk> Replica<D> {
     }
 
     /// Stores every operation again, because the disk may have lost some that are still in memory.
-    pub fn store_afresh(&mut self) -> Result<(), D::Error> {
+    pub fn store_afresh(&mut self) -> Result<(), SaveError<D::Error>> {
         self.index.store_afresh(&mut self.disk, &self.dossier)
     }
 

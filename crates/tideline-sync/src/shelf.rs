@@ -2,9 +2,9 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use tideline_core::{Batch, Block, Dossier, Op, VerifiedPack};
+use tideline_core::{Batch, Block, Dossier, Op, Refusal, VerifiedPack};
 
-use crate::limits;
+use crate::{SaveError, limits};
 
 /// Names a stored block. Later blocks have higher positions.
 pub type Position = u64;
@@ -61,12 +61,13 @@ impl Index {
         &mut self,
         disk: &mut D,
         dossier: &Dossier,
-    ) -> Result<(), D::Error> {
+    ) -> Result<(), SaveError<D::Error>> {
         self.tail.clear();
         let graph = dossier.graph();
         let mut start = Op(0);
         for &end in graph.seams() {
-            disk.append(graph.block(start..end).as_slice())?;
+            disk.append(&[graph.block(start..end).map_err(Refusal::from)?])
+                .map_err(SaveError::Disk)?;
             start = end;
         }
         Ok(())
@@ -81,13 +82,8 @@ impl Index {
         let is_outweighed =
             |(_, ops): &(_, Range<Op>)| (ops.end.0 - ops.start.0) / 2 <= end.0 - ops.end.0;
         let first = self.tail.iter().position(is_outweighed).unwrap_or(self.tail.len() - 1);
-        let graph = dossier.graph();
-        let mut weight = 0;
-        let fits = |(_, ops): &&(_, Range<Op>)| {
-            weight += graph.pieces(ops.clone()).map(|piece| piece.size()).sum::<u64>();
-            weight <= tideline_core::limits::PACK_TARGET_WEIGHT
-        };
-        let count = self.tail[first..].iter().take_while(fits).count();
+        let block_end = dossier.graph().block_end(self.tail[first].1.start..end);
+        let count = self.tail[first..].partition_point(|(_, ops)| ops.end <= block_end);
         let joined = match &self.tail[first..first + count] {
             [(from, head), .., (to, last)] => dossier
                 .compact(head.start..last.end)

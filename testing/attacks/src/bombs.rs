@@ -10,7 +10,7 @@ pub(super) fn frames() -> Result<Vec<Vec<u8>>> {
     // A decoder carries on through concatenated frames, so this is a gibibyte.
     let endless = zeros.repeat((1 << 30) / PACK_BYTES);
     let mut hollow = vec![0; PACK_BYTES];
-    hollow[0] = 1;
+    hollow[0] = 2;
     Ok(vec![
         Message::Pack { epoch: 0, spare: None, bytes: hollow }.encode(),
         pack_frame(PACK_BYTES, &endless),
@@ -22,8 +22,9 @@ pub(super) fn frames() -> Result<Vec<Vec<u8>>> {
 /// A pack whose compressed bytes are said to come to `stated_bytes`.
 fn pack_frame(stated_bytes: usize, compressed: &[u8]) -> Vec<u8> {
     let mut frame = Message::Pack { epoch: 0, spare: None, bytes: Vec::new() }.encode();
-    frame.truncate(frame.len() - [0, 0].len());
+    frame.truncate(frame.len() - [0, 0, 0].len());
     frame.put_count(stated_bytes);
     frame.put_bytes(compressed);
+    frame.put_bytes(&[]);
     frame
 }

@@ -95,9 +95,6 @@ impl Forge<'_> {
             let op = self.draft.edit(links, &Edit::Insert { anchor, text })?;
             anchor = Anchor::after(self.draft.graph().chars_of(op).end - 1);
             links = Links::following(author, op);
-            if self.draft.is_heavy() {
-                self.draft.seam(prover(&self.signers, self.me, false))?;
-            }
         }
         Ok(())
     }
@@ -168,7 +165,7 @@ impl Forge<'_> {
         let graph = batch.graph();
         let mut want = self.have.clone();
         graph.pieces(batch.added()).for_each(|piece| want.insert(graph, piece.last()));
-        Ok(std::iter::from_fn(|| graph.next_pack(&mut self.have, &want)).collect())
+        Ok(graph.packs(&mut self.have, &want)?)
     }
 }
 

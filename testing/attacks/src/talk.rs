@@ -202,7 +202,7 @@ impl Talk {
         );
         let is_heard = armoury.hellos.len() == 1;
         let pack = (is_needed && is_heard)
-            .then(|| armoury.dossier.graph().next_pack(&mut self.held, &armoury.base))
+            .then(|| armoury.dossier.graph().next_pack(&mut self.held, &armoury.base).ok()?)
             .flatten();
         pack.map(|bytes| self.say(Message::Pack { epoch: self.epoch, spare: None, bytes }))
             .is_some()
@@ -264,16 +264,16 @@ impl Talk {
         });
         self.say(Message::Got(tips.chain(made_up).take(limits::NAMES).collect()));
 
-        let lacking =
-            graph.pieces_between(&self.held, &armoury.base).into_iter().map(|piece| piece.first());
+        let lacking = graph.pieces_between(&self.held, &armoury.base).map(|piece| piece.first());
         let is_ready = |&op: &Op| {
             graph.proof(op).is_some()
                 && graph.piece(op).links().iter().all(|&link| self.held.contains(graph, link))
         };
-        if let Some(op) = { lacking }.find(is_ready).filter(|_| self.batches > 0) {
+        let ready = { lacking }.find(is_ready);
+        if let Some(op) = ready.filter(|_| self.batches > 0) {
             let mut want = self.held.clone();
             want.insert(graph, op);
-            if let Some(bytes) = graph.next_pack(&mut self.held, &want) {
+            if let Ok(Some(bytes)) = graph.next_pack(&mut self.held, &want) {
                 self.say(Message::Pack { epoch: self.epoch, spare: None, bytes });
             }
         }

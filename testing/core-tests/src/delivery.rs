@@ -11,14 +11,18 @@ use tideline_core::{
 const MOST_PACKS: usize = 256;
 
 /// The packs that bring a replica from `have` to `want`, ancestors first. `have` grows to match.
+///
+/// # Panics
+///
+/// If `want` cannot be proven.
 pub fn packs(graph: &Graph, have: &mut Cut, want: &Cut) -> Vec<Vec<u8>> {
-    std::iter::from_fn(|| graph.next_pack(have, want)).collect()
+    graph.packs(have, want).expect("what a test sends is provable")
 }
 
 /// A new replica of a version of `source`, which has checked every hash and signature for itself.
 pub fn copy(source: &Dossier, version: &Cut) -> Result<Dossier> {
     let mut copy = Dossier::new(source.id());
-    for pack in packs(source.graph(), &mut Cut::default(), version) {
+    for pack in source.graph().packs(&mut Cut::default(), version)? {
         copy.stage(&Pack::decode(&pack)?.verify()?)?.commit();
     }
     let is_whole = copy.graph().ids().len() == version.count(source.graph());

@@ -142,7 +142,12 @@ impl Enactment {
             after.push(add_blank(&mut draft, filler, None, &[], &[])?);
         };
         let people = &self.cast.people;
-        draft.seal(|graph, op| Some(people[&graph.author(op)].1.prove(graph.id(op), 0)))?.commit();
+        let prove = |graph: &Graph, op| people[&graph.author(op)].1.prove(graph.id(op), 0);
+        // Fillers keep their signatures too, so that a pack may end anywhere.
+        for added in (draft.added().start.0..draft.added().end.0).map(Op) {
+            draft.keep_proof(added, prove(draft.graph(), added));
+        }
+        draft.seal(|graph, op| Some(prove(graph, op)))?.commit();
 
         if deed.is_some() {
             logs.permission = Some(op);

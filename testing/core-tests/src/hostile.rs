@@ -42,7 +42,7 @@ impl Target {
         office.make_news()?;
         office.settle()?;
         let graph = office.laptops[0].dossier.graph();
-        let pack = graph.next_pack(&mut graph.before(victim.graph().end()), &graph.whole());
+        let pack = graph.next_pack(&mut graph.before(victim.graph().end()), &graph.whole())?;
         let pack = pack.context("the victim has heard everything already")?;
         let mut informed = victim.clone();
         informed.receive(&pack)?;
@@ -112,7 +112,7 @@ impl Target {
 /// A pack's header, its list of proofs, and the rest.
 pub fn sections(pack: &[u8]) -> Option<[&[u8]; 3]> {
     let mut reader = Reader::new(pack);
-    reader.byte().and_then(|_| reader.number()).ok()?;
+    reader.byte().and_then(|_| reader.number()).and_then(|_| reader.number()).ok()?;
     let header_end = pack.len() - reader.rest().len();
     for _ in 0..reader.number().ok()? {
         Key::decode(&mut reader).and_then(|_| reader.byte()).and_then(|_| reader.number()).ok()?;

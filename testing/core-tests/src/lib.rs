@@ -8,6 +8,7 @@
 //! | [`trace`] | A recorded editing session, as signed operations |
 //! | [`oracle`] | What the naive model says that a replica should show |
 //! | [`office`] | Random sessions among people who use the engine as the program does |
+//! | [`handwritten`] | Packs as an attacker would write them |
 //! | [`hostile`] | What must hold whatever bytes a replica is sent |
 //!
 //! The property tests are in `tests/`. `SEEDS=100 cargo test --release -p tideline-core-tests` runs them
@@ -15,6 +16,7 @@
 
 pub mod delivery;
 pub mod enact;
+pub mod handwritten;
 pub mod hostile;
 pub mod judge;
 pub mod office;

@@ -56,7 +56,7 @@ fn every_view_can_be_proven_to_a_real_peer_however_it_was_typed() -> Result<()> 
 fn a_long_history_is_stored_in_several_full_blocks() -> Result<()> {
     let (mut world, people) = newsroom()?;
     world.bulk(&people, &Bulk { ops: 200_000, ..Bulk::default() })?;
-    assert_eq!(world.blocks(&Cut::default(), &world.graph().whole())?.len(), 3);
+    assert_eq!(world.blocks(&Cut::default(), &world.graph().whole())?.len(), 6);
     assert_a_real_peer_agrees(&mut world, people[2])
 }
 

@@ -39,7 +39,7 @@ impl Laptop {
     pub fn found(founding: Founding, signer: Signer) -> Result<Self> {
         let dossier = Dossier::create(founding, &signer, 0)?;
         let mut home = Home { is_complete: true, ..Home::default() };
-        home.disk.append(&Vec::from_iter(dossier.graph().block(Op(0)..Op(1))))?;
+        home.disk.append(&[dossier.graph().block(Op(0)..Op(1))?])?;
         let mut laptop = Self::start(signer, dossier.id(), home, 0);
         laptop.sign(0, |author| author.new_document("notes"))?;
         Ok(laptop)

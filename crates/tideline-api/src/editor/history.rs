@@ -97,7 +97,7 @@ pub(super) async fn evidence(
     Path((dossier, version)): Path<(String, u32)>,
 ) -> Result<Response, Problem> {
     let pack = move |dossier: &Dossier| {
-        Ok(bundle::between(dossier.graph(), Cut::default(), &provable(dossier, version)))
+        Ok(bundle::between(dossier.graph(), Cut::default(), &provable(dossier, version))?)
     };
     service.view(&dossier, pack).await
 }

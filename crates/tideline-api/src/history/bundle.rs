@@ -2,7 +2,7 @@
 //! dossier's id, then packs, each after its length in four bytes, least significant first.
 
 use tideline_core::{
-    OpId,
+    OpId, Unprovable,
     graph::{Cut, Graph},
 };
 
@@ -51,13 +51,13 @@ impl<'a> Bundle<'a> {
 }
 
 /// A bundle of all that `graph` holds beyond `have`.
-pub(crate) fn beyond(graph: &Graph, have: Cut) -> Vec<u8> {
+pub(crate) fn beyond(graph: &Graph, have: Cut) -> Result<Vec<u8>, Unprovable> {
     between(graph, have, &graph.whole())
 }
 
 /// A bundle of what is in `want` and not in `have`.
-pub(crate) fn between(graph: &Graph, mut have: Cut, want: &Cut) -> Vec<u8> {
-    let packs = Vec::from_iter(std::iter::from_fn(|| graph.next_pack(&mut have, want)));
+pub(crate) fn between(graph: &Graph, mut have: Cut, want: &Cut) -> Result<Vec<u8>, Unprovable> {
+    let packs = graph.packs(&mut have, want)?;
     let packs = packs.iter().map(Vec::as_slice).collect();
-    Bundle { dossier: graph.ledger().dossier(), packs }.encode()
+    Ok(Bundle { dossier: graph.ledger().dossier(), packs }.encode())
 }

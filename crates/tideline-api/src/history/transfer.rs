@@ -97,7 +97,7 @@ pub(crate) async fn write_bundle(
         Ok(desk.dossier().clone())
     };
     let copy = service.with(&dossier, copy).await?;
-    service.aside(move || bundle::beyond(copy.graph(), Cut::default())).await
+    Ok(service.aside(move || bundle::beyond(copy.graph(), Cut::default())).await??)
 }
 
 /// A bundle of all but these operations and their past. Names that are not known here are ignored.
@@ -111,7 +111,7 @@ pub(crate) async fn missing(
     let names = names.parse()?;
     let pack = move |dossier: &Dossier| {
         let graph = dossier.graph();
-        Ok(bundle::beyond(graph, graph.history(names.iter().filter_map(|it| graph.locate(it)))))
+        Ok(bundle::beyond(graph, graph.history(names.iter().filter_map(|it| graph.locate(it))))?)
     };
     service.view(&dossier, pack).await
 }

@@ -58,7 +58,7 @@ pub(crate) async fn verify_dossier(
     let copy = service.with(&dossier, read).await?;
     let pack = move || (bundle::beyond(copy.graph(), Cut::default()), copy.now().digest());
     let (bytes, shown) = service.aside(pack).await?;
-    let verified = check_aside(bytes.into()).await?;
+    let verified = check_aside(bytes?.into()).await?;
     if verified.digest != shown.to_string() {
         let cause = "this peer shows something other than its operations say";
         return Err(Kind::Failed.because(cause, "restart it, and please report this"));

@@ -25,7 +25,7 @@ fn force_names(author: &Laptop, names: &[(&Laptop, &str)], victim: &Laptop) -> R
         author.seal()?.commit();
     }
     let (graph, mut sent) = (dossier.graph(), Cut::default());
-    let packs = Vec::from_iter(std::iter::from_fn(|| graph.next_pack(&mut sent, &graph.whole())));
+    let packs = graph.packs(&mut sent, &graph.whole())?;
     let packs = packs.iter().map(Vec::as_slice).collect();
     std::fs::write(&file, Bundle { packs, ..bundle }.encode())?;
     victim.run(&format!("bundle read '{}'", file.display()))?;

@@ -1,6 +1,6 @@
 //! Signing operations with the links that an honest author supplies.
 
-use super::{Act, Batch, Deed, Dossier, Draft, Links, View, draft::own_proofs};
+use super::{Act, Batch, Deed, Dossier, Draft, Links, View};
 use crate::{
     Anchor, Edit, Key, Log, Op, Refusal, Role, Signer,
     graph::{Cut, Graph},
@@ -114,7 +114,6 @@ impl<'a> Author<'a> {
 
     /// Signs an edit.
     pub fn edit(&mut self, edit: &Edit) -> Result<Op, Refusal> {
-        self.seam_if_heavy()?;
         if !self.lapsed.is_empty() {
             // An anchor may be in excluded text, whose past no head reaches.
             let mut links = self.graph().references(edit);
@@ -148,7 +147,6 @@ impl<'a> Author<'a> {
 
     /// Signs a grant, revocation or endorsement.
     pub fn deed(&mut self, deed: &Deed) -> Result<Op, Refusal> {
-        self.seam_if_heavy()?;
         let after = match deed {
             Deed::Revoke(_, keep) => self.whole_past(keep),
             Deed::Grant(..) | Deed::Endorse(_) => self.footing.heads.clone(),
@@ -199,13 +197,5 @@ impl<'a> Author<'a> {
             past.branches().filter_map(|branch| past.last(graph, branch)).collect(),
             limits::LINKS / 2,
         )
-    }
-
-    fn seam_if_heavy(&mut self) -> Result<(), Refusal> {
-        if self.draft.is_heavy() {
-            self.draft.seam(own_proofs(self.signer, self.claimed_at_s))
-        } else {
-            Ok(())
-        }
     }
 }

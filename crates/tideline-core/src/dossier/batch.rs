@@ -13,12 +13,17 @@ use super::{
 use crate::{
     Block, Key, Log, Op, TextChange,
     graph::{BranchId, Graph},
+    pack::Witness,
     rule::Roster,
 };
 
-/// A sealed [`Draft`]. The host may weigh it, preview it and store it before it takes effect.
+/// A sealed [`Draft`]. The host may measure it, preview it and store it before it takes effect.
 #[must_use = "dropping a batch takes its operations out again"]
-pub struct Batch<'a>(Draft<'a>);
+pub struct Batch<'a> {
+    draft: Draft<'a>,
+    /// The operations of each block, with the signatures that it carries.
+    blocks: Vec<(Range<Op>, Vec<Witness>)>,
+}
 
 /// What a batch changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,28 +55,28 @@ pub struct Preview {
 }
 
 impl<'a> Batch<'a> {
-    pub(super) fn new(draft: Draft<'a>) -> Self {
-        Self(draft)
+    pub(super) fn new(draft: Draft<'a>, blocks: Vec<(Range<Op>, Vec<Witness>)>) -> Self {
+        Self { draft, blocks }
     }
 
     /// The graph, with the batch's operations at its end.
     pub fn graph(&self) -> &Graph {
-        self.0.graph()
+        self.draft.graph()
     }
 
     /// The operations that are new.
     pub fn added(&self) -> Range<Op> {
-        self.0.added()
+        self.draft.added()
     }
 
     /// As [`Dossier::load_of`](super::Dossier::load_of), leaving out the batch.
     pub fn load_of(&self, branch: BranchId) -> Load {
-        self.0.dossier.load_of(branch)
+        self.draft.dossier.load_of(branch)
     }
 
     /// Whether it holds a permission operation.
     pub fn has_permissions(&self) -> bool {
-        self.graph().ledger().len() > self.0.start.entries
+        self.graph().ledger().len() > self.draft.start.entries
     }
 
     /// The permission state as it would be after the batch.
@@ -79,18 +84,14 @@ impl<'a> Batch<'a> {
         if self.has_permissions() {
             Cow::Owned(Roster::decide(self.graph().ledger()))
         } else {
-            Cow::Borrowed(&self.0.dossier.roster)
+            Cow::Borrowed(&self.draft.dossier.roster)
         }
     }
 
     /// What to store, with the operations in each block.
     pub fn blocks(&self) -> impl Iterator<Item = (Range<Op>, Block)> {
-        let graph = self.graph();
-        let mut start = self.0.start.end;
-        graph.seams[self.0.start.seams..].iter().filter_map(move |&end| {
-            let ops = std::mem::replace(&mut start, end)..end;
-            Some((ops.clone(), graph.block(ops)?))
-        })
+        let blocks = self.blocks.iter();
+        blocks.map(|(ops, signed)| (ops.clone(), self.graph().encode_block(ops.clone(), signed)))
     }
 
     /// Decides the batch's permission operations, and changes nothing.
@@ -112,7 +113,7 @@ impl<'a> Batch<'a> {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn preview(&self) -> Preview {
-        let (dossier, graph) = (&*self.0.dossier, self.graph());
+        let (dossier, graph) = (&*self.draft.dossier, self.graph());
         let roster = self.roster().into_owned();
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
         let mut pasts = dossier.verdicts.pasts.clone();
@@ -140,7 +141,7 @@ impl<'a> Batch<'a> {
     }
 
     fn finish(mut self, list_changes: bool) -> Update {
-        let draft = &mut self.0;
+        let draft = &mut self.draft;
         let since = std::mem::replace(&mut draft.start, draft.dossier.graph.mark());
         draft.newly_proven.clear();
         draft.dossier.decide(since, list_changes)

@@ -11,6 +11,7 @@ use crate::{
     error::require,
     graph::{Graph, Mark, Place, SetId},
     limits,
+    pack::Witness,
 };
 
 /// An `after`, made by [`Draft::link_set`] and good for that draft alone. It is hashed and stored
@@ -69,24 +70,13 @@ pub struct Draft<'a> {
     /// Older operations that were given a proof.
     pub(super) newly_proven: Vec<Op>,
     sets: Vec<PendingSet>,
-    /// The weight from the last seam up to `weighed`.
-    weight: u64,
-    weighed: Op,
     scratch: Vec<u8>,
 }
 
 impl<'a> Draft<'a> {
     pub(super) fn new(dossier: &'a mut Dossier) -> Self {
         let start = dossier.graph.mark();
-        Self {
-            dossier,
-            start,
-            newly_proven: Vec::new(),
-            sets: Vec::new(),
-            weight: 0,
-            weighed: start.end,
-            scratch: Vec::new(),
-        }
+        Self { dossier, start, newly_proven: Vec::new(), sets: Vec::new(), scratch: Vec::new() }
     }
 
     /// The graph, with the draft's operations at its end.
@@ -241,25 +231,8 @@ impl<'a> Draft<'a> {
         graph.push_permission(permission, &after, &kept_edits)
     }
 
-    /// Whether it is time for a [seam](Draft::seam).
-    pub fn is_heavy(&mut self) -> bool {
-        self.weight_since_seam() >= limits::PACK_TARGET_WEIGHT
-    }
-
-    pub(crate) fn check_weight(&mut self) -> Result<(), Refusal> {
-        if self.weight_since_seam() > limits::PACK_WEIGHT {
-            return Err(Malformed::TooLarge("the weight of a pack").into());
-        }
-        Ok(())
-    }
-
-    fn weight_since_seam(&mut self) -> u64 {
-        let graph = &self.dossier.graph;
-        for piece in graph.pieces(self.weighed..graph.end()) {
-            self.weight += piece.size();
-        }
-        self.weighed = graph.end();
-        self.weight
+    pub(crate) fn set_len(&self, set: LinkSet) -> usize {
+        set.0.map_or(0, |index| self.sets[index].ops.len())
     }
 
     /// Keeps a signature that no pack requires yet. The caller answers for its being good.
@@ -272,52 +245,56 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Ends a block here, asking `prove` for each signature that it needs and lacks. The caller
-    /// answers for their being good.
-    pub fn seam(
-        &mut self,
-        mut prove: impl FnMut(&Graph, Op) -> Option<Proof>,
-    ) -> Result<(), Refusal> {
-        self.check_weight()?;
-        let graph = self.graph();
-        let ops = graph.seams.last().copied().unwrap_or(Op(0))..graph.end();
-        if ops.is_empty() {
-            return Ok(());
-        }
-        for op in graph.proofs_needed(&Vec::from_iter(graph.pieces(ops.clone()))) {
-            if self.graph().proof(op).is_none() {
-                // A sender leaves out old signatures that we had, and we may have let one go since.
-                let is_old = op < self.start.end;
-                let refusal = if is_old { Refusal::MissingAncestor } else { Refusal::Unproven };
-                let proof = prove(self.graph(), op).ok_or(refusal)?;
-                self.keep_proof(op, proof);
-            }
-        }
-        self.dossier.graph.seams.push(ops.end);
-        self.weight = 0;
-        // A block stands alone, so it cannot use a set that an earlier one paid for.
-        self.sets.iter_mut().for_each(|set| set.stored = None);
-        Ok(())
-    }
-
-    /// Ends the draft with a [seam](Draft::seam).
+    /// Ends the draft, and cuts it into blocks. `prove` is asked for each signature that those need
+    /// and lack, and the caller answers for their being good.
     pub fn seal(
         mut self,
-        prove: impl FnMut(&Graph, Op) -> Option<Proof>,
+        mut prove: impl FnMut(&Graph, Op) -> Option<Proof>,
     ) -> Result<Batch<'a>, Refusal> {
-        self.seam(prove)?;
-        Ok(Batch::new(self))
+        let mut blocks = Vec::new();
+        let mut start = self.graph().seams.last().copied().unwrap_or(Op(0));
+        while start < self.graph().end() {
+            let end = self.graph().block_end(start..self.graph().end());
+            if end == start {
+                return Err(Malformed::TooLarge("an operation").into());
+            }
+            blocks.push((start..end, self.witnesses(start..end, &mut prove)?));
+            self.dossier.graph.seams.push(end);
+            start = end;
+        }
+        Ok(Batch::new(self, blocks))
     }
 
-    /// Ends the draft with no seam, and so with no block, for a host that made these operations up
-    /// and holds their authors' keys. It owes them a seam before anything else is drafted.
+    /// Keeps and returns the signatures that a block of these operations needs.
+    fn witnesses(
+        &mut self,
+        ops: Range<Op>,
+        prove: &mut impl FnMut(&Graph, Op) -> Option<Proof>,
+    ) -> Result<Vec<Witness>, Refusal> {
+        let needed = self.graph().proofs_needed(&Vec::from_iter(self.graph().pieces(ops)));
+        let witness = |op| {
+            // A sender leaves out old signatures that we had, and we may have let one go since.
+            let is_old = op < self.start.end;
+            let refusal = if is_old { Refusal::MissingAncestor } else { Refusal::Unproven };
+            let kept = self.graph().proof(op).copied();
+            let proof = kept.or_else(|| prove(self.graph(), op)).ok_or(refusal)?;
+            self.keep_proof(op, proof);
+            Ok(self.graph().witness(op, proof))
+        };
+        needed.into_iter().map(witness).collect()
+    }
+
+    /// Ends the draft with no signatures and no blocks, for a host that made these operations up and
+    /// holds their authors' keys. The next draft to be sealed is asked for what they need.
     pub fn defer_proofs(self) -> Batch<'a> {
-        Batch::new(self)
+        Batch::new(self, Vec::new())
     }
 
     /// Ends a draft that has one author.
     pub fn seal_as(self, signer: &Signer, claimed_at_s: u32) -> Result<Batch<'a>, Refusal> {
-        self.seal(own_proofs(signer, claimed_at_s))
+        self.seal(|graph, op| {
+            (graph.author(op) == signer.key()).then(|| signer.prove(graph.id(op), claimed_at_s))
+        })
     }
 }
 
@@ -327,19 +304,9 @@ impl Drop for Draft<'_> {
         for op in &self.newly_proven {
             graph.proofs.remove(op);
         }
-        if graph.end() != self.start.end {
+        if graph.end() != self.start.end || graph.seams.len() != self.start.seams {
             graph.roll_back(self.start);
         }
-    }
-}
-
-/// Signs the signer's own operations, and no others.
-pub(super) fn own_proofs(
-    signer: &Signer,
-    claimed_at_s: u32,
-) -> impl Fn(&Graph, Op) -> Option<Proof> {
-    move |graph, op| {
-        (graph.author(op) == signer.key()).then(|| signer.prove(graph.id(op), claimed_at_s))
     }
 }
 

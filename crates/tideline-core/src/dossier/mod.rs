@@ -45,7 +45,6 @@ use crate::{
     Block, Founding, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
     bits::Bits,
     graph::{BranchId, Cut, Graph},
-    limits,
     pack::Ids,
     rule::Roster,
     text::Text,
@@ -168,7 +167,7 @@ impl Dossier {
         pack: &VerifiedPack,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'_>, Refusal> {
-        self.read(pack, Ids::Computed, is_interrupted)
+        pack.read_into(self.draft(), Ids::Computed, is_interrupted)
     }
 
     /// Decodes, verifies, stages and commits a pack, for a host with nothing to do in between.
@@ -184,7 +183,7 @@ impl Dossier {
     /// # let ann = Signer::from_seed([1; 32]);
     /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
     /// # use tideline_core::Op;
-    /// let mut disk = Vec::from_iter(dossier.graph().block(Op(0)..Op(1)));
+    /// let mut disk = vec![dossier.graph().block(Op(0)..Op(1))?];
     ///
     /// let mut author = dossier.author(&ann, 0);
     /// author.new_document("notes")?;
@@ -205,33 +204,22 @@ impl Dossier {
         if ids.len() != pack.operations() || !ragged.is_empty() {
             return Err(Malformed::Invalid("a block must hold an id for each operation").into());
         }
-        self.read(&pack, Ids::Stored(ids), &|| false)
-    }
-
-    fn read(
-        &mut self,
-        pack: &Pack,
-        ids: Ids,
-        is_interrupted: &dyn Fn() -> bool,
-    ) -> Result<Batch<'_>, Refusal> {
-        let mut draft = self.draft();
-        pack.read_into(&mut draft, ids, is_interrupted)?;
-        draft.seal(|_, _| None)
+        pack.read_into(self.draft(), Ids::Stored(ids), &|| false)
     }
 
     /// Joins the blocks from one seam to another, and forgets the signatures that the one block does
-    /// not need. Does nothing if the ends are not seams, or the block would be too heavy.
+    /// not need. Does nothing if the ends are not seams, or they are [too far apart](Graph::block_end).
     pub fn compact(&mut self, ops: Range<Op>) -> Option<Block> {
         let graph = &mut self.graph;
         let is_seam = |op: Op| op == Op(0) || graph.seams.binary_search(&op).is_ok();
-        let pieces = Vec::from_iter(graph.pieces(ops.clone()));
-        let weight: u64 = pieces.iter().map(|piece| piece.size()).sum();
-        if !is_seam(ops.start) || !is_seam(ops.end) || weight > limits::PACK_TARGET_WEIGHT {
+        if !is_seam(ops.start) || !is_seam(ops.end) {
             return None;
         }
-        let block = graph.block(ops.clone())?;
-        let tips = graph.before(ops.end);
-        let is_tip = |op| tips.last(graph, graph.position(op).0) == Some(op);
+        let block = graph.block(ops.clone()).ok()?;
+        let is_tip = |op| {
+            let (branch, seq) = graph.position(op);
+            graph.branch(branch).end_before(ops.end) == seq + 1
+        };
         let proven = graph.proofs.range(ops.clone()).map(|(&op, _)| op);
         let spare = Vec::from_iter(proven.filter(|&op| !is_tip(op) && !self.pinned.contains(op.0)));
         for op in spare {

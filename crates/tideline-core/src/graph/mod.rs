@@ -118,7 +118,7 @@ pub struct Graph {
     op_of_entry: Vec<Op>,
 
     pub(crate) proofs: OrdMap<Op, Proof>,
-    /// Lengths at which every tip has a proof, so that a pack may end there.
+    /// Lengths at which every tip has a proof, never more than one pack's work apart.
     pub(crate) seams: Vec<Op>,
 }
 

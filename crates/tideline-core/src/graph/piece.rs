@@ -1,6 +1,6 @@
 //! Reading the graph a run at a time.
 
-use std::ops::Range;
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 use super::{Body, BranchId, Cut, Graph, Run, SetId, Single};
 use crate::{Anchor, Char, Edit, Op, rule::Entry};
@@ -89,6 +89,11 @@ impl<'a> Piece<'a> {
         let (start, end) = (own.start.max(seqs.start), own.end.min(seqs.end));
         let op_at = |seq: u32| self.first + (seq - own.start);
         (start < end).then(|| Self { first: op_at(start), end: op_at(end), ..*self })
+    }
+
+    /// Its operations up to and including `last`, which is one of them.
+    pub(crate) fn up_to(&self, last: Op) -> Self {
+        Self { end: last.0 + 1, ..*self }
     }
 
     /// The `after` of its first operation. The others have none.
@@ -230,11 +235,26 @@ impl Graph {
     }
 
     /// The operations in `want` but not in `have`, in order of arrival.
-    pub fn pieces_between(&self, have: &Cut, want: &Cut) -> Vec<Piece<'_>> {
-        let lacking =
-            |branch| self.pieces_on(branch, have.seqs(self, branch).end..want.end(branch));
-        let mut pieces: Vec<Piece> = want.branches().flat_map(lacking).collect();
-        pieces.sort_unstable_by_key(|piece| piece.first);
-        pieces
+    pub fn pieces_between(&self, have: &Cut, want: &Cut) -> impl Iterator<Item = Piece<'_>> {
+        let first_lacking = |id| {
+            let seq = (have.seqs(self, id).end..want.end(id)).next()?;
+            Some(Reverse(self.branch(id).op_at(seq)))
+        };
+        // The next operation of each branch. A reader who stops early pays nothing for the rest.
+        let mut heads = BinaryHeap::from_iter(want.branches().filter_map(first_lacking));
+        std::iter::from_fn(move || {
+            let (id, seq) = self.position(heads.pop()?.0);
+            let piece = self.pieces_on(id, seq..want.end(id)).next()?;
+            let next = (piece.seqs().end..want.end(id)).next();
+            heads.extend(next.map(|seq| Reverse(self.branch(id).op_at(seq))));
+            Some(piece)
+        })
+    }
+
+    /// If a piece begins a fork: the branch that it leaves, and the operation that it leaves from.
+    pub(crate) fn fork_root(&self, piece: &Piece) -> Option<(BranchId, Op)> {
+        let branch = self.branch(piece.branch());
+        let parent = branch.parent.filter(|_| piece.seqs().start == branch.seqs.start)?;
+        Some((parent, self.branch(parent).op_at(branch.seqs.start - 1)))
     }
 }

@@ -8,25 +8,37 @@
 //! - one for every permission operation;
 //! - one for each operation in the `after` of a revocation, so that whoever holds a revocation can
 //!   prove exactly its past to the person it removes, without showing them anything later.
+//!
+//! # What one replica accepted, the next accepts
+//!
+//! 1. A pack is limited only by its *work*, which bounds its bytes and the time to take it.
+//! 2. Operations enter a graph only between *seams*: places where every branch ends in a kept
+//!    signature, and which are never more than one pack's work apart.
+//! 3. Leaving operations out of a block, or cutting it anew at another replica, adds no work.
+//!
+//! So a sender can always end a pack at its next seam, whatever the receiver holds.
 
 mod pen;
 mod read;
 mod scout;
+mod select;
+mod work;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use pen::{Fate, Pen};
 pub(crate) use read::Ids;
+pub use select::PackOptions;
 
 use crate::{
-    Key, Log, Malformed, Op, OpId, Proof, Refusal,
+    Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
     codec::{Put, Reader},
     graph::{Effect, Graph, Name, Piece},
     limits, verify_all,
 };
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The first byte of a record: one kind, and for edits any of the flags.
 mod tag {
@@ -41,7 +53,7 @@ mod tag {
 
 /// A signature with all that is needed to check it and to find its operation.
 #[derive(Clone, Debug)]
-struct Witness {
+pub(crate) struct Witness {
     author: Key,
     log: Log,
     seq: u32,
@@ -100,10 +112,33 @@ impl LaneStart {
     }
 }
 
+/// The first fields of a pack, which say how much it will ask of its receiver.
+struct Header {
+    operations: usize,
+    work: u64,
+    signatures: usize,
+}
+
+impl Header {
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        if from.byte()? != VERSION {
+            return Err(Malformed::Unknown("version of the pack format"));
+        }
+        let work = from.count(limits::PACK_WORK as usize, "the work of a pack")?;
+        Ok(Self {
+            operations: from.count(work / work::KEYSTROKE as usize, "the number of operations")?,
+            signatures: from.count(work / work::SIGNATURE as usize, "the list of proofs")?,
+            work: work as u64,
+        })
+    }
+}
+
 /// A pack whose framing is sound. Nothing in it is believed yet.
 #[derive(Clone, Debug)]
 pub struct Pack {
     operations: usize,
+    /// Reading stops as soon as the records have taken more work than this.
+    work: u64,
     witnesses: Vec<Witness>,
     lanes: Vec<LaneStart>,
     /// What the typing records type, apart from them so that it compresses as prose.
@@ -119,17 +154,31 @@ impl Pack {
             return Err(Malformed::TooLarge("a pack"));
         }
         let from = &mut Reader::new(bytes);
-        if from.byte()? != VERSION {
-            return Err(Malformed::Unknown("version of the pack format"));
-        }
+        let Header { operations, work, signatures } = Header::decode(from)?;
+        let witnesses = (0..signatures).map(|_| Witness::decode(from));
         Ok(Self {
-            operations: from.count(limits::PACK_OPERATIONS, "the number of operations")?,
-            witnesses: from.list(limits::PACK_OPERATIONS, "the list of proofs", Witness::decode)?,
-            lanes: from.list(limits::PACK_OPERATIONS, "the list of lanes", LaneStart::decode)?,
-            typed: from.text(limits::PACK_OPERATIONS * 4, "the typed text")?.into(),
+            operations,
+            work,
+            witnesses: witnesses.collect::<Result<_, _>>()?,
+            lanes: from.list(work as usize, "the list of lanes", LaneStart::decode)?,
+            typed: from.text(work as usize, "the typed text")?.into(),
             records: from.rest().into(),
             size_bytes: bytes.len(),
         })
+    }
+
+    /// The fewest bytes that may carry this encoded pack over a network, however well it compresses.
+    /// All that a receiver does before it knows the pack to be false is then linear in what it was
+    /// sent. Only the header is read.
+    pub fn least_frame_bytes(bytes: &[u8]) -> Result<usize, Malformed> {
+        let header = Header::decode(&mut Reader::new(bytes))?;
+        let for_work = header.work.div_ceil(limits::WORK_PER_FRAME_BYTE) as usize;
+        Ok(for_work.max(header.signatures * size_of::<Signature>()))
+    }
+
+    /// The most work that reading it can take.
+    pub fn work(&self) -> u64 {
+        self.work
     }
 
     /// How many operations it says that it holds.
@@ -190,11 +239,9 @@ impl Graph {
         let last_on_branch: BTreeMap<_, _> =
             pieces.iter().map(|piece| (piece.branch(), piece.last())).collect();
         let mut needed = BTreeSet::from_iter(last_on_branch.values().copied());
-        for branch in last_on_branch.keys().map(|&id| self.branch(id)) {
-            // A fork proves the operation that it leaves from.
-            if let Some(parent) = branch.parent {
-                needed.remove(&self.branch(parent).op_at(branch.seqs.start - 1));
-            }
+        // A fork proves the operation that it leaves from.
+        for (_, root) in pieces.iter().filter_map(|piece| self.fork_root(piece)) {
+            needed.remove(&root);
         }
         for piece in pieces {
             if let Effect::Permission { entry, .. } = piece.effect() {
@@ -205,5 +252,17 @@ impl Graph {
             }
         }
         needed
+    }
+
+    /// The kept signatures of these operations.
+    pub(crate) fn witnesses(&self, ops: BTreeSet<Op>) -> Result<Vec<Witness>, Unprovable> {
+        let witness = |op| Ok(self.witness(op, *self.proof(op).ok_or(Unprovable)?));
+        ops.into_iter().map(witness).collect()
+    }
+
+    pub(crate) fn witness(&self, op: Op, proof: Proof) -> Witness {
+        let (branch, seq) = self.position(op);
+        let branch = self.branch(branch);
+        Witness { author: branch.author, log: branch.log, seq, id: self.id(op), proof }
     }
 }

@@ -1,10 +1,11 @@
 //! Reading a pack's records into a draft.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{LaneStart, Pack, scout::scout, tag};
+use super::{LaneStart, Pack, scout::scout, tag, work};
 use crate::{
-    Anchor, Char, Draft, Edit, Key, LinkSet, Links, Malformed, Op, OpId, Permission, Refusal,
+    Anchor, Batch, Char, Draft, Edit, Key, LinkSet, Links, Malformed, Op, OpId, Permission,
+    Refusal,
     codec::Reader,
     error::require,
     graph::{BranchId, Graph},
@@ -30,14 +31,15 @@ impl<'a> Ids<'a> {
 }
 
 impl Pack {
-    /// Adds the pack's operations to `draft` with their proofs, and ends it with a seam.
-    pub(crate) fn read_into(
+    /// Adds the pack's operations to `draft`, and seals it with the pack's signatures.
+    pub(crate) fn read_into<'a>(
         &self,
-        draft: &mut Draft,
+        mut draft: Draft<'a>,
         ids: Ids,
         is_interrupted: &dyn Fn() -> bool,
-    ) -> Result<(), Refusal> {
-        self.read_records(draft, ids, is_interrupted)?;
+    ) -> Result<Batch<'a>, Refusal> {
+        let signed = BTreeSet::from_iter(self.witnesses.iter().map(|it| (it.author, it.id)));
+        self.read_records(&mut draft, ids, Some(&signed), is_interrupted)?;
         let graph = draft.graph();
         let mut proofs = BTreeMap::new();
         for witness in &self.witnesses {
@@ -47,16 +49,19 @@ impl Pack {
             }
             proofs.insert(op, witness.proof);
         }
-        draft.seam(|_, op| proofs.get(&op).copied())
+        draft.seal(|_, op| proofs.get(&op).copied())
     }
 
     fn read_records(
         &self,
         draft: &mut Draft,
         ids: Ids,
+        signed: Option<&BTreeSet<(Key, OpId)>>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<(), Refusal> {
         let mut reading = Reading {
+            signed,
+            work_left: self.work,
             draft,
             lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
             sets: Vec::new(),
@@ -73,7 +78,10 @@ impl Pack {
             if from.rest().len() <= unscouted_bytes {
                 unscouted_bytes = scout(reading.draft.graph(), &reading.lanes.heads, from.rest());
             }
+            let branches = reading.draft.graph().branches().len();
             reading.record(from)?;
+            let new_branches = reading.draft.graph().branches().len() - branches;
+            reading.spend(new_branches as u64 * work::BRANCH)?;
         }
         let whole = reading.operations_left == 0 && reading.typed.is_empty();
         Ok(require(whole, "a pack holds less than its header says")?)
@@ -84,7 +92,7 @@ impl Draft<'_> {
     /// Adds a pack's operations and ignores its signatures, so whoever seals the draft must supply
     /// them. After a refusal, some of the operations may have been added.
     pub fn add_unproven(&mut self, pack: &Pack) -> Result<(), Refusal> {
-        pack.read_records(self, Ids::Computed, &|| false)
+        pack.read_records(self, Ids::Computed, None, &|| false)
     }
 }
 
@@ -179,7 +187,10 @@ struct Reading<'a, 'b> {
     sets: Vec<LinkSet>,
     typed: &'a str,
     ids: Ids<'a>,
+    /// The authors and ids that the pack has signatures for, unless those are being ignored.
+    signed: Option<&'a BTreeSet<(Key, OpId)>>,
     operations_left: usize,
+    work_left: u64,
 }
 
 impl<'a> Reading<'a, '_> {
@@ -195,17 +206,20 @@ impl<'a> Reading<'a, '_> {
         let after = if tag & tag::HAS_AFTER == 0 { LinkSet::EMPTY } else { self.after(from)? };
         let claims = if tag & tag::HAS_CLAIMS == 0 { Vec::new() } else { self.some_ops(from)? };
         let links = Links { author, prev, after, claims: &claims };
+        let link_count = self.draft.set_len(after) + claims.len();
         let last = match tag & tag::KIND {
-            tag::TYPING => self.typing(links, from)?,
-            tag::ERASING => self.erasing(links, from)?,
+            tag::TYPING => self.typing(links, link_count, from)?,
+            tag::ERASING => self.erasing(links, link_count, from)?,
             _ => {
                 let edit = Edit::decode(&mut self.resolver(), from)?;
                 let id = self.begin(1)?.map(|ids| OpId(ids[0]));
-                self.draft.edit_with_id(links, &edit, id)?
+                let op = self.draft.edit_with_id(links, &edit, id)?;
+                self.spend(self.draft.graph().piece(op).work())?;
+                op
             }
         };
         self.lanes.advance(self.draft.graph(), lane, last);
-        self.draft.check_weight()
+        Ok(())
     }
 
     fn permission(&mut self, from: &mut Reader) -> Result<(), Refusal> {
@@ -213,13 +227,27 @@ impl<'a> Reading<'a, '_> {
         let after = self.resolver().ops(from)?;
         let kept_edits = self.resolver().ops(from)?;
         self.begin(1)?;
-        self.draft.permission(permission, &after, &kept_edits)?;
-        self.draft.check_weight()
+        // The ledger is the costliest place to add to, so nothing unsigned gets that far.
+        let ledger = self.draft.graph().ledger();
+        let id = permission.id(ledger.dossier());
+        let is_signed = self.signed.is_none_or(|signed| signed.contains(&(permission.author, id)));
+        if !is_signed && ledger.find(id).is_none() {
+            return Err(Refusal::Unproven);
+        }
+        let op = self.draft.permission(permission, &after, &kept_edits)?;
+        Ok(self.spend(self.draft.graph().piece(op).work())?)
     }
 
-    fn typing(&mut self, links: Links, from: &mut Reader) -> Result<Op, Refusal> {
+    fn typing(
+        &mut self,
+        links: Links,
+        link_count: usize,
+        from: &mut Reader,
+    ) -> Result<Op, Refusal> {
         let anchor = Anchor::decode(&mut self.resolver(), from)?;
-        let count = from.number()? as usize;
+        let count = from.number()?;
+        self.spend(work::of_typing(count, link_count))?;
+        let count = count as usize;
         let ids = self.begin(count)?;
         let (start, last) = self.typed.char_indices().nth(count - 1).ok_or(Malformed::Truncated)?;
         let (text, rest) = self.typed.split_at(start + last.len_utf8());
@@ -228,11 +256,17 @@ impl<'a> Reading<'a, '_> {
     }
 
     /// Erases along one insertion, or else along the log of whoever typed the characters.
-    fn erasing(&mut self, mut links: Links, from: &mut Reader) -> Result<Op, Refusal> {
+    fn erasing(
+        &mut self,
+        mut links: Links,
+        link_count: usize,
+        from: &mut Reader,
+    ) -> Result<Op, Refusal> {
         let (branch, seq) = self.resolver().place(from)?;
         let source = self.draft.graph().op_on_path(branch, seq);
         let first = self.resolver().char_in(source, from)?;
         let count = from.number()?;
+        self.spend(work::of_erasing(count, link_count))?;
         let ids = self.begin(count as usize)?;
         let backward = count > 1 && from.flag()?;
         let pasted = Some(self.draft.graph().chars_of(source)).filter(|chars| chars.len() > 1);
@@ -283,6 +317,12 @@ impl<'a> Reading<'a, '_> {
         require(count <= self.operations_left, "a pack holds more than its header says")?;
         self.operations_left -= count;
         self.ids.take(count)
+    }
+
+    fn spend(&mut self, work: u64) -> Result<(), Malformed> {
+        require(work <= self.work_left, "a pack takes more work than its header says")?;
+        self.work_left -= work;
+        Ok(())
     }
 
     fn resolver(&mut self) -> Resolver<'_, 'a> {

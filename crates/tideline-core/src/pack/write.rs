@@ -1,91 +1,46 @@
 //! Writing packs.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use super::{Block, LaneStart, VERSION, Witness, tag};
+use super::{Block, LaneStart, VERSION, Witness, tag, work};
 use crate::{
-    Char, Log, Op,
+    Char, Log, Op, Unprovable,
     codec::Put,
-    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece, SetId},
-    limits,
+    graph::{BranchId, Effect, FETCH_LINKS, Graph, Piece, SetId},
     operation::LinkWriter,
 };
 
+/// For each branch, the end of the seqs that a pack's receiver holds before it.
+type HeldEnds<'a> = &'a dyn Fn(BranchId) -> u32;
+
 impl Graph {
-    /// The next pack for a peer that holds `have` and should hold `want`, whose past must lie within
-    /// the two. `have` grows by what the pack holds.
-    ///
-    /// There is none once `have` covers `want`, or if the rest cannot be proven; which it always can
-    /// if `want` is [everything](Graph::whole) or a [provable history](Graph::add_provable_history).
-    pub fn next_pack(&self, have: &mut Cut, want: &Cut) -> Option<Vec<u8>> {
-        self.next_lean_pack(have, want, &Cut::default())
-    }
-
-    /// As [`Graph::next_pack`], but without the signatures of the operations at which `signed` ends,
-    /// which the peer has. That is most of those that travel with a revocation.
-    pub fn next_lean_pack(&self, have: &mut Cut, want: &Cut, signed: &Cut) -> Option<Vec<u8>> {
-        let up_to = |seam: Op| {
-            let mut part = self.before(seam);
-            part.intersect(want);
-            part
-        };
-        // Looking at the whole of a first copy for each of its packs would be quadratic.
-        let is_near =
-            |&seam: &Op| up_to(seam).count_beyond(self, have) < limits::PACK_OPERATIONS / 2;
-        let mut part = match want.count_beyond(self, have) {
-            0 => return None,
-            count if count < limits::PACK_OPERATIONS / 2 => want.clone(),
-            _ => up_to(*self.seams.get(self.seams.partition_point(is_near))?),
-        };
-        let mut pieces = self.pieces_between(have, &part);
-        if let Some(seam) = self.seam_to_stop_at(&pieces) {
-            part = up_to(seam);
-            pieces = self.pieces_between(have, &part);
+    /// The block of these operations. This cannot fail from one [seam](Graph::seams) to the next.
+    pub fn block(&self, ops: Range<Op>) -> Result<Block, Unprovable> {
+        if self.block_end(ops.clone()) < ops.end {
+            return Err(Unprovable);
         }
-        let pack = self.encode_pack(have, signed, &pieces)?;
-        have.merge(&part);
-        Some(pack)
+        let needed = self.proofs_needed(&Vec::from_iter(self.pieces(ops.clone())));
+        Ok(self.encode_block(ops, &self.witnesses(needed)?))
     }
 
-    /// Where to end a pack, if all of `pieces` would make it too heavy.
-    fn seam_to_stop_at(&self, pieces: &[Piece]) -> Option<Op> {
-        let mut weight = 0;
-        let too_far = pieces.iter().find(|piece| {
-            weight += piece.size();
-            weight > limits::PACK_TARGET_WEIGHT
-        })?;
-        let seams_up_to = |op: Op| self.seams.partition_point(|&seam| seam <= op);
-        let first_inside = seams_up_to(pieces[0].first());
-        self.seams.get(first_inside.max(seams_up_to(too_far.first()).saturating_sub(1))).copied()
+    pub(crate) fn encode_block(&self, ops: Range<Op>, witnesses: &[Witness]) -> Block {
+        let pieces = Vec::from_iter(self.pieces(ops.clone()));
+        let pack =
+            self.encode_pack(&pieces, witnesses, &|id| self.branch(id).end_before(ops.start));
+        let ids = Vec::from_iter((ops.start.0..ops.end.0).map(|op| self.id(Op(op)).0));
+        Block { pack, ids: ids.into_flattened() }
     }
 
-    /// The block of the operations between two seams, unless `ops` does not end at one.
-    pub fn block(&self, ops: Range<Op>) -> Option<Block> {
-        let pack = self.encode_pack(
-            &self.before(ops.start),
-            &Cut::default(),
-            &Vec::from_iter(self.pieces(ops.clone())),
-        )?;
-        let ids = (ops.start.0..ops.end.0).map(|op| self.id(Op(op)));
-        Some(Block { pack, ids: ids.map(|id| id.0).collect::<Vec<_>>().into_flattened() })
-    }
-
-    fn encode_pack(&self, have: &Cut, signed: &Cut, pieces: &[Piece]) -> Option<Vec<u8>> {
-        let witness = |op: Op| {
-            let (branch, seq) = self.position(op);
-            let branch = self.branch(branch);
-            Some(Witness {
-                author: branch.author,
-                log: branch.log,
-                seq,
-                id: self.id(op),
-                proof: *self.proof(op)?,
-            })
-        };
-        let is_wanted = |&op: &Op| signed.last(self, self.position(op).0) != Some(op);
-        let needed = self.proofs_needed(pieces).into_iter().filter(is_wanted);
-        let witnesses = needed.map(witness).collect::<Option<Vec<_>>>()?;
-        let mut writer = Writer::new(self, have);
+    pub(super) fn encode_pack(
+        &self,
+        pieces: &[Piece],
+        witnesses: &[Witness],
+        held: HeldEnds,
+    ) -> Vec<u8> {
+        let mut writer = Writer::new(self, held);
         let mut records = Vec::new();
         for few in pieces.chunks(FETCH_LINKS) {
             self.fetch_origins(few.iter().filter_map(linked_char));
@@ -93,14 +48,17 @@ impl Graph {
                 writer.piece(piece, &mut records);
             }
         }
+        let branches = BTreeSet::from_iter(pieces.iter().map(Piece::branch)).len() as u64;
+        let work = branches * work::BRANCH + pieces.iter().map(Piece::work).sum::<u64>();
 
         let mut out = vec![VERSION];
+        out.put_count(work as usize);
         out.put_number(pieces.iter().map(Piece::count).sum());
-        out.put_list(&witnesses, Witness::encode);
+        out.put_list(witnesses, Witness::encode);
         out.put_list(&writer.lanes, |lane, out| lane.start.encode(out));
         out.put_bytes(writer.typed.as_bytes());
         out.put(&records);
-        Some(out)
+        out
     }
 }
 
@@ -121,23 +79,23 @@ struct Lane {
 
 struct Writer<'a> {
     graph: &'a Graph,
-    have: &'a Cut,
+    held: HeldEnds<'a>,
     lanes: Vec<Lane>,
-    lane_of_branch: Vec<Option<usize>>,
-    /// Permission operations are not written along lanes, so each that is linked gets its own.
-    lane_of_permission: BTreeMap<Op, usize>,
+    lane_of_branch: BTreeMap<BranchId, usize>,
+    /// A lane for each linked operation that no lane along a branch reaches.
+    lane_of_op: BTreeMap<Op, usize>,
     sets: BTreeMap<SetId, usize>,
     typed: String,
 }
 
 impl<'a> Writer<'a> {
-    fn new(graph: &'a Graph, have: &'a Cut) -> Self {
+    fn new(graph: &'a Graph, held: HeldEnds<'a>) -> Self {
         Self {
             graph,
-            have,
+            held,
             lanes: Vec::new(),
-            lane_of_branch: vec![None; graph.branches().len()],
-            lane_of_permission: BTreeMap::new(),
+            lane_of_branch: BTreeMap::new(),
+            lane_of_op: BTreeMap::new(),
             sets: BTreeMap::new(),
             typed: String::new(),
         }
@@ -180,6 +138,9 @@ impl<'a> Writer<'a> {
             let source = self.graph.run_around(first);
             let in_source = if backward { first + 1 - source.start } else { source.end - first };
             let count = piece.count().min(in_source);
+            // The receiver steps along a lane, so all of the source must be on one.
+            let newest = self.graph.origin(if backward { first } else { first + count - 1 }).0;
+            let count = if self.is_along_lane(newest) { count } else { 1 };
             let lane = self.header(tag::ERASING, &piece, out);
             self.char(first, out);
             out.put_number(count);
@@ -219,8 +180,8 @@ impl<'a> Writer<'a> {
     }
 
     fn lane_along(&mut self, id: BranchId) -> usize {
-        *self.lane_of_branch[id.index()].get_or_insert_with(|| {
-            let end = self.have.seqs(self.graph, id).end;
+        *self.lane_of_branch.entry(id).or_insert_with(|| {
+            let end = (self.held)(id);
             let start = match end.checked_sub(1) {
                 Some(seq) => LaneStart::At(self.graph.name(self.graph.op_on_path(id, seq))),
                 None => LaneStart::Empty(self.graph.branch(id).author),
@@ -230,8 +191,17 @@ impl<'a> Writer<'a> {
         })
     }
 
+    /// Whether the lane along its branch has reached `op`. Permission operations are not written
+    /// along lanes, and a receiver may hold an edit without having said so.
+    fn is_along_lane(&self, op: Op) -> bool {
+        let (id, seq) = self.graph.position(op);
+        let lane = self.lane_of_branch.get(&id);
+        self.graph.branch(id).log == Log::Edits
+            && seq < lane.map_or_else(|| (self.held)(id), |&lane| self.lanes[lane].end)
+    }
+
     fn lane_at(&mut self, op: Op, seq: u32) -> usize {
-        *self.lane_of_permission.entry(op).or_insert_with(|| {
+        *self.lane_of_op.entry(op).or_insert_with(|| {
             self.lanes.push(Lane { start: LaneStart::At(self.graph.name(op)), end: seq + 1 });
             self.lanes.len() - 1
         })
@@ -241,11 +211,8 @@ impl<'a> Writer<'a> {
 impl LinkWriter for Writer<'_> {
     fn op(&mut self, op: Op, out: &mut Vec<u8>) {
         let (branch, seq) = self.graph.position(op);
-        let along = (self.graph.branch(branch).log == Log::Edits).then(|| self.lane_along(branch));
-        // An edit beyond its lane is one that `have` implies without saying so.
-        let lane = along
-            .filter(|&lane| seq < self.lanes[lane].end)
-            .unwrap_or_else(|| self.lane_at(op, seq));
+        let lane =
+            if self.is_along_lane(op) { self.lane_along(branch) } else { self.lane_at(op, seq) };
         out.put_count(lane);
         out.put_number(self.lanes[lane].end - 1 - seq);
     }

@@ -32,8 +32,8 @@ impl Session {
         let base = graph.before(unshared);
         let (mut want, mut result) = (base.clone(), base.clone());
         graph.add_provable_history(&mut want, essentials.tips(graph));
-        if let Some(bytes) =
-            graph.next_pack(&mut result, &want).filter(|bytes| bytes.len() <= limits::PEN_BYTES)
+        if let Ok(Some(bytes)) = graph.next_pack(&mut result, &want)
+            && bytes.len() <= limits::PEN_BYTES
         {
             self.say(Message::Pack { epoch: Message::EARLY, spare: None, bytes });
             self.epoch.guess = Some(Guess { base, result });

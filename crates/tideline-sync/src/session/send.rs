@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Digest, Dossier, Key, Op,
+    Digest, Dossier, Key, Op, PackOptions,
     graph::{Cut, Graph},
 };
 
@@ -98,7 +98,8 @@ impl Session {
             };
         let before = held.count(graph);
         let (bytes, spare) = match &self.epoch.readable {
-            Some(readable) => (graph.next_pack(&mut held, readable)?, None),
+            // What cannot be proven without later operations is withheld from a former member.
+            Some(readable) => (graph.next_pack(&mut held, readable).ok()??, None),
             None => self.pack_for_member(graph, replica.essentials, &mut held)?,
         };
         self.epoch.knowledge.was_sent(graph, &held, &presumed);
@@ -134,8 +135,10 @@ impl Session {
         }
         // What a pack lacked may have been a signature that the peer was wrongly thought to have.
         let knowledge = &self.epoch.knowledge;
-        let signed = if knowledge.is_careful { &Cut::default() } else { &knowledge.signed };
-        Some((graph.next_lean_pack(held, &want, signed)?, spare))
+        let signed = (!knowledge.is_careful).then_some(&knowledge.signed);
+        let options = PackOptions { signed, ..PackOptions::default() };
+        // A provable history can always be packed. If not, the digests differ and say so.
+        Some((graph.next_pack_with(held, &want, options).ok()??, spare))
     }
 
     /// The news, unless there has just been some. The end of a catch-up never waits.

@@ -170,7 +170,10 @@ fn no_request_gets_a_removed_peer_newer_text() -> Result<()> {
     author.deed(&Deed::Grant(key("bob"), Role::Admin))?;
     author.seal()?.commit();
     let graph = dossier.graph();
-    let bytes = graph.next_pack(&mut had.clone(), &graph.whole()).expect("it is provable");
+    let bytes = graph
+        .next_pack(&mut had.clone(), &graph.whole())
+        .expect("it is provable")
+        .expect("it is news");
     let notices =
         graph.ledger().entries().filter_map(|entry| tideline_sync::Notice::of(graph, entry));
     let tips = |epoch, names| Message::Tips(Tips { epoch, careful: epoch > 1, pull: true, names });

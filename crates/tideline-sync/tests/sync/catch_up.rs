@@ -309,8 +309,8 @@ fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_
             office.start(name, office.peer("ann").home());
         }
         office.start("dee", Home::default());
-        // The text is one letter, so a very slow link stands in for a long history.
-        let link = Link { delay: 40, bytes_per_ms: 3 };
+        // A very slow link stands in for a long history: the packs, padded to 63 kB, take a second.
+        let link = Link { delay: 40, bytes_per_ms: 60 };
         for partner in partners {
             let (from, to) = if dials { ("dee", partner) } else { (partner, "dee") };
             office.fleet.connect(key(from), key(to), Opening::Chosen, link)?;

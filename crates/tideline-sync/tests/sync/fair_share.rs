@@ -11,7 +11,7 @@ use crate::office::{Office, key};
 /// What Ann makes of a pack from Bob that holds all of his operations beyond `left_out`.
 fn hand_over(office: &mut Office, mut left_out: Cut) -> Result<Handled> {
     let bobs = office.copy("bob");
-    let bytes = bobs.graph().next_pack(&mut left_out, &bobs.graph().whole()).context("no pack")?;
+    let bytes = bobs.graph().next_pack(&mut left_out, &bobs.graph().whole())?.context("no pack")?;
     let frame = Message::Pack { epoch: 0, spare: None, bytes }.encode();
     let ann = &mut office.fleet.laptop(key("ann"))?.replica;
     Ok(ann.handle_frame_unless(key("bob"), Incoming::check(bobs.id(), &frame)?, &|| false, 0)?)

@@ -1,13 +1,8 @@
 //! Input that is oversized, malformed or hostile in shape gets a clear error or is simply borne.
 
 use anyhow::Result;
-use tideline_core::{
-    Anchor, Deed, Edit, Key, LinkSet, Links, Malformed, Op, Pack, Refusal, Role, limits,
-};
-use tideline_core_tests::{
-    delivery::{copy, deliver, packs},
-    oracle,
-};
+use tideline_core::{Anchor, Deed, Edit, Key, Links, Malformed, Op, Pack, Refusal, Role, limits};
+use tideline_core_tests::{delivery::copy, oracle};
 
 use crate::writer::Writer;
 
@@ -53,9 +48,9 @@ fn a_grant_to_a_key_for_which_anyone_can_sign_is_refused() -> Result<()> {
 fn an_oversized_pack_or_count_is_refused_before_anything_is_allocated() {
     let too_large = |bytes: &[u8]| matches!(Pack::decode(bytes), Err(Malformed::TooLarge(_)));
     assert!(too_large(&vec![1; limits::PACK_BYTES + 1]));
-    for fields_before in 0..4 {
+    for fields_before in 0..5 {
         assert!(too_large(
-            &[&[1], &[0; 3][..fields_before], &[0xff, 0xff, 0xff, 0xff, 0x0f]].concat()
+            &[&[2], &[0; 4][..fields_before], &[0xff, 0xff, 0xff, 0xff, 0x0f]].concat()
         ));
     }
 }
@@ -70,7 +65,7 @@ fn a_signature_by_one_author_proves_nothing_of_anothers() -> Result<()> {
     let id = draft.graph().id(forged);
     draft.seal(|_, _| Some(bob.signer.prove(id, 0)))?.commit();
     let graph = bob.dossier.graph();
-    let mut pack = graph.next_pack(&mut start.clone(), &graph.whole()).expect("there is news");
+    let mut pack = graph.next_pack(&mut start.clone(), &graph.whole())?.expect("there is news");
     assert_eq!(ann.dossier.receive(&pack), Err(Refusal::BadSignature));
 
     // Bob now owns up to the signature, which makes it a good one, but the edit is still Ann's.
@@ -107,39 +102,4 @@ fn deep_chains_and_crowds_of_siblings_need_no_stack() -> Result<()> {
         })
     };
     std::thread::Builder::new().stack_size(STACK_BYTES).spawn(build)?.join().expect("no panic")
-}
-
-/// Pairs of edits share a set of links. Bob gives Cy only the first of each pair, so Ann must relay
-/// every set again with the second.
-#[test]
-fn a_relayed_pack_is_not_too_heavy_because_its_links_were_paid_for_elsewhere() -> Result<()> {
-    const SETS_PER_PACK: usize = 5;
-    let [mut ann, mut bob] = Writer::pair([0; 32])?;
-    let author = bob.signer.key();
-    let edit = |name: &str| Edit::NewDocument { name: name.into() };
-    let mut draft = bob.dossier.draft();
-    let start = Links { author, prev: None, after: LinkSet::EMPTY, claims: &[Op(0)] };
-    let last = draft.type_text(start, Anchor::after(ROOT), &"x".repeat(limits::LINKS))?;
-    let keystrokes = Vec::from_iter((draft.added().start.0..=last.0).map(Op));
-    draft.seal_as(&bob.signer, 0)?.commit();
-    let mut tips = [last; 2];
-    for _ in 0..18 {
-        let mut draft = bob.dossier.draft();
-        for _ in 0..SETS_PER_PACK {
-            let after = draft.link_set(keystrokes.clone())?;
-            for (tip, name) in tips.iter_mut().zip(["first", "second"]) {
-                *tip =
-                    draft.edit(Links { after, ..Links::following(author, *tip) }, &edit(name))?;
-            }
-        }
-        draft.seal_as(&bob.signer, 0)?.commit();
-    }
-    ann.hear(&bob)?;
-
-    let graph = ann.dossier.graph();
-    let mut have = graph.history([tips[0]]);
-    let mut cy = copy(&ann.dossier, &have)?;
-    deliver(&mut cy, &packs(graph, &mut have, &graph.whole()), |_, _| {})?;
-    assert_eq!(cy.now().digest(), ann.dossier.now().digest());
-    Ok(())
 }

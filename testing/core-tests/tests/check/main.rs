@@ -2,6 +2,7 @@
 
 mod bytes;
 mod catalogue;
+mod closure;
 mod content;
 mod lapsed;
 mod limits;

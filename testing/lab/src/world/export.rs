@@ -37,7 +37,7 @@ impl World {
         let mut blocks = Vec::new();
         while !have.covers(want) {
             let had = have.clone();
-            let pack = graph.next_pack(&mut have, want).context("a view cannot be proven")?;
+            let pack = graph.next_pack(&mut have, want)?.context("a pack is missing")?;
             let mut ids = Vec::new();
             for piece in graph.pieces_between(&had, &have) {
                 ids.extend((piece.first().0..=piece.last().0).flat_map(|op| graph.id(Op(op)).0));

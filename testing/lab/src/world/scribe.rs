@@ -4,15 +4,12 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use anyhow::{Result, ensure};
 use tideline_core::{
-    Anchor, Char, Draft, Edit, Key, LinkSet, Links, Op, Refusal, Role, graph::Cut, limits,
+    Anchor, Char, Draft, Edit, Key, LinkSet, Links, Op, Refusal, Role, graph::Cut,
 };
 
 use super::World;
 
-/// Blocks end a little early, since a stroke is weighed only once it is written.
-const SEAM_WEIGHT: u64 = limits::PACK_TARGET_WEIGHT / 16 * 15;
-
-/// Edits by one author in a row, light enough for any block.
+/// Edits by one author in a row.
 pub(super) enum Stroke {
     /// One operation a character.
     Type(Anchor, String),
@@ -39,7 +36,6 @@ pub(super) struct Scribe {
     pooled_heads: Rc<[Op]>,
     /// The editors who have written since the last pooling.
     writers: Vec<usize>,
-    weight_since_seam: u64,
 }
 
 impl Scribe {
@@ -49,7 +45,6 @@ impl Scribe {
             poolings: 0,
             pooled_heads: Rc::default(),
             writers: Vec::new(),
-            weight_since_seam: 0,
         };
         scribe.read_views(world, authors);
         scribe
@@ -94,7 +89,7 @@ impl Scribe {
         self.hands.iter().filter_map(|hand| Some((hand.author, hand.prev?)))
     }
 
-    /// Adds strokes, each with the index of its author. The world needs a seam afterwards.
+    /// Adds strokes, each with the index of its author. The world must be sealed afterwards.
     pub fn write(
         &mut self,
         world: &mut World,
@@ -119,13 +114,6 @@ impl Scribe {
             ensure!(last >= start, "these edits have been made before: use another seed");
             hand.prev = Some(last);
             self.writers.extend(hand.is_editor.then_some(index));
-
-            let pieces = draft.graph().pieces(start..draft.graph().end());
-            self.weight_since_seam += pieces.map(|piece| piece.size()).sum::<u64>();
-            if self.weight_since_seam >= SEAM_WEIGHT {
-                draft.seam(|graph, op| world.keyring.prove(graph, op))?;
-                self.weight_since_seam = 0;
-            }
         }
         draft.defer_proofs().commit();
         Ok(())

@@ -62,7 +62,7 @@ impl Scatter {
 /// The world's operations are in an order with ancestors first, so any start of it is a version.
 fn halfway(world: &World, have: &Cut, want: &Cut) -> Cut {
     let graph = world.graph();
-    let pieces = graph.pieces_between(have, want);
+    let pieces = Vec::from_iter(graph.pieces_between(have, want));
     let middle = pieces.get(pieces.len() / 2).map_or(Op(0), |piece| piece.last());
     let mut earlier = graph.before(middle);
     earlier.intersect(want);

@@ -1,0 +1,114 @@
+//! Choosing the operations of the next pack: as many as fit, ending where signatures allow.
+
+use std::collections::BTreeMap;
+
+use super::work;
+use crate::{
+    Op, Unprovable,
+    graph::{BranchId, Cut, Graph, Piece},
+    limits,
+};
+
+/// What a sender may ask of a pack besides its operations.
+#[derive(Clone, Copy, Debug)]
+pub struct PackOptions<'a> {
+    /// The receiver has the signature of the last operation of each branch in this, so the pack may
+    /// be *lean* and leave those out. They are most of the signatures that a revocation needs.
+    pub signed: Option<&'a Cut>,
+    /// The pack takes no more work than this, unless it cannot end sooner for want of signatures.
+    /// Ordinary typing comes to about one byte for every forty units, and pasted text one for seven.
+    pub work: u64,
+}
+
+impl Default for PackOptions<'_> {
+    fn default() -> Self {
+        Self { signed: None, work: limits::PACK_WORK }
+    }
+}
+
+impl Graph {
+    /// The next pack for a peer that holds `have` and should hold `want`, whose past must lie within
+    /// the two. `have` grows by what the pack holds, and there is no pack once it covers `want`.
+    ///
+    /// This cannot fail if `want` is [everything](Graph::whole) or a
+    /// [provable history](Graph::add_provable_history), whatever `have` is.
+    pub fn next_pack(&self, have: &mut Cut, want: &Cut) -> Result<Option<Vec<u8>>, Unprovable> {
+        self.next_pack_with(have, want, PackOptions::default())
+    }
+
+    /// As [`Graph::next_pack`], for a pack that is lean or small.
+    pub fn next_pack_with(
+        &self,
+        have: &mut Cut,
+        want: &Cut,
+        options: PackOptions,
+    ) -> Result<Option<Vec<u8>>, Unprovable> {
+        if have.covers(want) {
+            return Ok(None);
+        }
+        let pieces = self.provable_beginning(have, want, options.work).ok_or(Unprovable)?;
+        let mut needed = self.proofs_needed(&pieces);
+        if let Some(signed) = options.signed {
+            needed.retain(|&op| signed.last(self, self.position(op).0) != Some(op));
+        }
+        let witnesses = self.witnesses(needed)?;
+        let pack = self.encode_pack(&pieces, &witnesses, &|branch| have.seqs(self, branch).end);
+        pieces.iter().for_each(|piece| have.raise(piece.branch(), piece.seqs().end));
+        Ok(Some(pack))
+    }
+
+    /// All the packs that bring a peer from `have` to `want`. See [`Graph::next_pack`].
+    pub fn packs(&self, have: &mut Cut, want: &Cut) -> Result<Vec<Vec<u8>>, Unprovable> {
+        std::iter::from_fn(|| self.next_pack(have, want).transpose()).collect()
+    }
+
+    /// Of the operations that the peer lacks, in order of arrival: the longest beginning within
+    /// `preferred` work in which every branch ends in a kept signature, or else the shortest.
+    fn provable_beginning(&self, have: &Cut, want: &Cut, preferred: u64) -> Option<Vec<Piece<'_>>> {
+        let mut lacking = self.pieces_between(have, want).peekable();
+        let first = lacking.peek()?.first();
+        let mut signed = self.proofs.range(first..).map(|(&op, _)| op).peekable();
+        // The last operation so far of each branch that does not end in a signature.
+        let mut unproven = BTreeMap::<BranchId, Op>::new();
+        let (mut pieces, mut work) = (Vec::new(), 0);
+        // The best place to end so far: after so many whole pieces, and this part of the next.
+        let mut end = None;
+        let limit = |has_end: bool| {
+            if has_end { preferred.min(limits::PACK_WORK) } else { limits::PACK_WORK }
+        };
+
+        for piece in lacking {
+            if piece.seqs().start == have.seqs(self, piece.branch()).end {
+                work += work::BRANCH;
+                // A fork proves the operation that it leaves from.
+                if let Some((parent, root)) = self.fork_root(&piece)
+                    && unproven.get(&parent) == Some(&root)
+                {
+                    unproven.remove(&parent);
+                }
+            }
+            unproven.insert(piece.branch(), piece.last());
+            while let Some(op) = signed.next_if(|&op| op <= piece.last()) {
+                if op >= piece.first() && unproven.len() == 1 {
+                    let part = piece.up_to(op);
+                    if work + part.work() > limit(end.is_some()) {
+                        break;
+                    }
+                    end = Some((pieces.len(), part));
+                }
+                if op == piece.last() {
+                    unproven.remove(&piece.branch());
+                }
+            }
+            work += piece.work();
+            pieces.push(piece);
+            if work > limit(end.is_some()) {
+                break;
+            }
+        }
+        let (whole, part) = end?;
+        pieces.truncate(whole);
+        pieces.push(part);
+        Some(pieces)
+    }
+}

@@ -1,0 +1,85 @@
+//! The work of a pack: the one measure by which packs and blocks are limited.
+//!
+//! A unit is about four nanoseconds of staging and committing, and at least one byte of the longest
+//! encoding that [`write`](super::write) can produce. So a limit on work bounds both.
+//!
+//! Passing operations on never adds work. A receiver makes at most one piece of a typing record and
+//! touches at most as many branches as the sender did, and all else is charged by the operation. So
+//! any part of a block fits in a pack, whatever the next peer holds.
+
+use std::ops::Range;
+
+use crate::{
+    Edit, Op,
+    graph::{Effect, Graph, Piece},
+};
+
+/// Finding a record's anchor and placing its text, wherever in memory those are.
+const RECORD: u64 = 512;
+/// Hashing one keystroke of a run. No operation takes less.
+pub(super) const KEYSTROKE: u64 = 40;
+/// Erasing one character, which may need a record of its own when it is passed on.
+const ERASURE: u64 = 160;
+/// Each byte of the [size](Piece::size) of any other operation.
+const SIZE_BYTE: u64 = 3;
+/// One link of an edit or range of a deletion, with the lane that it may need.
+const LINK: u64 = 128;
+/// Starting or extending a branch, with its lane and the signature at its tip.
+pub(super) const BRANCH: u64 = 1024;
+/// The least work that comes with each signature in a pack.
+pub(super) const SIGNATURE: u64 = 256;
+
+/// The work of typing `count` keystrokes in a row, the first of which has so many links.
+pub(super) fn of_typing(count: u32, links: usize) -> u64 {
+    RECORD + u64::from(count) * KEYSTROKE + links as u64 * LINK
+}
+
+/// The work of erasing `count` characters, the first erasure having so many links.
+pub(super) fn of_erasing(count: u32, links: usize) -> u64 {
+    u64::from(count) * ERASURE + links as u64 * LINK
+}
+
+impl Piece<'_> {
+    /// The work that it adds to a pack which already touches its branch.
+    pub(super) fn work(&self) -> u64 {
+        let links = self.after().len() + self.claims().len();
+        match self.effect() {
+            Effect::Typed { .. } => of_typing(self.count(), links),
+            Effect::Erased { .. } => of_erasing(self.count(), links),
+            Effect::Edit(Edit::Delete { ranges }) => {
+                RECORD + ranges.len() as u64 * LINK + self.size() * SIZE_BYTE
+            }
+            // Its links are counted in its size, and the largest must still fit in a pack.
+            Effect::Permission { .. } => RECORD + self.size(),
+            _ => RECORD + self.size() * SIZE_BYTE,
+        }
+    }
+
+    /// Its longest beginning that takes no more than this much work.
+    fn part_within(&self, work: u64) -> Option<Self> {
+        let spare = work.checked_sub(self.up_to(self.first()).work())?;
+        let each = if matches!(self.effect(), Effect::Typed { .. }) { KEYSTROKE } else { ERASURE };
+        let more = (spare / each).min(u64::from(self.count() - 1)) as u32;
+        Some(self.up_to(Op(self.first().0 + more)))
+    }
+}
+
+impl Graph {
+    /// The end of the longest block that can start with these operations and hold no others.
+    pub fn block_end(&self, ops: Range<Op>) -> Op {
+        let mut room = crate::limits::PACK_WORK;
+        for piece in self.pieces(ops.clone()) {
+            let (branch, seq) = (self.branch(piece.branch()), piece.seqs().start);
+            if seq == branch.seqs.start || branch.op_at(seq - 1) < ops.start {
+                room = room.saturating_sub(BRANCH);
+            }
+            match room.checked_sub(piece.work()) {
+                Some(rest) => room = rest,
+                None => {
+                    return piece.part_within(room).map_or(piece.first(), |it| Op(it.last().0 + 1));
+                }
+            }
+        }
+        ops.end
+    }
+}

@@ -1,0 +1,91 @@
+//! How a pack lies in a frame: compressed, and padded if it compresses too well.
+//!
+//! A few hundred bytes can decompress to a full pack, whose signatures and records would take a
+//! receiver many milliseconds to find false. So a frame must be long enough to pay for its pack.
+
+use tideline_core::{
+    Malformed, Pack,
+    codec::{Put, Reader},
+    limits::{PACK_BYTES, WORK_PER_FRAME_BYTE},
+};
+
+/// Below this, compression costs more than it saves.
+const COMPRESS_FROM_BYTES: usize = 1024;
+const TOO_SHORT: Malformed = Malformed::Invalid("a frame is too short for the work of its pack");
+
+/// Appends the pack's length, its bytes (compressed if that is shorter), and any padding.
+pub(crate) fn put_pack(pack: &[u8], out: &mut Vec<u8>) {
+    let compressed = (pack.len() >= COMPRESS_FROM_BYTES).then(|| zstd::bulk::compress(pack, 1));
+    let body = match &compressed {
+        Some(Ok(compressed)) if compressed.len() < pack.len() => compressed,
+        _ => pack,
+    };
+    out.put_count(pack.len());
+    out.put_bytes(body);
+    out.put_bytes(&vec![0; least_bytes(pack).saturating_sub(body.len())]);
+}
+
+/// Reads what [`put_pack`] wrote.
+pub(crate) fn read_pack(from: &mut Reader) -> Result<Vec<u8>, Malformed> {
+    let length = from.count(PACK_BYTES, "a pack")?;
+    let body = from.bytes(length, "a compressed pack")?;
+    let sent_bytes = body.len() + from.bytes(PACK_BYTES, "the padding of a pack")?.len();
+    if sent_bytes < least_bytes_to_decompress(length) {
+        return Err(TOO_SHORT);
+    }
+    let pack = if body.len() == length {
+        body.into()
+    } else {
+        // Decompressing straight into a buffer of the stated length leaves a bomb nowhere to go.
+        let pack = zstd::bulk::decompress(body, length).ok().filter(|pack| pack.len() == length);
+        pack.ok_or(Malformed::Invalid("a pack does not decompress to its stated length"))?
+    };
+    if sent_bytes < least_bytes(&pack) { Err(TOO_SHORT) } else { Ok(pack) }
+}
+
+/// Bytes with no sound header cost only their decompression, since decoding them stops at once.
+fn least_bytes(pack: &[u8]) -> usize {
+    Pack::least_frame_bytes(pack).unwrap_or(0).max(least_bytes_to_decompress(pack.len()))
+}
+
+fn least_bytes_to_decompress(length: usize) -> usize {
+    length.div_ceil(WORK_PER_FRAME_BYTE as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Anchor, Dossier, Founding, Links, Signer};
+
+    use super::*;
+
+    /// A full pack that compresses to almost nothing.
+    fn monotonous_pack() -> Vec<u8> {
+        let ann = Signer::from_seed([1; 32]);
+        let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let mut author = dossier.author(&ann, 0);
+        let root = author.new_document("notes").unwrap();
+        let last = author.graph().origin(root).0;
+        author.seal().unwrap().commit();
+        let mut draft = dossier.draft();
+        let links = Links::following(ann.key(), last);
+        draft.type_text(links, Anchor::after(root), &"a".repeat(100_000)).unwrap();
+        draft.seal_as(&ann, 0).unwrap().blocks().next().unwrap().1.pack
+    }
+
+    #[test]
+    fn a_pack_that_compresses_too_well_is_accepted_only_with_its_padding() {
+        let pack = monotonous_pack();
+        let mut frame = Vec::new();
+        put_pack(&pack, &mut frame);
+        assert_eq!(read_pack(&mut Reader::new(&frame)).as_ref(), Ok(&pack));
+
+        // The first is too short to be decompressed, and the second to be staged.
+        for padding in [0, 1000] {
+            let mut frame = Vec::new();
+            frame.put_count(pack.len());
+            frame.put_bytes(&zstd::bulk::compress(&pack, 19).unwrap());
+            frame.put_bytes(&vec![0; padding]);
+            assert_eq!(read_pack(&mut Reader::new(&frame)), Err(TOO_SHORT));
+        }
+    }
+}
