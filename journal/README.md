@@ -15,6 +15,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Admission](admission.md) | Budgets delay and never decide, and the sender pays |
 | [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
+| [Damage](damage.md) | One wrong byte is repaired; an inventory says what a worse loss was, and when it is mended |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |

@@ -89,5 +89,6 @@ The crash test runs twice: as it is, and with the shim ignoring every sync, when
 - A write that a crash cuts short can look like damage. That costs a needless rebuild, and no data.
 - Salvage holds the file and its blocks in memory, about twice the file's size, and needs room for a second file.
   On a full disk it still gives the blocks, and rebuilds at a later write.
+- What happens after a block is lost has [a page of its own](damage.md).
 - Damage that strikes an open log is found by the next load, unless a write trips over it first.
 - The store uses Unix permissions, so it does not build for Windows yet. The shim needs 64-bit Linux.

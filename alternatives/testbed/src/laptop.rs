@@ -45,6 +45,10 @@ impl Disk for Shelf {
         self.write(|log| log.replace(blocks, lend(by)))
     }
 
+    fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, Error> {
+        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(lend))))
+    }
+
     fn remove(&mut self, block: Position) -> Result<(), Error> {
         self.write(|log| log.remove(block..=block))
     }

@@ -48,6 +48,8 @@ pub struct Summary {
     pub operations: u32,
     /// Whether the first copy is complete.
     pub complete: bool,
+    /// Whether its file has lost something.
+    pub damaged: bool,
 }
 
 impl fmt::Display for Summary {
@@ -141,6 +143,7 @@ impl Service {
             role: summary.role.map(Role::from),
             operations: summary.operations,
             complete: summary.complete,
+            damaged: summary.damaged,
         };
         let mut summaries = Vec::from_iter(self.peer.summaries().await?.into_iter().map(describe));
         summaries.sort_by(|one, other| one.name.cmp(&other.name));

@@ -11,11 +11,12 @@
 //! | Modules | Are |
 //! |---|---|
 //! | `server`, `guard`, `metrics` | The routes, who may use them, and how they are doing |
-//! | `dossiers`, `content`, `permissions`, `history`, `network`, `status` | The subjects |
+//! | `dossiers`, `content`, `permissions`, `history`, `network`, `status`, `damage` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
 //! | `service`, `lookup`, `terms`, `fingerprint`, `problem` | What every handler works with |
 
 mod content;
+mod damage;
 mod dossiers;
 mod editor;
 mod fingerprint;
@@ -32,15 +33,16 @@ mod status;
 mod terms;
 
 pub use content::{
-    documents::{Character, Document, Edit, Import, Imported},
+    documents::{Character, Document, DocumentText, Edit, Import, Imported},
     excluded::{Excluded, Passage, Restore, Restored},
 };
+pub use damage::{AcceptLoss, Damage};
 pub use dossiers::{Created, Identity, NewDossier, Summary};
 pub use guard::Access;
 pub use history::{
     bundle,
     transfer::BundleRead,
-    verify::{Contribution, Verified},
+    verify::{Contribution, LackedRevocation, Omissions, Verified},
     why::{Explanation, Ground},
 };
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};

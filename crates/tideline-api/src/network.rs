@@ -18,7 +18,7 @@ use tideline_core::{Key, OpId};
 use tideline_node::{Error, Network, Ticket};
 use utoipa::ToSchema;
 
-use crate::{Answer, Created, Kind, Problem, Service, lookup, status::Detail};
+use crate::{Answer, Created, Damage, Kind, Problem, Service, lookup, status::Detail};
 
 /// All that a new member needs to fetch a first copy. It is no secret, and grants nothing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -41,6 +41,8 @@ pub struct Synced {
     pub digest: Option<String>,
     /// How many requests it has made of the other since they connected.
     pub rounds: u32,
+    /// What this copy still lacks after damage, which the other did not have either.
+    pub damage: Option<Damage>,
 }
 
 /// What came of asking the members at hand for their work.
@@ -221,12 +223,13 @@ pub(crate) async fn sync(
     service.reach_for(address.as_slice()).await?;
     let observer = service.activity.observer();
     let rounds = service.peer.sync(id, key, address.as_slice(), observer).await?.rounds;
+    let damage = service.peer.with(id, |open| Damage::of(open)).await?;
     let mut digest = None;
     if detail.wants_digest() {
         let copy = service.copy(&id.to_string()).await?;
         digest = Some(service.aside(move || copy.now().digest()).await?);
     }
-    Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds }))
+    Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds, damage }))
 }
 
 /// Syncs with the members at hand, for two seconds at most, as is wise before removing someone. A

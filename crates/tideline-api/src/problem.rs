@@ -153,12 +153,17 @@ impl From<Unprovable> for Problem {
 
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
-        use tideline_store::Error::{DiskFull, InUse, Io, KeyDamaged, NewerFormat};
+        use tideline_store::Error::{DiskFull, InUse, Io, KeyDamaged, NewerFormat, OlderFormat};
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
             InUse(_) => (Kind::Conflict, "wait for that process to end, or stop it"),
             KeyDamaged(_) => (Kind::Failed, "put back the file `key` from a backup of the home"),
             NewerFormat { .. } => (Kind::Failed, "install the newer version"),
+            OlderFormat { .. } => (
+                Kind::Failed,
+                "nothing in it was changed: `export` its documents with the older version, and \
+                 `import` them into a new home, given by --home",
+            ),
             Io { .. } => (Kind::Failed, "check that the home is a folder that you may write to"),
             _ => return Self::unexpected(error),
         };

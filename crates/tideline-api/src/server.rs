@@ -23,7 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::{
     Access, Kind, Problem, Service,
     content::{changes, documents, excluded},
-    dossiers, editor, guard,
+    damage, dossiers, editor, guard,
     history::{log, transfer, verify, why},
     metrics, network,
     permissions::{acts, dismissal, names, people},
@@ -48,9 +48,12 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(dossiers::list, dossiers::create))
         .routes(routes!(dossiers::focus))
         .routes(routes!(status::status))
+        .routes(routes!(damage::list_damage))
+        .routes(routes!(damage::accept_loss))
         .routes(routes!(changes::changes))
         .routes(routes!(documents::documents))
         .routes(routes!(documents::text))
+        .routes(routes!(documents::texts))
         .routes(routes!(documents::edit))
         .routes(routes!(documents::import))
         .routes(routes!(excluded::excluded))

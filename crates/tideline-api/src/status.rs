@@ -10,7 +10,7 @@ use tideline_node::{Access, Progress, Report};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Concern, Person, Service, Standing, permissions::alerts, service::Desk,
+    Alert, Answer, Concern, Damage, Person, Service, Standing, permissions::alerts, service::Desk,
 };
 
 /// How one dossier stands on this peer.
@@ -32,8 +32,8 @@ pub struct Status {
     pub standing: Option<Standing>,
     /// Whether the first copy is complete. Until it is, nothing can be signed.
     pub complete: bool,
-    /// What was wrong with its file when that was last opened.
-    pub damage: Option<String>,
+    /// What its file has lost, until that is back or the loss is accepted.
+    pub damage: Option<Damage>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
     /// Whether this peer is listening for others.
@@ -139,7 +139,7 @@ fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> St
         name: view.title().map(String::from),
         standing: view.roster().standing(me).map(Standing::from),
         complete: report.complete,
-        damage: report.damage,
+        damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,
         online,
         peers: report.peers.iter().map(|progress| partner(&view, progress)).collect(),

@@ -116,10 +116,30 @@ pub enum Request {
     /// Bring excluded work back, as your own
     Restore(Restore),
     /// Check every hash and signature afresh, of a dossier or of a bundle's file
-    Verify {
-        #[arg(value_name = "DOSSIER|FILE")]
-        subject: String,
+    Verify(Verify),
+    /// Stop waiting for work that a damaged disk has lost, and that no colleague has
+    AcceptLoss {
+        dossier: String,
+        /// Go ahead even though someone's removal was lost, which makes them a member again
+        #[arg(long)]
+        readmit: bool,
+        #[command(flatten)]
+        consent: Consent,
     },
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct Verify {
+    /// A file or a dossier; a word that could be either is refused
+    #[arg(value_name = "DOSSIER|FILE")]
+    pub subject: Option<String>,
+    /// This file, whatever your dossiers are called
+    #[arg(long)]
+    pub file: Option<PathBuf>,
+    /// This dossier, whatever files there are
+    #[arg(long)]
+    pub dossier: Option<String>,
 }
 
 #[derive(Args)]

@@ -1,4 +1,7 @@
 //! All that the program prints and asks: JSON for programs, or sentences for people.
+//!
+//! Names and text come from other people. So only this module starts a new line, and it prints no
+//! character that could drive a terminal or reorder what is around it.
 
 use std::{
     fmt::Display,
@@ -6,9 +9,12 @@ use std::{
 };
 
 use serde::Serialize;
+use serde_json::json;
 use tideline_api::{Kind, Problem};
 
 use crate::arguments::Consent;
+
+const REPLACEMENT: &str = "\u{fffd}";
 
 /// The standard streams, and whom they are for.
 #[derive(Clone, Copy)]
@@ -26,17 +32,26 @@ impl Console {
         if !self.json {
             return self.say(describe(result));
         }
-        let line = serde_json::to_string(result).map_err(Problem::unexpected)? + "\n";
-        self.write(line.as_bytes())
+        self.write((harmless_json(result).map_err(Problem::unexpected)? + "\n").as_bytes())
     }
 
-    /// Prints lines that are for people only.
+    /// Prints lines that are for people only. Each stays one line, whatever is in it.
     pub fn say(self, lines: impl IntoIterator<Item = impl Display>) -> Result<(), Problem> {
         let mut lines = lines.into_iter().filter(|_| !self.json);
         lines.try_for_each(|line| self.write((harmless(&line) + "\n").as_bytes()))
     }
 
-    /// Prints bytes exactly.
+    /// Prints other people's text: exactly to a file or a pipe, and harmlessly to a terminal.
+    pub fn write_text(self, text: &[u8]) -> Result<(), Problem> {
+        if !io::stdout().is_terminal() {
+            return self.write(text);
+        }
+        let is_unsafe = |char| is_deceptive(char) && !matches!(char, '\n' | '\t');
+        let text = String::from_utf8_lossy(text).replace("\r\n", "\n");
+        self.write(text.replace(is_unsafe, REPLACEMENT).as_bytes())
+    }
+
+    /// Prints the program's own bytes exactly.
     pub fn write(self, bytes: &[u8]) -> Result<(), Problem> {
         let mut output = io::stdout().lock();
         match output.write_all(bytes).and_then(|()| output.flush()) {
@@ -48,16 +63,25 @@ impl Console {
 
     /// Prints a failure.
     pub fn complain(self, problem: &Problem) {
-        let json = serde_json::to_string(problem).ok().filter(|_| self.json);
-        let plain = || format!("error: {}\n hint: {}", problem.cause, problem.hint);
+        self.write_error(problem, "error", &problem.cause, &problem.hint);
+    }
+
+    /// Tells people and programs alike of something wrong that did not make the command fail.
+    pub fn alarm(self, warning: &str, hint: &str) {
+        self.write_error(&json!({ "warning": warning, "hint": hint }), "warning", warning, hint);
+    }
+
+    fn write_error(self, whole: &impl Serialize, label: &str, cause: &str, hint: &str) {
+        let json = harmless_json(whole).ok().filter(|_| self.json);
+        let plain = || format!("{label}: {}\n hint: {}", harmless(&cause), harmless(&hint));
         // With standard error gone there is nowhere left to complain.
-        _ = writeln!(io::stderr(), "{}", json.unwrap_or_else(|| harmless(&plain())));
+        _ = writeln!(io::stderr(), "{}", json.unwrap_or_else(plain));
     }
 
     /// Tells a person something beside the result.
     pub fn warn(self, warning: &str) {
         if !self.json {
-            _ = writeln!(io::stderr(), "note: {warning}");
+            _ = writeln!(io::stderr(), "note: {}", harmless(&warning));
         }
     }
 
@@ -68,31 +92,57 @@ impl Console {
 
     /// Fails unless the user agrees to sign what was just shown.
     pub fn ask_to_sign(self, consent: Consent) -> Result<(), Problem> {
+        self.ask("Sign this?", "nothing was signed", consent)
+    }
+
+    /// Fails, saying `otherwise`, unless the user answers yes to `question`.
+    pub fn ask(self, question: &str, otherwise: &str, consent: Consent) -> Result<(), Problem> {
         if consent.yes || self.json {
             return Ok(());
         }
         if !self.is_attended() {
-            let cause = "nothing was signed, since there is no terminal at which to ask";
+            let cause = format!("{otherwise}, since there is no terminal at which to ask");
             return Err(Kind::Conflict.because(cause, "if that is what you want, add --yes"));
         }
-        self.write(b"Sign this? [y/N] ")?;
+        self.write(format!("{question} [y/N] ").as_bytes())?;
         let mut answer = String::new();
         io::stdin().read_line(&mut answer).map_err(Problem::unexpected)?;
         match answer.trim().to_lowercase().as_str() {
             "y" | "yes" => Ok(()),
-            _ => Err(Kind::Conflict.because("nothing was signed", "answer y to go ahead")),
+            _ => Err(Kind::Conflict.because(otherwise, "answer y to go ahead")),
         }
     }
 }
 
-/// Names and text come from other people, and must not be able to drive a terminal.
-fn harmless(text: &impl Display) -> String {
-    let is_unsafe = |char: char| char.is_control() && !matches!(char, '\n' | '\t');
-    text.to_string().replace(is_unsafe, "\u{fffd}")
+/// Whether a character could drive a terminal, break a line, or reorder the text around it.
+pub fn is_deceptive(char: char) -> bool {
+    let is_directional = matches!(char, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    char.is_control() || is_directional || matches!(char, '\u{2028}' | '\u{2029}')
 }
 
-/// Lines up rows in columns.
-pub fn table<const COLUMNS: usize>(rows: Vec<[String; COLUMNS]>) -> Vec<String> {
+fn harmless(line: &impl Display) -> String {
+    line.to_string().replace('\t', " ").replace(is_deceptive, REPLACEMENT)
+}
+
+/// JSON may hold most of those characters as they are. Escaped, they mean the same.
+fn harmless_json(value: &impl Serialize) -> serde_json::Result<String> {
+    let mut escaped = String::new();
+    for char in serde_json::to_string(value)?.chars() {
+        if is_deceptive(char) {
+            escaped += &format!("\\u{:04x}", u32::from(char));
+        } else {
+            escaped.push(char);
+        }
+    }
+    Ok(escaped)
+}
+
+/// Lines up rows in columns. Runs of spaces within a cell are closed up, so that it cannot pass for
+/// several cells, or wrap so as to pass for another row.
+pub fn table<const COLUMNS: usize>(mut rows: Vec<[String; COLUMNS]>) -> Vec<String> {
+    for cell in rows.iter_mut().flatten() {
+        *cell = Vec::from_iter(harmless(cell).split_whitespace()).join(" ");
+    }
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
     let widths: [usize; COLUMNS] = std::array::from_fn(|column| width(column).unwrap_or(0));
     let line = |row: &[String; COLUMNS]| {

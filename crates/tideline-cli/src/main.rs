@@ -63,6 +63,11 @@ fn misuse(error: &clap::Error) -> Problem {
     }
     let message = error.to_string();
     let cause = message.split("\n\nFor more information").next().unwrap_or_default();
+    let cause = Vec::from_iter(cause.split("\n\n").map(one_line)).join("; ");
     let hint = "`tideline help COMMAND` explains each command";
     Kind::Invalid.because(cause.trim_start_matches("error: "), hint)
+}
+
+fn one_line(paragraph: &str) -> String {
+    Vec::from_iter(paragraph.split_whitespace()).join(" ")
 }

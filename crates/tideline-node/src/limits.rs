@@ -10,6 +10,8 @@ pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
 pub const SNAPSHOT_LAG: u32 = 100_000;
 /// It waits for this long a pause in the user's work and in new operations, or for the dossier to close.
 pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
+/// New operations are listed in the inventory within this long. A removal is listed at once.
+pub const INVENTORY_DELAY: Duration = Duration::from_secs(10);
 /// How many dossiers load at once for the network's sake. The user's never wait.
 pub const BACKGROUND_LOADS: usize = 2;
 /// How many events a watcher may fall behind before it must read the dossier afresh.

@@ -146,6 +146,13 @@ impl Peer {
             .collect()
     }
 
+    /// The ids of those that were found damaged when they were last open. This loads nothing.
+    pub fn damaged_dossiers(&self) -> Vec<OpId> {
+        let state = self.state();
+        let summaries = state.dossiers.values().filter_map(|slot| slot.summary.as_ref());
+        summaries.filter(|summary| summary.damaged).map(|summary| summary.id).collect()
+    }
+
     /// Every dossier at a glance. This loads only those that were not closed properly.
     pub async fn summaries(&self) -> Result<Vec<Summary>, Error> {
         let mut summaries = Vec::new();

@@ -177,7 +177,7 @@ async fn a_lost_block_is_fetched_again_and_the_unsent_edit_after_it_survives() {
 
     let dee = Laptop::start(home, false).await;
     assert_eq!(dee.text(id).await, "start");
-    assert_eq!(dee.peer.with(id, |open| open.report().stranded).await.unwrap(), 1);
+    assert_eq!(dee.peer.with(id, |open| open.damage().unwrap().stranded).await.unwrap(), 1);
     dee.sync_with(id, &laptops[0]).await.unwrap();
     assert_eq!(dee.text(id).await, "start DAMAGED-IN-STORAGE unsent");
     laptops[0].comes_to_show(id, " unsent").await;

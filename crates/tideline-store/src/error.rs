@@ -20,13 +20,21 @@ pub enum Error {
     /// A write met damage and did not happen. Positions are void until the log is loaded again.
     #[error("the dossier's file was damaged ({0}) and must be loaded again")]
     Damaged(#[from] Damage),
-    /// The file is in a format that this version does not know. It is left untouched.
+    /// The home or file is in a format that this version does not know. It is left untouched.
     #[error("{path} is in format {version}, which needs a newer version of tideline")]
     NewerFormat {
-        /// The dossier's file.
+        /// The home, or the dossier's file.
         path: PathBuf,
         /// The version that it declares.
-        version: i32,
+        version: u32,
+    },
+    /// The home or file is in a format that this version no longer reads. It is left untouched.
+    #[error("{path} is in format {version}, which only an older version of tideline can read")]
+    OlderFormat {
+        /// The home, or the dossier's file.
+        path: PathBuf,
+        /// The version that it is in.
+        version: u32,
     },
     /// A block is larger than [`MAX_BLOCK_BYTES`](crate::MAX_BLOCK_BYTES).
     #[error("a block of {0} bytes is too large to store")]
@@ -51,12 +59,22 @@ pub enum Error {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{symptom}")]
 pub struct Damage {
-    symptom: String,
+    /// What showed it first.
+    pub symptom: String,
+    /// No block was lost at this position or after it. So if it is zero, none was lost at all.
+    pub intact_from: u64,
 }
 
 impl Damage {
+    /// Damage of which the extent is not known.
     pub(crate) fn new(symptom: impl ToString) -> Self {
-        Self { symptom: symptom.to_string() }
+        Self { symptom: symptom.to_string(), intact_from: u64::MAX }
+    }
+
+    /// This damage together with any that came before it.
+    pub(crate) fn after(self, earlier: Option<Self>) -> Self {
+        let Some(earlier) = earlier else { return self };
+        Self { intact_from: earlier.intact_from.max(self.intact_from), ..earlier }
     }
 }
 

@@ -41,6 +41,10 @@ impl Draft {
         &self.path
     }
 
+    pub fn sync(&self) -> Result<(), Error> {
+        self.file.sync_all().at(&self.path)
+    }
+
     pub fn publish(self, target: &Path, durability: Durability) -> io::Result<()> {
         if durability == Durability::Cache {
             return fs::rename(&self.path, target);

@@ -16,7 +16,7 @@ use hex::FromHex;
 use crate::{
     DossierId, Log, Records, Seed,
     error::{At, Error},
-    files, key,
+    files, format, key,
 };
 
 const DOSSIERS: &str = "dossiers";
@@ -30,12 +30,19 @@ pub struct Home {
 }
 
 impl Home {
-    /// Opens the home at `path`. On first use it is made, and made private to this user.
+    /// Opens the home at `path`. On first use it is made, and made private to this user. A
+    /// home in another format is refused, and nothing in it is changed.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = std::path::absolute(&path).at(path.as_ref())?;
-        if !path.join(DOSSIERS).is_dir() {
+        // A new home declares its version before it has this folder. Looking in the other order
+        // could therefore take a home that another process is making for an old one.
+        let has_dossiers = path.join(DOSSIERS).is_dir();
+        if let Some(version) = format::declared(&path)?.or(has_dossiers.then_some(1)) {
+            format::require_current(&path, version)?;
+        } else {
             files::make_private_directory(&path).at(&path)?;
             fs::set_permissions(&path, Permissions::from_mode(0o700)).at(&path)?;
+            format::declare(&path)?;
         }
         for name in [RECORDS, DOSSIERS] {
             files::make_private_directory(&path.join(name)).at(&path)?;

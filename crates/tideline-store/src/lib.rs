@@ -2,11 +2,13 @@
 //! than it was given.
 //!
 //! ```text
+//! format-2                the version of all the rest                  Home::open
 //! key, key.copy           the identity, twice                          Home::seed
 //! lock                    held by the one process that may open logs   Home::lock
 //! records/NAME.record     small values of the home                     Home::records
 //! records/DOSSIER.*       small values of a dossier                    Home::dossier_records
 //! dossiers/DOSSIER.db     a dossier's blocks, in SQLite                LockedHome::log
+//! dossiers/DOSSIER.*      what is kept of damage to that file          Log::load
 //! ```
 //!
 //! ```
@@ -29,6 +31,7 @@
 
 mod error;
 mod files;
+mod format;
 mod home;
 mod key;
 mod log;
@@ -36,8 +39,9 @@ mod records;
 
 pub use error::{Damage, Error};
 pub use files::Durability;
+pub use format::FORMAT_VERSION;
 pub use home::{Home, LockedHome};
-pub use log::{Block, Log, MAX_BLOCK_BYTES, Position};
+pub use log::{Block, Log, MAX_BLOCK_BYTES, Position, Replacement};
 pub use records::Records;
 
 /// The id of a dossier, which names its file and keys its checksums.

@@ -24,6 +24,12 @@ impl Records {
         files::read_checked(&self.directory.join(&file_name), &file_name)
     }
 
+    /// Whether anything was put under `name`, even if it has been damaged since.
+    pub fn contains(&self, name: &str) -> Result<bool, Error> {
+        let path = self.directory.join(self.file_name(name)?);
+        path.try_exists().at(&path)
+    }
+
     /// Sets `name` to `value`. If this fails, the old value remains.
     pub fn put(&self, name: &str, value: &[u8], durability: Durability) -> Result<(), Error> {
         let file_name = self.file_name(name)?;

@@ -17,7 +17,9 @@
 
 mod access;
 mod admission;
+mod blocks;
 mod compression;
+mod damage;
 mod exchange;
 mod fair_share;
 mod incoming;
@@ -27,11 +29,12 @@ mod message;
 mod notice;
 mod replica;
 mod session;
-mod shelf;
 mod sources;
 
 pub use access::{Access, credentials};
 pub use admission::Flood;
+pub use blocks::{Disk, Position};
+pub use damage::{Damage, Inventory};
 pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
 pub use loader::Loader;
@@ -39,7 +42,6 @@ pub use message::{Decline, Hello, Message, Query, Tips};
 pub use notice::Notice;
 pub use replica::{Event, Replica, SaveError};
 pub use session::{Opening, Progress};
-pub use shelf::{Disk, Position};
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.
 pub type Millis = u64;

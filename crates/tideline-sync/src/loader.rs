@@ -1,13 +1,18 @@
 //! Rebuilding a dossier from its blocks, in the order in which they were stored.
 
-use tideline_core::{Batch, Dossier, Op, OpId, Pack, Refusal, Restore};
+use tideline_core::{Batch, Block, Dossier, Op, OpId, Restore};
 
-use crate::{Position, shelf::Index};
+use crate::{
+    Inventory, Position,
+    blocks::{BlockIndex, Stranded},
+    damage::Loss,
+};
 
 /// Takes the blocks of one dossier, for [`Replica::new`](crate::Replica::new).
 pub struct Loader {
     dossier: Dossier,
-    index: Index,
+    index: BlockIndex,
+    loss: Loss,
     /// While a snapshot is standing in for the blocks: it, and how many operations they have held.
     restoring: Option<(Restore, u32)>,
     restored: Option<Op>,
@@ -17,8 +22,15 @@ pub struct Loader {
 impl Loader {
     /// Starts with nothing.
     pub fn new(dossier: OpId) -> Self {
-        let (dossier, index) = (Dossier::new(dossier), Index::default());
-        Self { dossier, index, restoring: None, restored: None, is_misled: false }
+        let (dossier, index) = (Dossier::new(dossier), BlockIndex::default());
+        Self {
+            dossier,
+            index,
+            loss: Loss::default(),
+            restoring: None,
+            restored: None,
+            is_misled: false,
+        }
     }
 
     /// Starts with a [snapshot](Dossier::snapshot), so that the blocks which it covers need not be
@@ -36,6 +48,11 @@ impl Loader {
     /// How many operations the snapshot stood in for.
     pub fn restored(&self) -> u32 {
         self.restored.map_or(0, |end| end.0)
+    }
+
+    /// Says what the blocks should hold, and that the host has lost none from `intact_from` on.
+    pub fn expect(&mut self, inventory: Inventory, intact_from: Position) {
+        self.loss = Loss::new(inventory, intact_from);
     }
 
     /// Takes the next block, whose checksum the host has checked.
@@ -71,13 +88,14 @@ impl Loader {
             Ok(update) => self.index.tail.push((position, start..update.added.end)),
             Err(_) => {
                 self.index.tail.clear();
-                let pack = Pack::decode(pack).map_err(Refusal::from).and_then(Pack::verify);
-                self.index.stranded.extend(pack.map(|pack| (position, pack)));
+                let block = Block { pack: pack.into(), ids: ids.into() };
+                self.index.stranded.push(Stranded::new(position, block));
             }
         }
     }
 
-    pub(crate) fn finish(self) -> (Dossier, Index) {
-        (self.dossier, self.index)
+    pub(crate) fn finish(mut self) -> (Dossier, BlockIndex, Loss) {
+        self.loss.review(self.dossier.graph());
+        (self.dossier, self.index, self.loss)
     }
 }

@@ -11,11 +11,12 @@ use crate::{
     Access, Decline, Disk, Flood, Hello, Incoming, Loader, Message, Millis,
     access::{Lineage, credentials},
     admission::{Account, Offer, flood_by},
+    blocks::BlockIndex,
+    damage::Loss,
     incoming::Content,
     limits,
     notice::Outlook,
     session::Session,
-    shelf::Index,
 };
 
 /// Something that the host should act on.
@@ -67,8 +68,9 @@ pub(crate) enum Origin {
 pub struct Replica<D> {
     pub(crate) me: Key,
     pub(crate) dossier: Dossier,
-    disk: D,
-    index: Index,
+    pub(crate) disk: D,
+    pub(crate) index: BlockIndex,
+    pub(crate) loss: Loss,
     pub(crate) is_complete: bool,
     lists_changes: bool,
 
@@ -89,7 +91,7 @@ pub struct Replica<D> {
 impl<D: Disk> Replica<D> {
     /// Takes over a loaded dossier. `is_complete` is false until a first copy has been.
     pub fn new(me: Key, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
-        let (dossier, index) = loaded.finish();
+        let (dossier, index, loss) = loaded.finish();
         let mut replica = Self {
             me,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
@@ -101,6 +103,7 @@ impl<D: Disk> Replica<D> {
             dossier,
             disk,
             index,
+            loss,
             outlook: Outlook::default(),
             sessions: BTreeMap::new(),
             accounts: BTreeMap::new(),
@@ -140,11 +143,6 @@ impl<D: Disk> Replica<D> {
     pub fn held(&self) -> usize {
         let penned: usize = self.sessions.values().map(|session| session.pen.operations()).sum();
         penned + self.imported.operations() + self.stranded() + self.outlook.count()
-    }
-
-    /// How many of those follow a damaged block on this disk.
-    pub fn stranded(&self) -> usize {
-        self.index.stranded.iter().map(|(_, pack)| pack.operations()).sum()
     }
 
     /// The roster as it will be if the permission operations that are held are applied.
@@ -211,7 +209,7 @@ impl<D: Disk> Replica<D> {
             self.outlook.vouched.as_ref().is_some_and(|roster| roster.role(peer).is_some());
         // With no roster there is nothing to give away. Any later, and damage would open the door.
         let is_believed = self.dossier.graph().ledger().is_empty();
-        if roster.role(peer).is_some() || is_vouched || is_believed {
+        if (roster.role(peer).is_some() || is_vouched || is_believed) && !self.is_barred(peer) {
             Access::Member
         } else {
             Access::Former
@@ -296,7 +294,7 @@ impl<D: Disk> Replica<D> {
 
     /// Stores every operation again, because the disk may have lost some that are still in memory.
     pub fn store_afresh(&mut self) -> Result<(), SaveError<D::Error>> {
-        self.index.store_afresh(&mut self.disk, &self.dossier)
+        self.index.store_afresh(&mut self.disk, self.dossier.graph())
     }
 
     /// Joins some small blocks. A failure loses nothing.
@@ -345,14 +343,7 @@ impl<D: Disk> Replica<D> {
 
     /// Applies whatever was held and now has its ancestors.
     pub(crate) fn release_held(&mut self, now: Millis) {
-        for (position, pack) in std::mem::take(&mut self.index.stranded) {
-            if self.take(&pack, Origin::Trusted, &|| false, now).is_ok() {
-                // It has been stored afresh. If the old block stays, it is only met twice.
-                _ = self.disk.remove(position);
-            } else {
-                self.index.stranded.push((position, pack));
-            }
-        }
+        self.release_stranded(now);
         let mut imported = self.imported.take();
         self.release(&mut imported, Origin::Trusted, now);
         self.imported = imported;
@@ -368,6 +359,7 @@ impl<D: Disk> Replica<D> {
 
     fn updated(&mut self, update: Update, is_own: bool, now: Millis) {
         let graph = self.dossier.graph();
+        self.loss.review(graph);
         self.essentials = self.dossier.now().essentials();
         self.digest =
             Digest::of_set(self.essentials.tips(graph).into_iter().map(|tip| graph.id(tip)));

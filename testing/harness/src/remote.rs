@@ -6,7 +6,11 @@ use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
-use tideline_api::{Concern, Excluded, Signed, Status, bundle::Bundle, spell};
+use tideline_api::{
+    Concern, Excluded, Signed, Status,
+    bundle::{Bundle, Extent},
+    spell,
+};
 use tideline_core::{Key, OpId, codec::Reader, graph::Name};
 
 use crate::{Api, DOCUMENT, Refused};
@@ -141,7 +145,8 @@ impl Remote {
 
     /// Gives it these packs as a bundle.
     pub fn import(&self, dossier: OpId, packs: &[Vec<u8>]) -> Result<()> {
-        let bundle = Bundle { dossier, packs: packs.iter().map(Vec::as_slice).collect() }.encode();
+        let packs = packs.iter().map(Vec::as_slice).collect();
+        let bundle = Bundle { dossier, extent: Extent::Whole, packs }.encode();
         let path = format!("/dossiers/{dossier}/bundle");
         self.ask(|api| api.post_bytes(&path, "application/octet-stream", &bundle)).map(drop)
     }

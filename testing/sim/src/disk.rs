@@ -38,6 +38,15 @@ struct Contents {
     health: Health,
 }
 
+impl Contents {
+    fn append(&mut self, blocks: &[Block]) -> Range<Position> {
+        let positions = self.next..self.next + blocks.len() as Position;
+        self.blocks.extend(positions.clone().zip(blocks.iter().cloned()));
+        self.next = positions.end;
+        positions
+    }
+}
+
 impl MemoryDisk {
     /// A sound disk with the same blocks.
     pub fn copy(&self) -> Self {
@@ -52,6 +61,11 @@ impl MemoryDisk {
     /// How many blocks there are.
     pub fn blocks(&self) -> usize {
         self.0.borrow().blocks.len()
+    }
+
+    /// The position that the next block will have.
+    pub fn next_position(&self) -> Position {
+        self.0.borrow().next
     }
 
     /// Their size, uncompressed.
@@ -90,12 +104,7 @@ impl Disk for MemoryDisk {
     type Error = WriteFailed;
 
     fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, WriteFailed> {
-        self.write(|contents| {
-            let positions = contents.next..contents.next + blocks.len() as Position;
-            contents.blocks.extend(positions.clone().zip(blocks.iter().cloned()));
-            contents.next = positions.end;
-            positions
-        })
+        self.write(|contents| contents.append(blocks))
     }
 
     fn replace(
@@ -107,6 +116,13 @@ impl Disk for MemoryDisk {
             contents.blocks.retain(|position, _| !blocks.contains(position));
             contents.blocks.insert(*blocks.start(), by.clone());
             *blocks.start()
+        })
+    }
+
+    fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, WriteFailed> {
+        self.write(|contents| {
+            contents.blocks.clear();
+            contents.append(by)
         })
     }
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tideline_core::{
     Act, ActError, Author, Dossier, Founding, Key, Op, OpId, Refusal, Signer, View,
 };
-use tideline_sync::{Disk, Millis, Replica};
+use tideline_sync::{Disk, Inventory, Millis, Replica};
 
 use crate::disk::MemoryDisk;
 
@@ -25,12 +25,14 @@ pub struct Home {
     pub disk: MemoryDisk,
     /// Whether a first copy was completed.
     pub is_complete: bool,
+    /// What the blocks should hold.
+    pub inventory: Inventory,
 }
 
 /// A clone shares no blocks with its original.
 impl Clone for Home {
     fn clone(&self) -> Self {
-        Self { disk: self.disk.copy(), is_complete: self.is_complete }
+        Self { disk: self.disk.copy(), inventory: self.inventory.clone(), ..*self }
     }
 }
 
@@ -47,7 +49,8 @@ impl Laptop {
 
     /// Loads whatever a home holds.
     pub fn start(signer: Signer, dossier: OpId, home: Home, now: Millis) -> Self {
-        let loaded = home.disk.load(dossier);
+        let mut loaded = home.disk.load(dossier);
+        loaded.expect(home.inventory, 0);
         Self {
             replica: Replica::new(signer.key(), loaded, home.disk, home.is_complete, now),
             signer,
@@ -62,7 +65,9 @@ impl Laptop {
 
     /// A backup.
     pub fn home(&self) -> Home {
-        Home { disk: self.replica.disk().copy(), is_complete: self.replica.is_complete() }
+        let disk = self.replica.disk().copy();
+        let inventory = self.replica.inventory(disk.next_position());
+        Home { disk, is_complete: self.replica.is_complete(), inventory }
     }
 
     /// What is stored and decided.

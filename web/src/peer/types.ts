@@ -4,6 +4,23 @@
  */
 
 export interface paths {
+    "/api/damage": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The damage in every dossier that is known to have some. Opening a dossier is what finds it. */
+        get: operations["list_damage"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers": {
         parameters: {
             query?: never;
@@ -16,6 +33,23 @@ export interface paths {
         put?: never;
         /** Makes a dossier. */
         post: operations["create"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/accept-loss": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Stops waiting for what is missing, and answers with what that was. The damaged file is kept. */
+        post: operations["accept_loss"];
         delete?: never;
         options?: never;
         head?: never;
@@ -46,7 +80,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** A bundle of the whole history. */
+        /** A bundle of the whole history. One from a damaged copy says that it is only part of it. */
         get: operations["write_bundle"];
         put?: never;
         /**
@@ -661,6 +695,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/texts": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every document with its text, all as at one instant, whatever their names are. */
+        get: operations["texts"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/ticket": {
         parameters: {
             query?: never;
@@ -704,7 +755,10 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. */
+        /**
+         * Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. A
+         *     damaged copy fails.
+         */
         post: operations["verify_dossier"];
         delete?: never;
         options?: never;
@@ -825,7 +879,10 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Checks a bundle by itself, of any dossier. Nothing is stored. */
+        /**
+         * Checks a bundle by itself, of any dossier, and then compares it with the copy here if there is
+         *     one. Nothing is stored.
+         */
         post: operations["verify_bundle"];
         delete?: never;
         options?: never;
@@ -854,6 +911,14 @@ export interface paths {
 export type webhooks = Record<string, never>;
 export interface components {
     schemas: {
+        /** @description The user's word that what a damaged disk has lost need not be waited for. */
+        AcceptLoss: {
+            /**
+             * @description Whether people whose removal was lost may be members again.
+             * @default false
+             */
+            readmit?: boolean;
+        };
         /** @description Something that needs a person's attention. */
         Alert: {
             /** @description What kind of thing. */
@@ -883,6 +948,8 @@ export interface components {
              * @description How many operations were new, and are now saved.
              */
             added: number;
+            /** @description Whether the copy here is complete. A bundle of part of a history does not make it so. */
+            complete: boolean;
             /** @description The id of its dossier. */
             dossier: string;
             /** @description How many of the dossier's are held for want of an ancestor. */
@@ -1013,6 +1080,22 @@ export interface components {
             head: number;
             key: string;
         };
+        /**
+         * @description Something that was saved in a dossier here is missing, or cannot be applied. This lasts until
+         *     all of it has come back from a colleague or a bundle, or the loss is accepted.
+         */
+        Damage: {
+            /** @description Who had been removed by a revocation that is missing. They are sent nothing new meanwhile. */
+            barred: components["schemas"]["Person"][];
+            /** @description The dossier's id. */
+            dossier: string;
+            /** @description What can be done. */
+            hint: string;
+            /** @description What is the matter, in sentences. */
+            message: string;
+            /** @description At least this many operations were saved here and are not applied. */
+            missing: number;
+        };
         Deed: {
             author: components["schemas"]["Person"];
             /** Format: int32 */
@@ -1052,6 +1135,13 @@ export interface components {
             length: number;
             /** @description Its name, which no other has. */
             name: string;
+        };
+        /** @description A document with its text. */
+        DocumentText: {
+            /** @description The document. */
+            document: components["schemas"]["Document"];
+            /** @description Its text. */
+            text: string;
         };
         /** @description Replaces a stretch of a document, which is made if need be. */
         Edit: {
@@ -1095,6 +1185,11 @@ export interface components {
             /** @description All the text that it inserts or says. */
             text?: string | null;
         };
+        /**
+         * @description How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
+         * @enum {string}
+         */
+        Extent: "whole" | "after_loss" | "damaged" | "part";
         /** @enum {string} */
         Fate: "same" | "added" | "removed";
         /** @description A change to the list of documents, which are given by id. */
@@ -1211,6 +1306,17 @@ export interface components {
          * @enum {string}
          */
         Kind: "invalid" | "unauthenticated" | "forbidden" | "not_found" | "conflict" | "unreachable" | "disk_full" | "failed";
+        /** @description A revocation that a file leaves out. */
+        LackedRevocation: {
+            /** @description Who signed it. */
+            author: components["schemas"]["Person"];
+            /** @description Its id. */
+            op: string;
+            /** @description Whether it stands here. */
+            stands: boolean;
+            /** @description Whom it removes. */
+            who: components["schemas"]["Person"];
+        };
         /** @description How old this peer's view of someone is. */
         LastSeen: {
             /**
@@ -1351,6 +1457,15 @@ export interface components {
         } | {
             /** @enum {string} */
             event: "sync";
+        };
+        /** @description How a file differs from this peer's own copy of its dossier. */
+        Omissions: {
+            /** @description How many other permission operations are here and not in the file. */
+            lacked_others: number;
+            /** @description How many revocations are here and not in the file. */
+            lacked_revocations: number;
+            /** @description The first hundred of them, beginning with those that stand. */
+            revocations: components["schemas"]["LackedRevocation"][];
         };
         OwnName: {
             name: string;
@@ -1610,8 +1725,7 @@ export interface components {
             alerts: components["schemas"]["Alert"][];
             /** @description Whether the first copy is complete. Until it is, nothing can be signed. */
             complete: boolean;
-            /** @description What was wrong with its file when that was last opened. */
-            damage?: string | null;
+            damage?: components["schemas"]["Damage"] | null;
             /** @description Of every document's bytes and the permission state, unless it was not asked for. */
             digest?: string | null;
             /** @description Whether the last write found the disk full. */
@@ -1672,6 +1786,8 @@ export interface components {
         Summary: {
             /** @description Whether the first copy is complete. */
             complete: boolean;
+            /** @description Whether its file has lost something. */
+            damaged: boolean;
             /** @description Its id. */
             id: string;
             /** @description Its name. */
@@ -1695,6 +1811,7 @@ export interface components {
         };
         /** @description Each peer has stored all that the other had for it. */
         Synced: {
+            damage?: components["schemas"]["Damage"] | null;
             /** @description This peer's digest, unless it was not asked for. */
             digest?: string | null;
             /**
@@ -1740,11 +1857,16 @@ export interface components {
             dossier: string;
             /** @description How many of them are excluded. */
             excluded: number;
+            /** @description How much of the history it says that it is. */
+            extent: components["schemas"]["Extent"];
+            omissions?: components["schemas"]["Omissions"] | null;
             /**
              * Format: int32
              * @description How many operations it has.
              */
             operations: number;
+            /** @description What the check cannot prove, each to follow the words "This does not prove". */
+            unproven: string[];
         };
         Version: {
             /** @description Who signed its last operation. */
@@ -1776,6 +1898,7 @@ export interface components {
     headers: never;
     pathItems: never;
 }
+export type AcceptLoss = components['schemas']['AcceptLoss'];
 export type Alert = components['schemas']['Alert'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
@@ -1792,13 +1915,16 @@ export type Contacts = components['schemas']['Contacts'];
 export type Contribution = components['schemas']['Contribution'];
 export type Created = components['schemas']['Created'];
 export type Cursor = components['schemas']['Cursor'];
+export type Damage = components['schemas']['Damage'];
 export type Deed = components['schemas']['Deed'];
 export type DeedKind = components['schemas']['DeedKind'];
 export type Dismissal = components['schemas']['Dismissal'];
 export type Document = components['schemas']['Document'];
+export type DocumentText = components['schemas']['DocumentText'];
 export type Edit = components['schemas']['Edit'];
 export type Excluded = components['schemas']['Excluded'];
 export type Explanation = components['schemas']['Explanation'];
+export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
 export type Filing = components['schemas']['Filing'];
 export type Fingerprint = components['schemas']['Fingerprint'];
@@ -1813,6 +1939,7 @@ export type Imported = components['schemas']['Imported'];
 export type Intention = components['schemas']['Intention'];
 export type Invitation = components['schemas']['Invitation'];
 export type Kind = components['schemas']['Kind'];
+export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
 export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];
@@ -1824,6 +1951,7 @@ export type Names = components['schemas']['Names'];
 export type Naming = components['schemas']['Naming'];
 export type NewDossier = components['schemas']['NewDossier'];
 export type Notice = components['schemas']['Notice'];
+export type Omissions = components['schemas']['Omissions'];
 export type OwnName = components['schemas']['OwnName'];
 export type Partner = components['schemas']['Partner'];
 export type Passage = components['schemas']['Passage'];
@@ -1866,6 +1994,34 @@ export type Whereabouts = components['schemas']['Whereabouts'];
 export type Work = components['schemas']['Work'];
 export type $defs = Record<string, never>;
 export interface operations {
+    list_damage: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Damage"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     list: {
         parameters: {
             query?: never;
@@ -1913,6 +2069,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Created"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    accept_loss: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["AcceptLoss"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Damage"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3196,6 +3386,36 @@ export interface operations {
             };
         };
     };
+    texts: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["DocumentText"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     ticket: {
         parameters: {
             query?: never;
@@ -3538,9 +3758,9 @@ export interface operations {
             path?: never;
             cookie?: never;
         };
-        requestBody?: {
+        requestBody: {
             content: {
-                "application/octet-stream": unknown;
+                "application/octet-stream": number[];
             };
         };
         responses: {

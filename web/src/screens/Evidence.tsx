@@ -54,6 +54,7 @@ export function Evidence({ dossier, version }: Within & { version: number }) {
           </li>
         ))}
       </ul>
+      <p class="soft">The file does not prove {verified.unproven.join("; nor ")}.</p>
       <p class="soft">
         To check it elsewhere: <code>tideline verify {name}</code>
       </p>

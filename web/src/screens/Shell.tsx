@@ -7,6 +7,7 @@ import type { Document } from "../peer/types";
 import { go, type Page, route } from "../route";
 import { Outbox } from "../text/outbox";
 import { rescueUnsaved } from "../text/rescue";
+import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { importDocuments, newDocument } from "./Filing";
@@ -23,6 +24,7 @@ export interface Within {
 export function Shell({ id, me }: { id: string; me: string }) {
   const dossier = useMemo(() => new Dossier(id, me), []);
   const [isListOpen, setListOpen] = useState(false);
+  const damage = dossier.status.value?.damage;
   useEffect(() => () => dossier.close(), []);
   useEffect(() => rescueUnsaved(dossier), []);
   useEffect(() => setListOpen(false), [route.value]);
@@ -49,6 +51,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         <Failure message={dossier.failure.value} />
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
+        {damage && <Damaged dossier={dossier} damage={damage} />}
         <Content dossier={dossier} />
         <Notices dossier={dossier} />
       </main>

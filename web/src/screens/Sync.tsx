@@ -52,15 +52,13 @@ export function Sync({ dossier }: Within) {
   );
 }
 
-function obstacles({ complete, disk_full, damage, held }: Status, isReachable: boolean): string[] {
+function obstacles({ complete, disk_full, held }: Status, isReachable: boolean): string[] {
   return [
     !isReachable &&
       "Tideline is not running on this computer, so nothing is being saved or sent. Start it again.",
     !complete && "Your copy is not complete yet. You can write once a colleague has sent the rest.",
     disk_full &&
       "The disk is full, so nothing new can be saved. Free some space; nothing saved is lost.",
-    damage &&
-      `This dossier’s file was damaged (${damage}). Whatever is missing is fetched again from colleagues.`,
     held > 0 && `Waiting for earlier work to arrive before showing ${count(held, "edit")}.`,
   ].filter((obstacle) => typeof obstacle === "string");
 }

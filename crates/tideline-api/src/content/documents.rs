@@ -24,6 +24,22 @@ pub struct Document {
     pub length: u32,
 }
 
+/// A document with its text.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DocumentText {
+    /// The document.
+    pub document: Document,
+    /// Its text.
+    pub text: String,
+}
+
+impl Document {
+    fn of(dossier: &Dossier, document: tideline_core::Document) -> Self {
+        let length = dossier.length(document.root);
+        Self { id: document.id.to_string(), name: document.name, length }
+    }
+}
+
 /// Replaces a stretch of a document, which is made if need be.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -78,14 +94,28 @@ pub(crate) async fn documents(
     Path(dossier): Path<String>,
 ) -> Result<Response, Problem> {
     let list = |dossier: &Dossier| {
-        let describe = |it: tideline_core::Document| Document {
-            id: it.id.to_string(),
-            name: it.name,
-            length: dossier.length(it.root),
-        };
+        let describe = |document| Document::of(dossier, document);
         Ok(Json(Vec::from_iter(dossier.now().documents().into_iter().map(describe))))
     };
     service.view(&dossier, list).await
+}
+
+/// Every document with its text, all as at one instant, whatever their names are.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/texts",
+    responses((status = OK, body = Vec<DocumentText>)))]
+pub(crate) async fn texts(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Result<Response, Problem> {
+    let read = |dossier: &Dossier| {
+        let view = dossier.now();
+        let with_text = |document: tideline_core::Document| DocumentText {
+            text: view.text(document.root),
+            document: Document::of(dossier, document),
+        };
+        Ok(Json(Vec::from_iter(view.documents().into_iter().map(with_text))))
+    };
+    service.view(&dossier, read).await
 }
 
 /// The text of one document.

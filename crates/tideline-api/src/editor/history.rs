@@ -97,7 +97,8 @@ pub(super) async fn evidence(
     Path((dossier, version)): Path<(String, u32)>,
 ) -> Result<Response, Problem> {
     let pack = move |dossier: &Dossier| {
-        Ok(bundle::between(dossier.graph(), Cut::default(), &provable(dossier, version))?)
+        let version = provable(dossier, version);
+        bundle::between(dossier.graph(), Cut::default(), &version, bundle::Extent::Part)
     };
     service.view(&dossier, pack).await
 }

@@ -1,20 +1,73 @@
-//! The file that carries operations where there is no network: a line that names the format, the
-//! dossier's id, then packs, each after its length in four bytes, least significant first.
+//! The file that carries operations where there is no network. `docs/FORMAT.md` gives its bytes.
 
+use serde::{Deserialize, Serialize};
 use tideline_core::{
-    OpId, Unprovable,
+    Malformed, OpId,
+    codec::{Put, Reader},
     graph::{Cut, Graph},
 };
+use tideline_node::OpenDossier;
+use utoipa::ToSchema;
 
 use crate::{Kind, Problem};
 
-const MAGIC: &[u8] = b"tideline bundle 1\n";
+/// A bundle's first line is this, and then its version.
+const MAGIC: &[u8] = b"tideline bundle ";
+const VERSION: &[u8] = b"2\n";
+
+/// How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Extent {
+    /// All that its maker held.
+    Whole,
+    /// All but some operations that followed a loss, which its maker had accepted.
+    AfterLoss,
+    /// What was left of a damaged copy.
+    Damaged,
+    /// An earlier version, or what somebody else lacked.
+    Part,
+}
+
+impl Extent {
+    const ALL: [Self; 4] = [Self::Whole, Self::AfterLoss, Self::Damaged, Self::Part];
+
+    /// That of a bundle of all that can be packed from this copy.
+    pub(crate) fn of(open: &OpenDossier) -> Self {
+        if open.damage().is_some() {
+            Self::Damaged
+        } else if !open.is_complete() {
+            Self::Part
+        } else if open.given_up() > 0 {
+            Self::AfterLoss
+        } else {
+            Self::Whole
+        }
+    }
+
+    /// Whether such a bundle is enough for a first copy.
+    pub fn is_complete(self) -> bool {
+        matches!(self, Self::Whole | Self::AfterLoss)
+    }
+
+    /// What such a bundle holds, for a sentence that begins "It holds".
+    pub fn contents(self) -> &'static str {
+        match self {
+            Self::Whole => "the whole history",
+            Self::AfterLoss => "the history except for work that was lost to damage",
+            Self::Damaged => "only part of the history, as the copy that it came from is damaged",
+            Self::Part => "only part of the history",
+        }
+    }
+}
 
 /// A bundle whose framing is sound. Nothing in it is believed yet.
 #[derive(Clone, Debug)]
 pub struct Bundle<'a> {
     /// The dossier that it says it is of.
     pub dossier: OpId,
+    /// How much of that it says it holds.
+    pub extent: Extent,
     /// Its packs.
     pub packs: Vec<&'a [u8]>,
 }
@@ -22,42 +75,44 @@ pub struct Bundle<'a> {
 impl<'a> Bundle<'a> {
     /// Reads the framing.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Problem> {
-        let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
-        let (&id, mut rest) = header.ok_or_else(|| {
+        let versioned = bytes.strip_prefix(MAGIC).ok_or_else(|| {
             Kind::Invalid.because("that is not a bundle", "`tideline bundle write` makes one")
         })?;
-        let mut packs = Vec::new();
-        while !rest.is_empty() {
-            let framed = rest.split_first_chunk().and_then(|(&length, rest)| {
-                rest.split_at_checked(u32::from_le_bytes(length) as usize)
-            });
-            let cut_short = || Kind::Invalid.because("the bundle is cut short", "copy it again");
-            let (pack, after) = framed.ok_or_else(cut_short)?;
-            packs.push(pack);
-            rest = after;
-        }
-        Ok(Self { dossier: OpId(id), packs })
+        let body = versioned.strip_prefix(VERSION).ok_or_else(|| {
+            let age = if versioned.starts_with(b"1\n") { "an older" } else { "another" };
+            let cause = format!("that bundle is in the format of {age} version of tideline");
+            Kind::Invalid.because(cause, "read or verify it with the version that wrote it")
+        })?;
+        Self::decode_body(Reader::new(body)).map_err(|error| {
+            Kind::Invalid.because(format!("the bundle is damaged: {error}"), "copy it again")
+        })
+    }
+
+    fn decode_body(mut from: Reader<'a>) -> Result<Self, Malformed> {
+        let dossier = OpId::decode(&mut from)?;
+        let extent = Extent::ALL.get(usize::from(from.byte()?));
+        let extent = *extent.ok_or(Malformed::Unknown("extent"))?;
+        let packs = from.list(usize::MAX, "the packs", |from| from.bytes(usize::MAX, "a pack"))?;
+        from.finish()?;
+        Ok(Self { dossier, extent, packs })
     }
 
     /// The bytes of the file.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [MAGIC, &self.dossier.0].concat();
-        for pack in &self.packs {
-            bytes.extend((pack.len() as u32).to_le_bytes());
-            bytes.extend(*pack);
-        }
+        let mut bytes = [MAGIC, VERSION, &self.dossier.0, &[self.extent as u8]].concat();
+        bytes.put_list(&self.packs, |pack, bytes| bytes.put_bytes(pack));
         bytes
     }
 }
 
-/// A bundle of all that `graph` holds beyond `have`.
-pub(crate) fn beyond(graph: &Graph, have: Cut) -> Result<Vec<u8>, Unprovable> {
-    between(graph, have, &graph.whole())
-}
-
 /// A bundle of what is in `want` and not in `have`.
-pub(crate) fn between(graph: &Graph, mut have: Cut, want: &Cut) -> Result<Vec<u8>, Unprovable> {
+pub(crate) fn between(
+    graph: &Graph,
+    mut have: Cut,
+    want: &Cut,
+    extent: Extent,
+) -> Result<Vec<u8>, Problem> {
     let packs = graph.packs(&mut have, want)?;
     let packs = packs.iter().map(Vec::as_slice).collect();
-    Ok(Bundle { dossier: graph.ledger().dossier(), packs }.encode())
+    Ok(Bundle { dossier: graph.ledger().dossier(), extent, packs }.encode())
 }

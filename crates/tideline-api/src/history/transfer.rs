@@ -17,7 +17,7 @@ use tideline_node::{Error, OpenDossier};
 use utoipa::ToSchema;
 
 use super::{
-    bundle::{self, Bundle},
+    bundle::{self, Bundle, Extent},
     verify::unsound,
 };
 use crate::{
@@ -35,6 +35,8 @@ pub struct BundleRead {
     pub added: u32,
     /// How many of the dossier's are held for want of an ancestor.
     pub held: usize,
+    /// Whether the copy here is complete. A bundle of part of a history does not make it so.
+    pub complete: bool,
 }
 
 /// Some operations, each by the `name` that signing it returned.
@@ -84,7 +86,7 @@ pub(crate) async fn tips(
     service.view(&dossier, list).await
 }
 
-/// A bundle of the whole history.
+/// A bundle of the whole history. One from a damaged copy says that it is only part of it.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/bundle",
     responses((status = OK, content(("application/octet-stream")))))]
 pub(crate) async fn write_bundle(
@@ -94,10 +96,11 @@ pub(crate) async fn write_bundle(
     let copy = |desk: &mut Desk| {
         // Its reader would take part of a history for the whole.
         desk.require_complete()?;
-        Ok(desk.dossier().clone())
+        Ok((desk.dossier().clone(), Extent::of(desk.open)))
     };
-    let copy = service.with(&dossier, copy).await?;
-    Ok(service.aside(move || bundle::beyond(copy.graph(), Cut::default())).await??)
+    let (copy, extent) = service.with(&dossier, copy).await?;
+    let pack = move || bundle::between(copy.graph(), Cut::default(), &copy.graph().whole(), extent);
+    service.aside(pack).await?
 }
 
 /// A bundle of all but these operations and their past. Names that are not known here are ignored.
@@ -111,7 +114,8 @@ pub(crate) async fn missing(
     let names = names.parse()?;
     let pack = move |dossier: &Dossier| {
         let graph = dossier.graph();
-        Ok(bundle::beyond(graph, graph.history(names.iter().filter_map(|it| graph.locate(it))))?)
+        let have = graph.history(names.iter().filter_map(|it| graph.locate(it)));
+        bundle::between(graph, have, &graph.whole(), Extent::Part)
     };
     service.view(&dossier, pack).await
 }
@@ -137,7 +141,7 @@ pub(crate) async fn read_bundle(
 
 fn take_in(open: &mut OpenDossier, bundle: &Bundle) -> Result<BundleRead, Problem> {
     let before = open.dossier().graph().end();
-    let mut is_whole = !bundle.packs.is_empty();
+    let mut is_whole = bundle.extent.is_complete() && !bundle.packs.is_empty();
     for pack in &bundle.packs {
         is_whole &= open.import(pack).map_err(|error| match error {
             Error::Refused(refusal) => unsound(refusal),
@@ -148,7 +152,8 @@ fn take_in(open: &mut OpenDossier, bundle: &Bundle) -> Result<BundleRead, Proble
         open.complete();
     }
     let added = open.dossier().graph().end().0 - before.0;
-    Ok(BundleRead { dossier: bundle.dossier.to_string(), added, held: open.report().held })
+    let (held, complete) = (open.report().held, open.is_complete());
+    Ok(BundleRead { dossier: bundle.dossier.to_string(), added, held, complete })
 }
 
 /// Answers the moment that some operations are all saved and decided here, or when time is up.

@@ -11,8 +11,17 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, Pack, Refusal, graph::Cut};
 use utoipa::ToSchema;
 
-use super::bundle::{self, Bundle};
-use crate::{Answer, Kind, Person, Problem, Service, Standing, service::Desk};
+use super::bundle::{self, Bundle, Extent};
+use crate::{Answer, Damage, Kind, Person, Problem, Service, Standing, service::Desk};
+
+const REVOCATIONS_LISTED: usize = 100;
+
+/// What no check of a history can show.
+const UNPROVEN: [&str; 3] = [
+    "that nothing is left out: a revocation that is not in it could exclude work that counts in it",
+    "when anything was done: times are their authors' claims, and are not signed",
+    "who holds each key, or that this is the dossier you mean: compare keys and its id with a member",
+];
 
 /// A history in which every hash and signature is good.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -27,6 +36,12 @@ pub struct Verified {
     pub excluded: usize,
     /// Who signed them.
     pub authors: Vec<Contribution>,
+    /// How much of the history it says that it is.
+    pub extent: Extent,
+    /// What the check cannot prove, each to follow the words "This does not prove".
+    pub unproven: Vec<String>,
+    /// For a file whose dossier is here too, what it lacks.
+    pub omissions: Option<Omissions>,
 }
 
 /// One author's part in a history.
@@ -40,7 +55,32 @@ pub struct Contribution {
     pub operations: usize,
 }
 
-/// Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows.
+/// How a file differs from this peer's own copy of its dossier.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Omissions {
+    /// How many revocations are here and not in the file.
+    pub lacked_revocations: usize,
+    /// The first hundred of them, beginning with those that stand.
+    pub revocations: Vec<LackedRevocation>,
+    /// How many other permission operations are here and not in the file.
+    pub lacked_others: usize,
+}
+
+/// A revocation that a file leaves out.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LackedRevocation {
+    /// Its id.
+    pub op: String,
+    /// Who signed it.
+    pub author: Person,
+    /// Whom it removes.
+    pub who: Person,
+    /// Whether it stands here.
+    pub stands: bool,
+}
+
+/// Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. A
+/// damaged copy fails.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/verify",
     responses((status = OK, body = Verified)))]
 pub(crate) async fn verify_dossier(
@@ -48,35 +88,66 @@ pub(crate) async fn verify_dossier(
     Path(dossier): Path<String>,
 ) -> Answer<Verified> {
     let read = |desk: &mut Desk| {
-        let report = desk.open.report();
-        if !report.complete || report.stranded > 0 {
-            let cause = "part of this copy is missing or was damaged on disk";
-            return Err(Kind::Conflict.because(cause, "a sync with any member mends it"));
-        }
-        Ok(desk.dossier().clone())
+        Damage::of(desk.open).map_or(Ok(()), Err)?;
+        desk.require_complete()?;
+        Ok((desk.dossier().clone(), Extent::of(desk.open)))
     };
-    let copy = service.with(&dossier, read).await?;
-    let pack = move || (bundle::beyond(copy.graph(), Cut::default()), copy.now().digest());
-    let (bytes, shown) = service.aside(pack).await?;
-    let verified = check_aside(bytes?.into()).await?;
-    if verified.digest != shown.to_string() {
-        let cause = "this peer shows something other than its operations say";
-        return Err(Kind::Failed.because(cause, "restart it, and please report this"));
-    }
-    Ok(Json(verified))
+    let (copy, extent) = service.with(&dossier, read).await?;
+    let check = move || {
+        let bytes = bundle::between(copy.graph(), Cut::default(), &copy.graph().whole(), extent)?;
+        let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);
+        if verified.digest != copy.now().digest().to_string() {
+            let cause = "this peer shows something other than its operations say";
+            return Err(Kind::Failed.because(cause, "restart it, and please report this"));
+        }
+        Ok(Json(verified))
+    };
+    service.aside(check).await?
 }
 
-/// Checks a bundle by itself, of any dossier. Nothing is stored.
+/// Checks a bundle by itself, of any dossier, and then compares it with the copy here if there is
+/// one. Nothing is stored.
 #[utoipa::path(post, path = "/api/verify",
-    request_body(content(("application/octet-stream"))),
+    request_body(content = [u8], content_type = "application/octet-stream"),
     responses((status = OK, body = Verified)))]
-pub(crate) async fn verify_bundle(bytes: Bytes) -> Answer<Verified> {
-    check_aside(bytes).await.map(Json)
+pub(crate) async fn verify_bundle(
+    State(service): State<Service>,
+    bytes: Bytes,
+) -> Answer<Verified> {
+    let id = Bundle::decode(&bytes)?.dossier;
+    let mut ours = None;
+    if service.peer.dossiers().contains(&id) {
+        ours = Some(service.copy(&id.to_string()).await?);
+    }
+    let check = move || {
+        let bundle = Bundle::decode(&bytes)?;
+        let file = rebuild(&bundle)?;
+        let omissions = ours.map(|ours| compare(&file, &ours));
+        Ok(Json(Verified { omissions, ..describe(&file, bundle.extent) }))
+    };
+    service.aside(check).await?
 }
 
-async fn check_aside(bytes: Bytes) -> Result<Verified, Problem> {
-    let check = move || rebuild(&Bundle::decode(&bytes)?).map(|dossier| describe(&dossier));
-    tokio::task::spawn_blocking(check).await.map_err(Problem::unexpected)?
+fn compare(file: &Dossier, ours: &Dossier) -> Omissions {
+    let (view, graph) = (ours.now(), ours.graph());
+    let (ledger, id) = (view.ledger(), |entry| graph.id(graph.op_of(entry)));
+    let lacked = ledger.entries().filter(|&entry| file.graph().ledger().find(id(entry)).is_none());
+    let (mut revocations, others): (Vec<_>, Vec<_>) =
+        lacked.partition(|&entry| ledger.is_revocation(entry));
+    revocations.sort_by_key(|&entry| !view.roster().stands(entry));
+    let describe = |&entry| {
+        Some(LackedRevocation {
+            op: id(entry).to_string(),
+            author: Person::of(&view, ledger.get(entry).author),
+            who: Person::of(&view, ledger.get(entry).who()?),
+            stands: view.roster().stands(entry),
+        })
+    };
+    Omissions {
+        lacked_revocations: revocations.len(),
+        revocations: revocations.iter().filter_map(describe).take(REVOCATIONS_LISTED).collect(),
+        lacked_others: others.len(),
+    }
 }
 
 fn rebuild(bundle: &Bundle) -> Result<Dossier, Problem> {
@@ -96,7 +167,7 @@ pub(crate) fn unsound(refusal: Refusal) -> Problem {
     Kind::Invalid.because(format!("the history does not verify: {refusal}"), hint)
 }
 
-fn describe(dossier: &Dossier) -> Verified {
+fn describe(dossier: &Dossier, extent: Extent) -> Verified {
     let (view, mut signed) = (dossier.now(), BTreeMap::<Key, usize>::new());
     for (_, branch) in dossier.graph().branches() {
         *signed.entry(branch.author).or_default() += branch.seqs.len();
@@ -112,5 +183,8 @@ fn describe(dossier: &Dossier) -> Verified {
         operations: dossier.graph().end().0,
         excluded: view.excluded_count(),
         authors: signed.into_iter().map(contribution).collect(),
+        extent,
+        unproven: UNPROVEN.map(String::from).into(),
+        omissions: None,
     }
 }

@@ -29,7 +29,12 @@ impl Context {
                 summary.name.clone().unwrap_or_default(),
                 summary.role.map_or("not a member".into(), |role| role.to_string()),
                 count(summary.operations, "operation"),
-                if summary.complete { "" } else { "first copy incomplete" }.into(),
+                match (summary.damaged, summary.complete) {
+                    (true, _) => "damaged",
+                    (false, false) => "first copy incomplete",
+                    (false, true) => "",
+                }
+                .into(),
             ]
         };
         self.console.report(&dossiers, |dossiers| match dossiers.as_slice() {
@@ -75,7 +80,12 @@ impl Context {
     pub async fn sync(&self, dossier: &str, with: String) -> Outcome {
         let (path, with) = (within(dossier, "sync"), SyncWith { with });
         let synced = self.client.with_progress("Syncing", self.client.post(&path, &with)).await?;
-        self.console.report(&synced, |Synced { digest, .. }| {
+        self.console.report(&synced, |Synced { digest, damage, .. }| {
+            if damage.is_some() {
+                return vec![
+                    "You have all that they could send, but your copy is still damaged.".into(),
+                ];
+            }
             Vec::from_iter(
                 digest.iter().map(|it| format!("Both are done. Your digest is {it:.16}.")),
             )

@@ -7,10 +7,10 @@ use std::{
 };
 
 use serde_json::json;
-use tideline_api::{Document, Import, Imported, Kind, Problem, count};
+use tideline_api::{Document, DocumentText, Import, Imported, Kind, Problem, count};
 
-use super::{Context, Outcome, text::document_path};
-use crate::client::within;
+use super::{Context, Outcome};
+use crate::{client::within, console::is_deceptive};
 
 const EXTENSION: &str = ".md";
 /// File systems allow 255, and the extension and perhaps an id must fit too.
@@ -19,7 +19,7 @@ const FILE_NAME_BYTES: usize = 200;
 impl Context {
     pub async fn import(&self, dossier: &str, folder: &Path) -> Outcome {
         let existing: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
-        let names = BTreeMap::from_iter(files_for(&existing).into_iter().zip(&existing));
+        let names = BTreeMap::from_iter(files_for(existing.iter()).into_iter().zip(&existing));
         let mut documents = BTreeMap::new();
         for file in markdown_files(folder)? {
             let relative = file.strip_prefix(folder).unwrap_or(&file);
@@ -45,12 +45,13 @@ impl Context {
     }
 
     pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
-        let documents: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
+        let documents: Vec<DocumentText> = self.client.get(&within(dossier, "texts")).await?;
+        let paths = files_for(documents.iter().map(|it| &it.document));
         let mut files = Vec::new();
-        for (document, file) in documents.iter().zip(files_for(&documents)) {
-            let text = self.client.get_bytes(&document_path(dossier, &document.name)).await?;
-            let file = folder.join(file);
-            if !force && fs::read(&file).is_ok_and(|present| present != text) {
+        for (DocumentText { text, .. }, path) in documents.into_iter().zip(paths) {
+            refuse_links(folder, &path)?;
+            let file = folder.join(path);
+            if !force && fs::read(&file).is_ok_and(|present| present != text.as_bytes()) {
                 let cause = format!("{} holds something else", file.display());
                 return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
             }
@@ -92,7 +93,7 @@ fn markdown_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
                 continue;
             } else if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
                 unvisited.push(entry.path());
-            } else if name.ends_with(EXTENSION) {
+            } else if name.to_lowercase().ends_with(EXTENSION) {
                 files.push(entry.path());
             }
         }
@@ -100,24 +101,40 @@ fn markdown_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
     Ok(files)
 }
 
+/// A document could be named after a symbolic link in the folder, and so be written wherever that
+/// leads.
+fn refuse_links(folder: &Path, relative: &Path) -> Outcome {
+    let steps = relative.ancestors().filter(|step| !step.as_os_str().is_empty());
+    match steps.map(|step| folder.join(step)).find(|step| step.is_symlink()) {
+        Some(link) => {
+            let cause = format!("a document would be written through the link {}", link.display());
+            Err(Kind::Conflict.because(cause, "choose an empty folder"))
+        }
+        None => Ok(()),
+    }
+}
+
 /// A relative path for each document. Names are other people's, so none may lead out of the folder
 /// or onto another's file, even where case makes no difference.
-fn files_for(documents: &[Document]) -> Vec<PathBuf> {
+fn files_for<'a>(documents: impl Iterator<Item = &'a Document>) -> Vec<PathBuf> {
     let mut taken = BTreeSet::new();
     let file_for = |document: &Document| {
         let stem = document.name.strip_suffix(EXTENSION).unwrap_or(&document.name);
-        let mut path = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
+        let plain = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
+        let (mut path, mut attempt) = (plain.clone(), 0);
         while !taken.insert(path.to_lowercase()) {
-            path = format!("{path} ({:.8})", document.id);
+            attempt += 1;
+            let number = if attempt > 1 { format!(" {attempt}") } else { String::new() };
+            path = format!("{plain} ({:.8}{number})", document.id);
         }
         PathBuf::from(path + EXTENSION)
     };
-    documents.iter().map(file_for).collect()
+    documents.map(file_for).collect()
 }
 
 fn harmless_component(name: &str) -> String {
     let name = name[..name.floor_char_boundary(FILE_NAME_BYTES)]
-        .replace(|char: char| char.is_control() || char == '\\', "_");
+        .replace(|char: char| is_deceptive(char) || char == '\\', "_");
     let prefix = if name.is_empty() || name.starts_with('.') { "_" } else { "" };
     // A folder must not take the name of a file.
     let suffix = if name.ends_with(EXTENSION) { "_" } else { "" };

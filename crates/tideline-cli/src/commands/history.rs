@@ -1,22 +1,19 @@
-//! Commands about the operations themselves: listing, explaining, carrying and verifying them.
+//! Commands about the operations themselves: listing, explaining and carrying them.
 
 use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
 
 use indicatif::HumanBytes;
 use serde_json::json;
-use tideline_api::{BundleRead, Contribution, Explanation, Kind, Verified, bundle, count};
+use tideline_api::{BundleRead, Explanation, bundle, count};
 
 use super::{Context, Outcome, folders::file_problem};
-use crate::{
-    client::{next_chunk, segment, within},
-    console::table,
-};
+use crate::client::{next_chunk, segment, within};
 
 impl Context {
     pub async fn log(&self, dossier: &str) -> Outcome {
         let mut lines = self.client.stream(&within(dossier, "log")).await?;
         while let Some(chunk) = next_chunk(&mut lines).await? {
-            self.console.write(&chunk)?;
+            self.console.write_text(&chunk)?;
         }
         Ok(())
     }
@@ -39,10 +36,12 @@ impl Context {
         let path = within(dossier, "bundle");
         let bundle = self.client.with_progress("Packing", self.client.get_bytes(&path)).await?;
         write_new(file, &bundle).map_err(|error| file_problem(file, &error))?;
-        self.console.report(&json!({ "bytes": bundle.len() }), |_| {
+        let extent = bundle::Bundle::decode(&bundle)?.extent;
+        self.console.report(&json!({ "bytes": bundle.len(), "extent": extent }), |_| {
             vec![
                 format!("Wrote {} to {}.", HumanBytes(bundle.len() as u64), file.display()),
-                "It holds the whole history, excluded text included, and is not encrypted.".into(),
+                format!("It holds {}.", extent.contents()),
+                "Excluded text is included, and nothing is encrypted.".into(),
             ]
         })
     }
@@ -52,47 +51,18 @@ impl Context {
         let path = within(&bundle::Bundle::decode(&bytes)?.dossier.to_string(), "bundle");
         let request = self.client.post_bytes(&path, bytes);
         let read = self.client.with_progress("Checking", request).await?;
-        self.console.report(&read, |BundleRead { dossier, added, held }| {
+        self.console.report(&read, |BundleRead { dossier, added, held, complete }| {
             let mut lines =
                 vec![format!("Saved {} of {dossier:.12}.", count(*added, "new operation"))];
             if *held > 0 {
                 lines.push(format!("{held} more wait for their ancestors, and are not saved."));
             }
+            if !complete {
+                lines.push("Your copy is not complete yet, so you cannot edit it.".into());
+            }
             lines
         })
     }
-
-    pub async fn verify(&self, subject: &str) -> Outcome {
-        let (file, path) = (Path::new(subject), within(subject, "verify"));
-        let request = async {
-            match self.client.post(&path, &()).await {
-                Err(problem) if problem.kind == Kind::NotFound && file.is_file() => {
-                    let bytes = fs::read(file).map_err(|error| file_problem(file, &error))?;
-                    self.client.post_bytes("/api/verify", bytes).await
-                }
-                outcome => outcome,
-            }
-        };
-        self.console.report(&self.client.with_progress("Verifying", request).await?, verdict)
-    }
-}
-
-fn verdict(Verified { dossier, digest, operations, excluded, authors }: &Verified) -> Vec<String> {
-    let row = |Contribution { person, standing, operations }: &Contribution| {
-        let standing = standing.map_or("never a member".into(), |standing| standing.to_string());
-        [
-            person.key.clone(),
-            person.name.clone().unwrap_or_default(),
-            standing,
-            count(*operations, "operation"),
-        ]
-    };
-    let mut lines = vec![
-        format!("Every hash and signature of {dossier:.12} is good."),
-        format!("{}, {excluded} excluded; digest {digest}", count(*operations, "operation")),
-    ];
-    lines.extend(table(authors.iter().map(row).collect()));
-    lines
 }
 
 /// The stick may be pulled out the moment that the command ends.

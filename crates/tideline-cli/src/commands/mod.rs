@@ -2,6 +2,7 @@
 
 mod acts;
 mod consequences;
+mod damage;
 mod dossiers;
 mod folders;
 mod history;
@@ -9,6 +10,7 @@ mod people;
 mod status;
 mod text;
 mod up;
+mod verify;
 
 use clap::CommandFactory;
 use tideline_api::{Intention, Naming, Problem, Subject};
@@ -37,6 +39,7 @@ pub async fn run(Arguments { home, command, .. }: Arguments, console: Console) -
             let home = home::open(home)?;
             let mut context = Context { client: Client::connect(&home).await?, home, console };
             let outcome = context.run(request).await;
+            let outcome = context.warn_of_damage(outcome).await;
             context.client.close().await;
             outcome
         }
@@ -93,7 +96,10 @@ impl Context {
             Request::Why { dossier, op } => self.why(&dossier, &op).await,
             Request::Excluded { dossier } => self.excluded(&dossier).await,
             Request::Restore(restore) => self.restore(restore).await,
-            Request::Verify { subject } => self.verify(&subject).await,
+            Request::Verify(verify) => self.verify(verify).await,
+            Request::AcceptLoss { dossier, readmit, consent } => {
+                self.accept_loss(&dossier, readmit, consent).await
+            }
         }
     }
 }

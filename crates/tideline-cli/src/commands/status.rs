@@ -35,7 +35,7 @@ fn saved(status: &Status) -> Vec<String> {
     if status.disk_full {
         lines.push("Disk     full, so nothing more can be saved; free some space".into());
     }
-    lines.extend(status.damage.iter().map(|it| format!("Damage   {it}; syncing repairs it")));
+    lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
     lines
 }
 
@@ -61,6 +61,8 @@ fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> S
 }
 
 fn alerts(status: &Status) -> Vec<String> {
-    let lines = |it: &tideline_api::Alert| format!("\n! {}\n  hint: {}", it.message, it.hint);
-    status.alerts.iter().map(lines).collect()
+    let lines = |it: &tideline_api::Alert| {
+        [String::new(), format!("! {}", it.message), format!("  hint: {}", it.hint)]
+    };
+    status.alerts.iter().flat_map(lines).collect()
 }

@@ -9,7 +9,7 @@ use crate::{
     console::table,
 };
 
-pub fn document_path(dossier: &str, name: &str) -> String {
+fn document_path(dossier: &str, name: &str) -> String {
     within(dossier, &format!("documents/{}", segment(name)))
 }
 
@@ -30,7 +30,7 @@ impl Context {
     }
 
     pub async fn cat(&self, dossier: &str, document: &str) -> Outcome {
-        self.console.write(&self.client.get_bytes(&document_path(dossier, document)).await?)
+        self.console.write_text(&self.client.get_bytes(&document_path(dossier, document)).await?)
     }
 
     pub async fn excluded(&self, dossier: &str) -> Outcome {

@@ -4,9 +4,12 @@
 mod api;
 mod bad_input;
 mod crashes;
+mod damage;
+mod evidence;
 mod files;
 mod log;
 mod names;
+mod old_formats;
 mod permissions;
 mod sharing;
 mod terminal;
@@ -42,6 +45,8 @@ fn colleague<'a>(
 fn write_a_fork(author: &Laptop, old: &Laptop, holder: &Laptop, nth: usize) -> Result<()> {
     let id: OpId = old.field("status d", "dossier")?.parse()?;
     std::fs::remove_file(Home::open(author.home())?.log_path(&id.0))?;
+    // With these gone too, nothing is left to say that anything was lost.
+    std::fs::remove_dir_all(author.home().join("records"))?;
     author.receive("d", old)?;
     author.run(&format!("edit d notes --at 0 --insert {nth}"))?;
     holder.receive("d", author)

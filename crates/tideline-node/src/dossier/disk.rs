@@ -19,7 +19,18 @@ impl LogDisk {
         Self { log, met_damage: false, is_full: false }
     }
 
-    fn write<T>(&mut self, write: impl FnOnce(&mut Log) -> Result<T, Error>) -> Result<T, Error> {
+    /// The position that the next block will have.
+    pub fn next_position(&mut self) -> Result<Position, Error> {
+        let outcome = self.log.next_position();
+        self.met_damage |= matches!(outcome, Err(Error::Damaged(_)));
+        outcome
+    }
+
+    /// Does something with the log, and notes how that went.
+    pub fn write<T>(
+        &mut self,
+        write: impl FnOnce(&mut Log) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let outcome = write(&mut self.log);
         self.met_damage |= matches!(outcome, Err(Error::Damaged(_)));
         self.is_full = matches!(outcome, Err(Error::DiskFull(_)));
@@ -36,6 +47,10 @@ impl Disk for LogDisk {
 
     fn replace(&mut self, blocks: RangeInclusive<Position>, by: &Block) -> Result<Position, Error> {
         self.write(|log| log.replace(blocks, borrowed(by)))
+    }
+
+    fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, Error> {
+        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(borrowed))))
     }
 
     fn remove(&mut self, block: Position) -> Result<(), Error> {

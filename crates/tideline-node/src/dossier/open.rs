@@ -6,10 +6,10 @@ use tideline_core::{
     Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, graph::Cut, rule::Roster,
 };
 use tideline_store::{Durability, Records};
-use tideline_sync::{Flood, Loader, Progress, Replica};
+use tideline_sync::{Damage, Flood, Loader, Progress, Replica};
 use tokio::sync::broadcast;
 
-use super::disk::LogDisk;
+use super::{damage::DamageRecords, disk::LogDisk};
 use crate::{Error, Peer, Summary, limits, network::outlet::Outlet};
 
 /// A record that exists from before a dossier's first block is stored until its last is.
@@ -42,10 +42,8 @@ pub struct Report {
     pub complete: bool,
     /// How many operations are held, and not applied, for want of an ancestor.
     pub held: usize,
-    /// How many of those wait for a damaged block to be fetched again.
-    pub stranded: usize,
-    /// What was wrong with the file when it was loaded, if anything.
-    pub damage: Option<String>,
+    /// What the disk has lost, until it is back or the loss is accepted.
+    pub damage: Option<Damage>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
     /// Who has provably flooded the dossier with forks.
@@ -62,7 +60,9 @@ pub struct OpenDossier {
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
-    damage: Option<String>,
+    pub(crate) damage_records: DamageRecords,
+    /// Whether it was damaged when its summary was last made.
+    was_damaged: bool,
 }
 
 impl OpenDossier {
@@ -75,13 +75,14 @@ impl OpenDossier {
             damage.map(|damage| (loader, damage))
         };
         let snapshot = records.get(SNAPSHOT).ok().flatten().unwrap_or_default();
-        let (mut loader, damage) = read(Loader::from_snapshot(id, snapshot))?;
+        let (mut loader, mut damage) = read(Loader::from_snapshot(id, snapshot))?;
         if loader.is_misled() {
             drop(loader);
-            (loader, _) = read(Loader::new(id))?;
+            (loader, damage) = read(Loader::new(id))?;
         }
         let snapshot_covers = loader.restored();
-        let is_complete = records.get(INCOMPLETE)?.is_none();
+        let damage_records = DamageRecords::read(records.clone(), damage, &mut loader);
+        let is_complete = !records.contains(INCOMPLETE)?;
         let mut replica =
             Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
         if let Some(Ok(shared)) = records.get(SHARED).ok().flatten().map(TryFrom::try_from) {
@@ -95,17 +96,21 @@ impl OpenDossier {
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &[], Durability::Durable)?;
         }
-        if let Some(damage) = &damage {
-            tracing::warn!(%id, %damage, "a dossier's file was damaged");
+        if let Some(damage) = replica.damage() {
+            let symptom = damage_records.symptom();
+            tracing::warn!(%id, symptom, ?damage, "a dossier's file is damaged");
         }
-        Ok(Self {
+        let mut open = Self {
             peer,
+            was_damaged: replica.is_damaged(),
             replica,
             outlets: BTreeMap::new(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
-            damage: damage.map(|damage| damage.to_string()),
-        })
+            damage_records,
+        };
+        open.damage_records.follow(&mut open.replica, true, open.peer.now());
+        Ok(open)
     }
 
     /// What is stored and decided.
@@ -158,14 +163,31 @@ impl OpenDossier {
         self.replica.is_complete()
     }
 
+    /// What the disk has lost, until it is back or the loss is accepted.
+    pub fn damage(&self) -> Option<Damage> {
+        self.replica.damage()
+    }
+
+    /// How many operations are still on the disk but were given up with an accepted loss.
+    pub fn given_up(&self) -> usize {
+        self.replica.given_up()
+    }
+
+    /// Stops waiting for what the disk has lost. Whoever was barred is then served as a member.
+    pub fn accept_loss(&mut self) -> Result<(), Error> {
+        let accepted = self.damage_records.accept_loss(&mut self.replica, self.peer.now());
+        self.peer.set_summary(self.summary());
+        _ = self.events.send(Event::Sync);
+        Ok(accepted?)
+    }
+
     /// How things stand.
     pub fn report(&self) -> Report {
         let replica = &self.replica;
         Report {
             complete: replica.is_complete(),
             held: replica.held(),
-            stranded: replica.stranded(),
-            damage: self.damage.clone(),
+            damage: replica.damage(),
             disk_full: replica.disk().is_full,
             floods: replica.floods(),
             peers: replica.peers().filter_map(|peer| replica.progress(peer)).collect(),
@@ -200,11 +222,12 @@ impl OpenDossier {
 
     /// Passes on what the replica has to tell.
     pub(crate) fn publish(&mut self) {
-        let mut is_outdated = false;
+        let (mut is_outdated, mut has_permissions) = (false, false);
         while let Some(event) = self.replica.poll_event() {
             let event = match event {
                 tideline_sync::Event::Updated(update) => {
                     is_outdated |= update.permissions || update.catalogue;
+                    has_permissions |= update.permissions;
                     Event::Updated(Arc::new(update))
                 }
                 tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
@@ -224,6 +247,9 @@ impl OpenDossier {
             _ = self.events.send(event);
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
+        self.damage_records.follow(&mut self.replica, has_permissions, self.peer.now());
+        let is_damaged = self.replica.is_damaged();
+        is_outdated |= std::mem::replace(&mut self.was_damaged, is_damaged) != is_damaged;
         if is_outdated {
             self.peer.set_summary(self.summary());
         }
@@ -244,6 +270,7 @@ impl OpenDossier {
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
         _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
+        self.damage_records.save_inventory(&mut self.replica);
         // The disk may have been full when it came.
         self.keep_warning();
         if self.needs_snapshot() {

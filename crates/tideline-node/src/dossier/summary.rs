@@ -25,6 +25,8 @@ pub struct Summary {
     pub operations: u32,
     /// Whether the first copy is complete.
     pub complete: bool,
+    /// Whether the disk has lost something.
+    pub damaged: bool,
     /// The members, by key.
     pub members: Vec<Key>,
     /// Everyone whom a chain of admin grants has ever named, by key.
@@ -35,13 +37,15 @@ pub struct Summary {
 impl Summary {
     pub(crate) fn of<D: Disk>(replica: &Replica<D>, me: Key) -> Self {
         let dossier = replica.dossier();
+        let members = dossier.roster().members().map(|(key, _)| key);
         Self {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
             role: dossier.roster().role(me),
             operations: dossier.graph().end().0,
             complete: replica.is_complete(),
-            members: dossier.roster().members().map(|(key, _)| key).collect(),
+            damaged: replica.is_damaged(),
+            members: members.filter(|&key| !replica.is_barred(key)).collect(),
             named: replica.named().collect(),
             hello: Hello { dormant: true, ..replica.hello() },
         }
@@ -65,6 +69,7 @@ impl Summary {
         out.put_option(self.role, |role, out| out.put_bytes(role.as_str().as_bytes()));
         out.put_number(self.operations);
         out.put_byte(self.complete.into());
+        out.put_byte(self.damaged.into());
         for keys in [&self.members, &self.named] {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
@@ -89,6 +94,7 @@ impl Summary {
             role: from.option(|from| from.text(usize::MAX, WHAT)?.parse())?,
             operations: from.number()?,
             complete: from.flag()?,
+            damaged: from.flag()?,
             members: from.list(usize::MAX, WHAT, Key::decode)?,
             named: from.list(usize::MAX, WHAT, Key::decode)?,
         })

@@ -186,6 +186,8 @@ impl OpenDossier {
         let timeout = self
             .replica
             .poll_timeout(now)
+            .into_iter()
+            .chain(self.damage_records.due())
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
         let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
             .then_some(limits::TIDY_PAUSE);
@@ -193,7 +195,6 @@ impl OpenDossier {
             .needs_snapshot()
             .then(|| limits::SNAPSHOT_PAUSE.saturating_sub(last_used.elapsed()));
         timeout
-            .into_iter()
             .chain(tidying)
             .chain(snapshot)
             .fold(limits::IDLE.saturating_sub(last_used.elapsed()), Duration::min)
@@ -201,8 +202,8 @@ impl OpenDossier {
 
     fn keep_time(&mut self) {
         self.replica.handle_timeout(self.peer.now());
-        if self.replica.disk().met_damage && self.replica.store_afresh().is_ok() {
-            self.replica.disk_mut().met_damage = false;
+        if self.damage_records.due().is_some_and(|due| due <= self.peer.now()) {
+            self.damage_records.save_inventory(&mut self.replica);
         }
         // Under traffic that never pauses, tidying cannot wait for a pause.
         if self.replica.is_cluttered() {

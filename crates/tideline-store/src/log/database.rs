@@ -10,20 +10,20 @@ use rusqlite::{Connection, OpenFlags, Params, Row, Transaction, config::DbConfig
 
 use super::{
     Block, Position,
-    piece::{Header, LAST_POSITION, PAGE_BYTES, Piece, Span, row_key},
-    wal,
+    piece::{Header, PAGE_BYTES, Piece, Span, row_key},
+    tail, wal,
 };
 use crate::{
     DossierId,
     error::{At, Damage, Error},
+    format::{self, FORMAT_VERSION},
 };
 
-const FORMAT_VERSION: i32 = 1;
 /// `application_id` is this plus the version, so that a flipped byte cannot pass for a new format.
-const APPLICATION_ID_BASE: i32 = i32::from_be_bytes(*b"TL\0\0");
-/// `tail` has one row. Without it, a log that had lost its last rows would look whole.
+const APPLICATION_ID_BASE: u32 = u32::from_be_bytes(*b"TL\0\0");
+/// `tail` has one row, which holds the [mark](tail) of the log's end.
 const SCHEMA: &str = "CREATE TABLE pieces (key INTEGER PRIMARY KEY, piece BLOB NOT NULL);\
-                      CREATE TABLE tail (next_position INTEGER NOT NULL)";
+                      CREATE TABLE tail (mark BLOB NOT NULL)";
 /// A checkpoint runs inside the commit that passes this size, so this bounds how long it takes.
 const WAL_BYTES: usize = 2 << 20;
 const CACHE_BYTES: usize = 256 << 10;
@@ -44,9 +44,10 @@ impl Database {
             "PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
              PRAGMA auto_vacuum = FULL;
              PRAGMA user_version = {FORMAT_VERSION}; PRAGMA application_id = {};
-             {SCHEMA}; INSERT INTO tail VALUES (0)",
+             {SCHEMA}",
             APPLICATION_ID_BASE + FORMAT_VERSION
         ))?;
+        database.change("INSERT INTO tail VALUES (?1)", [tail::encode(&dossier, 0)])?;
         Ok(database)
     }
 
@@ -91,12 +92,12 @@ impl Database {
     }
 
     fn check_format(&self) -> Result<(), Error> {
-        let version: i32 = self.value("PRAGMA user_version")?;
+        let version: u32 = self.value("PRAGMA user_version")?;
         let is_confirmed =
-            self.value::<i32>("PRAGMA application_id")?.wrapping_sub(APPLICATION_ID_BASE)
+            self.value::<u32>("PRAGMA application_id")?.wrapping_sub(APPLICATION_ID_BASE)
                 == version;
-        if is_confirmed && version > FORMAT_VERSION {
-            return Err(Error::NewerFormat { path: self.path.clone(), version });
+        if is_confirmed {
+            format::require_current(&self.path, version)?;
         }
         let is_ours = is_confirmed
             && self.value::<String>("SELECT group_concat(sql, ';') FROM sqlite_schema")? == SCHEMA
@@ -105,8 +106,8 @@ impl Database {
     }
 
     pub fn next_position(&self) -> Result<Position, Error> {
-        let next = self.value::<i64>("SELECT next_position FROM tail")?.cast_unsigned();
-        if next < LAST_POSITION { Ok(next) } else { Err(Damage::new("an impossible tail").into()) }
+        let next = tail::parse(&self.dossier, &self.value::<Vec<u8>>("SELECT mark FROM tail")?);
+        Ok(next.ok_or_else(|| Damage::new("the mark of the log's end is altered"))?)
     }
 
     /// Adds `blocks` in one transaction.
@@ -172,7 +173,7 @@ impl Database {
     }
 
     pub fn commit_with_tail(&self, transaction: Transaction, next: Position) -> Result<(), Error> {
-        self.change("UPDATE tail SET next_position = ?1", [next.cast_signed()])?;
+        self.change("UPDATE tail SET mark = ?1", [tail::encode(&self.dossier, next)])?;
         transaction.commit().at(&self.path)
     }
 

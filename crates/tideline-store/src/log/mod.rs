@@ -1,9 +1,13 @@
 //! A dossier's history: a durable sequence of blocks that mends itself.
 
 mod database;
+mod evidence;
 mod piece;
+mod repair;
+mod replacement;
 mod salvage;
 mod stream;
+mod tail;
 mod wal;
 
 use std::{
@@ -12,18 +16,19 @@ use std::{
     sync::Arc,
 };
 
+pub use self::replacement::Replacement;
 use self::{database::Database, piece::Header, salvage::Salvage};
 use crate::{
     DossierId,
     error::{At, Damage, Error},
-    files::{Draft, Durability},
+    files::Durability,
     home::Lock,
 };
 
 /// The most that a block's `pack` and `ids` may hold together.
 pub const MAX_BLOCK_BYTES: usize = 256 << 20;
 
-/// Names a block and orders it among the others. Positions rise, with gaps.
+/// Names a block and orders it among the others. Positions rise, with gaps, and are never used again.
 pub type Position = u64;
 
 /// The unit that is stored, checked and, at worst, lost. An empty block is never loaded.
@@ -45,7 +50,7 @@ pub struct Log {
     database: Option<Database>,
     /// The blocks known to begin a damaged file that could not be rebuilt yet.
     checked: Vec<Header>,
-    /// What the next load will report.
+    /// What is wrong with that file.
     damage: Option<Damage>,
     _home_lock: Arc<Lock>,
 }
@@ -59,12 +64,15 @@ impl Log {
         Ok(log)
     }
 
-    /// Gives `consume` every intact block in order, and says whether the file was damaged.
+    /// Gives `consume` every intact block in order, and returns the damage that is on record.
     ///
     /// A damaged file is replaced by a fresh one that holds the blocks just given, now or, if the
     /// disk is full, at the next write. Blocks may then be missing from anywhere. There may also
     /// be some whose write had failed, or whose replacement was lost, so `consume` must put up
     /// with meeting an operation twice.
+    ///
+    /// Before that, the damage goes on record and the old file is kept. Every later load reports it,
+    /// until [`Log::discard_damage`] or [`Log::accept_damage`].
     pub fn load(
         &mut self,
         mut consume: impl FnMut(Position, Block),
@@ -78,11 +86,11 @@ impl Log {
                     given_through = checked.last().map(|header| header.span.position);
                     self.abandon(damage, checked);
                 }
-                outcome => return outcome.map(|()| self.damage.take()),
+                outcome => return outcome.and_then(|()| evidence::read(&self.path)),
             }
         }
         if self.damage.is_none() {
-            return Ok(None);
+            return evidence::read(&self.path);
         }
         let salvage = self.salvage()?;
         salvage
@@ -91,10 +99,28 @@ impl Log {
             .for_each(|(position, block)| consume(position, block));
         match self.rebuild(&salvage) {
             Ok(database) => self.database = Some(database),
-            Err(Error::DiskFull(_)) => return Ok(self.damage.clone()),
+            Err(Error::DiskFull(_)) => {}
             Err(error) => return Err(error),
         }
-        Ok(self.damage.take())
+        let recorded = evidence::read(&self.path)?;
+        Ok(self.damage.clone().map(|damage| damage.after(recorded.clone())).or(recorded))
+    }
+
+    /// Takes damage off the record, because all that was lost has been stored again.
+    pub fn discard_damage(&mut self) -> Result<(), Error> {
+        self.write(|_| Ok(()))?;
+        evidence::discard(&self.path)
+    }
+
+    /// Takes damage off the record, though something is lost. The damaged files are kept for good.
+    pub fn accept_damage(&mut self) -> Result<(), Error> {
+        self.write(|_| Ok(()))?;
+        evidence::accept(&self.path)
+    }
+
+    /// The position that the next block will have.
+    pub fn next_position(&mut self) -> Result<Position, Error> {
+        self.write(Database::next_position)
     }
 
     /// Adds `blocks` at the end, all or none, and returns their positions.
@@ -108,11 +134,33 @@ impl Log {
         if self.path.try_exists().at(&self.path)? {
             return Ok(());
         }
-        let draft = Draft::beside(&self.path)?;
-        let database = Database::create(draft.path(), self.dossier)?;
-        database.append(&[block])?;
-        database.finish_draft()?;
+        let mut first = Replacement::new(&self.path, self.dossier, 0)?;
+        first.append(&[block])?;
+        first.finish(0)?.publish(&self.path, Durability::Durable).at(&self.path)
+    }
+
+    /// Begins a file that can take this log's place.
+    pub fn replacement(&mut self) -> Result<Replacement, Error> {
+        let start = self.next_position()?;
+        Replacement::new(&self.path, self.dossier, start)
+    }
+
+    /// Puts the blocks of `replacement` in the place of all the log's. After a crash or a failure,
+    /// the log is either wholly the old one or wholly the new.
+    pub fn install(&mut self, replacement: Replacement) -> Result<(), Error> {
+        let draft = replacement.finish(self.next_position()?)?;
+        // SQLite would apply what is left in the WAL to the new file.
+        self.write(Database::checkpoint)?;
+        self.database = None;
+        wal::remove(&self.path)?;
         draft.publish(&self.path, Durability::Durable).at(&self.path)
+    }
+
+    /// Puts `blocks` in the place of all the log's, in a fresh file, and returns their positions.
+    pub fn replace_all(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
+        let mut replacement = self.replacement()?;
+        let positions = replacement.append(blocks)?;
+        self.install(replacement).map(|()| positions)
     }
 
     /// Puts `block` in the place of all the blocks in `range`, and returns its position.
@@ -134,7 +182,7 @@ impl Log {
         self.connect()?;
         let database = match self.database.take() {
             Some(database) => database,
-            None => self.rebuild(&self.salvage()?)?,
+            None => self.salvage().and_then(|salvage| self.rebuild(&salvage))?,
         };
         let outcome = change(self.database.insert(database));
         if let Err(Error::Damaged(damage)) = &outcome {
@@ -163,17 +211,30 @@ impl Log {
         self.checked = checked;
     }
 
-    fn salvage(&self) -> Result<Salvage, Error> {
-        Salvage::search(&self.path, &self.dossier, &self.checked)
+    /// Searches the files for blocks, which also shows how far the damage goes.
+    fn salvage(&mut self) -> Result<Salvage, Error> {
+        let salvage = Salvage::search(&self.path, &self.dossier, &self.checked)?;
+        if let Some(damage) = &mut self.damage {
+            damage.intact_from = salvage.intact_from;
+        }
+        Ok(salvage)
     }
 
     /// Makes a fresh file. A new log is made in the same way, from a salvage of nothing.
     fn rebuild(&mut self, salvage: &Salvage) -> Result<Database, Error> {
+        let replacement = Replacement::new(&self.path, self.dossier, 0)?;
+        replacement.place(salvage.blocks())?;
+        let draft = replacement.finish(salvage.end)?;
+        if let Some(damage) = &self.damage {
+            evidence::record(&self.path, damage, salvage.blocks().next().is_some())?;
+        }
         // Once the new file may be in place, the old one's headers no longer describe it.
-        let checked = std::mem::take(&mut self.checked);
-        let draft =
-            salvage.draft(&self.path, self.dossier).inspect_err(|_| self.checked = checked)?;
-        salvage.install(draft, &self.path)?;
+        self.checked.clear();
+        // In this order, a crash leaves the new file with a WAL that does not fit it, which is
+        // damage like any other. In the other order it would lose the WAL's blocks.
+        draft.publish(&self.path, Durability::Durable).at(&self.path)?;
+        wal::remove(&self.path)?;
+        self.damage = None;
         Database::open(&self.path, self.dossier)
     }
 }

@@ -8,20 +8,26 @@
 //! ```
 //!
 //! Numbers are little-endian. The checksum decides whether a block is good. The CRC, of all that
-//! follows it, only chooses between two copies of a piece during salvage.
+//! follows it, serves only salvage, to tell a sound piece and to repair one wrong byte.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
+
+use memchr::memmem;
 
 use super::{Block, MAX_BLOCK_BYTES, Position};
 use crate::{DossierId, Error};
 
 pub(super) const PAGE_BYTES: usize = 16 * 1024;
 pub(super) const MAGIC: [u8; 4] = *b"\x89TL1";
+/// Where a piece holds its CRC.
+pub(super) const CRC: Range<usize> = 4..8;
+/// Where it holds the numbers from which its length follows: `index`, `ids_bytes` and `pack_bytes`.
+pub(super) const LENGTH_FIELDS: [Range<usize>; 2] = [8..12, 32..40];
 /// Leaves room in a page for our 72 bytes and SQLite's 40.
 const BODY_BYTES: usize = PAGE_BYTES - 128;
 const INDEX_BITS: u32 = 16;
 /// The last position that leaves room for the index in a row's key.
-pub(super) const LAST_POSITION: Position = i64::MAX as u64 >> INDEX_BITS;
+const LAST_POSITION: Position = i64::MAX as u64 >> INDEX_BITS;
 
 /// Which part of the log a block accounts for. In an undamaged log these follow without a gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,8 +100,8 @@ impl Header {
         row.extend(&block.ids[start.min(ids)..end.min(ids)]);
         row.extend(&block.pack[start.saturating_sub(ids)..end.saturating_sub(ids)]);
         self.mask(&mut row[body_start..]);
-        let crc = crc32fast::hash(&row[8..]);
-        row[4..8].copy_from_slice(&crc.to_le_bytes());
+        let crc = crc32fast::hash(&row[CRC.end..]);
+        row[CRC].copy_from_slice(&crc.to_le_bytes());
     }
 
     fn body_range(&self, index: u32) -> Range<usize> {
@@ -132,7 +138,7 @@ impl Header {
 }
 
 /// One row, as found on the disk and not yet trusted.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Piece<'a> {
     pub header: Header,
     pub index: u32,
@@ -167,7 +173,17 @@ impl<'a> Piece<'a> {
     }
 
     pub fn passes_crc(&self) -> bool {
-        crc32fast::hash(self.under_crc) == self.crc
+        self.crc_difference() == 0
+    }
+
+    /// The bits in which the CRC that it carries differs from the CRC of its bytes.
+    pub fn crc_difference(&self) -> u32 {
+        crc32fast::hash(self.under_crc) ^ self.crc
+    }
+
+    /// The length of the whole row.
+    pub fn row_bytes(&self) -> usize {
+        CRC.end + self.under_crc.len()
     }
 
     pub fn append_body_to(&self, content: &mut Vec<u8>) {
@@ -175,6 +191,16 @@ impl<'a> Piece<'a> {
         content.extend_from_slice(self.body);
         self.header.mask(&mut content[start..]);
     }
+}
+
+/// The offsets in a file's image at which the magic number stands, with at most one wrong byte.
+pub(super) fn likely_starts(image: &[u8]) -> impl Iterator<Item = usize> {
+    let by_front = memmem::find_iter(image, &MAGIC[..2]);
+    let by_back = memmem::find_iter(image, &MAGIC[2..]).filter_map(|at| at.checked_sub(2));
+    let is_near = |&at: &usize| {
+        image[at..].iter().zip(MAGIC).filter(|&(&found, wanted)| found == wanted).count() >= 3
+    };
+    BTreeSet::from_iter(by_front.chain(by_back).filter(is_near)).into_iter()
 }
 
 /// The key of a piece's row, which sorts by position and then by index.

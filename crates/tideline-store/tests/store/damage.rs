@@ -43,8 +43,8 @@ impl Specimen {
         Self { root, files, loaded }
     }
 
-    /// Flips one byte, and checks that at most the block whose own bytes were hit is lost, that
-    /// a loss is reported, and that the log works afterwards. Returns whether it was noticed.
+    /// Flips one byte, and checks that nothing is lost and that the log works afterwards. Returns
+    /// whether it was noticed.
     fn survives_flip(&self, file: usize, offset: usize, mask: u8) -> bool {
         let mut files = self.files.clone();
         files[file].1[offset] ^= mask;
@@ -55,17 +55,8 @@ impl Specimen {
 
         let mut log = open_log(self.root.path());
         let Loaded { mut samples, damage, .. } = load(&mut log);
-        let hit = block_at(&self.files[file].1, offset);
-        let mut was_lost = false;
-        for (position, sample) in self.loaded.positions.iter().zip(&self.loaded.samples) {
-            if !samples.contains(sample) {
-                assert!(hit == Some(*position) && damage.is_some(), "lost {position}: {context}");
-                was_lost = true;
-            }
-        }
-        // Only the loss of a replacement or of a removal's mark may bring back older blocks.
-        let is_exact = samples == self.loaded.samples;
-        assert!(is_exact || was_lost || hit == Some(83), "extra blocks: {context}");
+        assert_eq!(samples, self.loaded.samples, "{context}");
+        assert!(damage.as_ref().is_none_or(|it| it.intact_from == 0), "{damage:?}: {context}");
 
         samples.push(Sample::new(99, 20_000, 32));
         let added = samples[samples.len() - 1].block();
@@ -73,6 +64,7 @@ impl Specimen {
             assert!(matches!(error, Error::Damaged(_)), "{error}: {context}");
             log.append(&[added]).unwrap();
         }
+        log.discard_damage().unwrap();
         drop(log);
         assert_eq!(load(&mut open_log(self.root.path())).samples, samples, "{context}");
         damage.is_some()
@@ -88,14 +80,6 @@ impl Specimen {
     fn size(&self, file: usize) -> usize {
         self.files[file].1.len()
     }
-}
-
-/// The position of the block whose piece covers `offset`, by the layout in `piece.rs`.
-fn block_at(bytes: &[u8], offset: usize) -> Option<u64> {
-    let start = (0..=offset).rfind(|&start| bytes[start..].starts_with(b"\x89TL1"))?;
-    let number = |at: usize| u32::from_le_bytes(*bytes[start + at..].first_chunk().unwrap());
-    let body = (number(32) + number(36) - number(8) * 16_256).min(16_256);
-    (offset < start + 72 + body as usize).then(|| number(20).into())
 }
 
 /// `within` of each `stride` bytes in `whole`.
@@ -122,7 +106,7 @@ fn a_flipped_byte_in_the_framing_of_the_wal_loses_no_later_commit() {
 }
 
 #[test]
-fn a_flipped_byte_anywhere_loses_at_most_the_block_that_it_hit() {
+fn a_flipped_byte_anywhere_loses_nothing() {
     let specimen = Specimen::new(true);
     for file in [0, 1] {
         specimen.survives_flips(file, (0..specimen.size(file)).step_by(997));
@@ -131,7 +115,7 @@ fn a_flipped_byte_anywhere_loses_at_most_the_block_that_it_hit() {
 
 #[test]
 #[ignore = "takes about five minutes of one core: make test-damage"]
-fn a_flip_of_every_eleventh_byte_in_turn_loses_at_most_the_block_that_it_hit() {
+fn a_flip_of_every_eleventh_byte_in_turn_loses_nothing() {
     std::thread::scope(|scope| {
         for (has_crashed, file) in [(false, 0), (true, 0), (true, 1)] {
             for share in 0..4 {
@@ -145,6 +129,45 @@ fn a_flip_of_every_eleventh_byte_in_turn_loses_at_most_the_block_that_it_hit() {
 }
 
 #[test]
+fn a_flipped_byte_in_the_header_of_a_piece_loses_nothing() {
+    let specimen = Specimen::new(false);
+    let pieces = specimen.files[0].1.windows(4).enumerate().filter(|(_, it)| *it == b"\x89TL1");
+    specimen.survives_flips(0, pieces.step_by(16).flat_map(|(start, _)| start..start + 72));
+}
+
+#[test]
+fn the_loss_of_the_last_block_is_reported_by_every_load_until_it_is_accepted() {
+    let root = tempdir().unwrap();
+    let written: Vec<_> = (0..3).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    append(&mut open_log(root.path()), &written);
+    ruin(&log_path(root.path()), 600_000);
+    let damaged = fs::read(log_path(root.path())).unwrap();
+    for _ in 0..3 {
+        let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
+        assert_eq!((&samples[..], damage.unwrap().intact_from), (&written[..2], 3));
+    }
+    let mut log = open_log(root.path());
+    assert_eq!(append(&mut log, &written[..1]), 3);
+    log.accept_damage().unwrap();
+    log.discard_damage().unwrap();
+    assert_eq!(load_undamaged(&mut log).len(), 3);
+    assert!(fs::read(&kept_files(root.path(), "lost")[0]).unwrap() == damaged);
+}
+
+#[test]
+fn a_damaged_note_of_damage_still_reports_it() {
+    let root = tempdir().unwrap();
+    append(&mut open_log(root.path()), &[Sample::keystroke(0)]);
+    overwrite(&log_path(root.path()), |bytes| bytes[0] ^= 1);
+    assert_eq!(load(&mut open_log(root.path())).damage.unwrap().intact_from, 0);
+    overwrite(&kept_files(root.path(), "damage")[0], |bytes| bytes[0] ^= 1);
+    let mut log = open_log(root.path());
+    assert_eq!(load(&mut log).damage.unwrap().intact_from, u64::MAX);
+    log.discard_damage().unwrap();
+    assert!(load(&mut log).damage.is_none() && kept_files(root.path(), "damaged").is_empty());
+}
+
+#[test]
 fn many_flipped_bytes_lose_at_most_a_block_each() {
     for seed in 0..20 {
         let root = tempdir().unwrap();
@@ -155,7 +178,8 @@ fn many_flipped_bytes_lose_at_most_a_block_each() {
         assert!(damage.is_some() && samples.len() >= 170);
         let mut in_order = written.iter();
         assert!(samples.iter().all(|sample| in_order.any(|written| written == sample)));
-        assert_eq!(load_undamaged(&mut open_log(root.path())), samples);
+        let again = load(&mut open_log(root.path()));
+        assert_eq!((again.samples, again.damage), (samples, damage));
     }
 }
 
@@ -164,10 +188,11 @@ fn positions_given_before_and_after_the_damage_stay_valid() {
     let root = tempdir().unwrap();
     let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
     append(&mut open_log(root.path()), &written);
-    overwrite(&log_path(root.path()), |bytes| bytes[1_200_000] ^= 1);
+    ruin(&log_path(root.path()), 1_200_000);
     let mut log = open_log(root.path());
     assert_eq!(load(&mut log).positions, [0, 1, 2, 3, 4, 6, 7, 8, 9]);
     log.remove(3..=7).unwrap();
+    log.accept_damage().unwrap();
     assert_eq!(load_undamaged(&mut log), [&written[..3], &written[8..]].concat());
 }
 
@@ -196,6 +221,7 @@ fn a_write_that_meets_damage_is_refused_and_mends_the_file() {
     assert!(damage.is_some());
     assert_eq!(samples, written);
     log.remove(0..=4).unwrap();
+    log.discard_damage().unwrap();
     assert_eq!(load_undamaged(&mut log), written[5..]);
 }
 
@@ -207,8 +233,8 @@ fn another_dossiers_file_gives_no_block_and_is_set_aside() {
     fs::rename(home.log_path(&[1; 32]), home.log_path(&DOSSIER)).unwrap();
     let Loaded { samples, damage, .. } = load(&mut home.log(&DOSSIER).unwrap());
     assert!(samples.is_empty() && damage.is_some());
-    fs::rename(home.log_path(&DOSSIER).with_extension("unreadable"), home.log_path(&[1; 32]))
-        .unwrap();
+    home.log(&DOSSIER).unwrap().discard_damage().unwrap();
+    fs::rename(&kept_files(root.path(), "lost")[0], home.log_path(&[1; 32])).unwrap();
     assert_eq!(load_undamaged(&mut home.log(&[1; 32]).unwrap()), [Sample::keystroke(0)]);
 }
 

@@ -72,6 +72,17 @@ pub fn overwrite(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, bytes).unwrap();
 }
 
+/// Damages the piece that lies at `offset` of a file beyond repair.
+pub fn ruin(path: &Path, offset: usize) {
+    overwrite(path, |bytes| bytes[offset..offset + 8].iter_mut().for_each(|byte| *byte ^= 0x55));
+}
+
+/// The files beside a log that have this extension.
+pub fn kept_files(home: &Path, extension: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(home.join("dossiers")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == extension)).collect()
+}
+
 pub fn append(log: &mut Log, samples: &[Sample]) -> Position {
     log.append(&samples.iter().map(Sample::block).collect::<Vec<_>>()).unwrap().start
 }

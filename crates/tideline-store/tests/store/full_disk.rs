@@ -42,7 +42,9 @@ fn with_full_disk(prepare: fn(&Path), while_full: fn(&Path) -> (Log, Vec<Sample>
     let expected = twin.next_report();
     twin.kill();
     disk.cut_power().unwrap();
-    assert_eq!(format!("{:?}", load_undamaged(&mut open_log(&home))), expected);
+    let Loaded { samples, damage, .. } = load(&mut open_log(&home));
+    assert_eq!(format!("{samples:?}"), expected);
+    assert_eq!(damage.is_some(), !samples.starts_with(&before()));
 }
 
 #[test]
@@ -70,7 +72,8 @@ fn a_wal_left_by_a_crash_is_kept_on_a_full_disk() {
 #[test]
 fn a_damaged_log_loads_on_a_full_disk_and_is_mended_when_space_returns() {
     let damage_the_last_block = |home: &Path| {
-        overwrite(&log_path(home), |bytes| *bytes.iter_mut().nth_back(30_000).unwrap() ^= 1);
+        let path = log_path(home);
+        ruin(&path, path.metadata().unwrap().len() as usize - 30_000);
     };
     with_full_disk(damage_the_last_block, |home| {
         let mut log = open_log(home);

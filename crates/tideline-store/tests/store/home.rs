@@ -158,3 +158,11 @@ fn only_dossiers_that_were_written_to_are_listed() {
     assert_eq!(load_undamaged(&mut home.log(&[5; 32]).unwrap()), []);
     assert_eq!(home.dossiers().unwrap(), [[1; 32], [9; 32]]);
 }
+
+#[test]
+fn a_home_of_a_later_version_is_refused() {
+    let root = tempdir().unwrap();
+    Home::open(root.path()).unwrap();
+    fs::rename(root.path().join("format-2"), root.path().join("format-3")).unwrap();
+    assert!(matches!(Home::open(root.path()), Err(Error::NewerFormat { version: 3, .. })));
+}

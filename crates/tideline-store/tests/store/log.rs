@@ -105,8 +105,25 @@ fn a_newer_format_is_refused_and_left_untouched() {
     let path = log_path(root.path());
     let mut bytes = fs::read(&path).unwrap();
     // The last bytes of SQLite's user_version and application_id.
-    (bytes[63], bytes[71]) = (2, 2);
+    (bytes[63], bytes[71]) = (3, 3);
     fs::write(&path, &bytes).unwrap();
-    assert!(matches!(lock(root.path()).log(&DOSSIER), Err(Error::NewerFormat { version: 2, .. })));
+    assert!(matches!(lock(root.path()).log(&DOSSIER), Err(Error::NewerFormat { version: 3, .. })));
     assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn a_replacement_changes_nothing_until_it_is_installed_and_reuses_no_position() {
+    let root = tempdir().unwrap();
+    let [old, later, new] = [0, 1, 2].map(|seed| vec![Sample::keystroke(seed); 3]);
+    let mut log = open_log(root.path());
+    append(&mut log, &old);
+    let mut replacement = log.replacement().unwrap();
+    assert_eq!(replacement.append(&[new[0].block()]).unwrap(), 3..4);
+    append(&mut log, &later);
+    assert_eq!(load_undamaged(&mut log), [old, later].concat());
+
+    log.install(replacement).unwrap();
+    assert_eq!(append(&mut log, &new[1..]), 6);
+    drop(log);
+    assert_eq!(load_undamaged(&mut open_log(root.path())), new);
 }

@@ -20,7 +20,7 @@ use tideline_core::{
     graph::{Cut, Name},
 };
 use tideline_harness::process;
-use tideline_store::{Home, Seed};
+use tideline_store::{FORMAT_VERSION, Home, Seed};
 
 use crate::run::stage::Case;
 
@@ -133,7 +133,9 @@ pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
     let home = Home::open(path)?;
     let copies = recipes.iter().flat_map(|recipe| &recipe.base);
     let copies = BTreeMap::from_iter(copies.map(|(file, place)| (home.path().join(place), file)));
-    let mut unwanted = files_under(home.path())?.into_iter().filter(|it| !copies.contains_key(it));
+    let marker = home.path().join(format!("format-{FORMAT_VERSION}"));
+    let is_unwanted = |file: &PathBuf| *file != marker && !copies.contains_key(file);
+    let mut unwanted = files_under(home.path())?.into_iter().filter(is_unwanted);
     unwanted.try_for_each(fs::remove_file)?;
     home.seed_or(secret)?;
     copies.iter().try_for_each(|(copy, original)| mirror(original, copy))?;

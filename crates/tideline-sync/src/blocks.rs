@@ -1,8 +1,8 @@
-//! A dossier with its blocks on disk. Nothing is decided or shown before it is stored.
+//! A dossier's blocks on disk. Nothing is decided or shown before it is stored.
 
 use std::ops::{Range, RangeInclusive};
 
-use tideline_core::{Batch, Block, Dossier, Op, Refusal, VerifiedPack};
+use tideline_core::{Batch, Block, Dossier, Op, OpId, Pack, Refusal, VerifiedPack, graph::Graph};
 
 use crate::{SaveError, limits};
 
@@ -24,20 +24,67 @@ pub trait Disk {
         by: &Block,
     ) -> Result<Position, Self::Error>;
 
+    /// Replaces every block by these, and returns their positions.
+    fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, Self::Error>;
+
     /// Removes a block.
     fn remove(&mut self, block: Position) -> Result<(), Self::Error>;
 }
 
-/// Which operations are in which blocks.
-#[derive(Debug, Default)]
-pub(crate) struct Index {
-    /// The latest blocks, with nothing else between them, that may yet be joined.
-    pub tail: Vec<(Position, Range<Op>)>,
-    /// Blocks that follow a damaged one, and wait for peers to supply what it held.
-    pub stranded: Vec<(Position, VerifiedPack)>,
+/// A block that is on the disk and could not be applied, most often because it follows a lost one.
+#[derive(Debug)]
+pub(crate) struct Stranded {
+    pub position: Position,
+    pub block: Block,
+    /// Its pack, unless that cannot even be decoded and verified.
+    pub pack: Option<VerifiedPack>,
 }
 
-impl Index {
+impl Stranded {
+    pub fn new(position: Position, block: Block) -> Self {
+        let pack = Pack::decode(&block.pack).ok().and_then(|pack| pack.verify().ok());
+        Self { position, block, pack }
+    }
+
+    /// The ids that were stored with it.
+    pub fn ids(&self) -> impl Iterator<Item = OpId> {
+        self.block.ids.as_chunks().0.iter().map(|&id| OpId(id))
+    }
+
+    /// What it is known by, wherever it is moved.
+    pub fn first_id(&self) -> OpId {
+        self.ids().next().unwrap_or(OpId([0; 32]))
+    }
+
+    /// How many operations it holds. Even a block with no ids stands for something.
+    pub fn operations(&self) -> usize {
+        (self.block.ids.len() / size_of::<OpId>()).max(1)
+    }
+}
+
+/// Which operations are in which blocks.
+#[derive(Debug, Default)]
+pub(crate) struct BlockIndex {
+    /// The latest blocks, with nothing else between them, that may yet be joined.
+    pub tail: Vec<(Position, Range<Op>)>,
+    /// The blocks that are not applied, in order.
+    pub stranded: Vec<Stranded>,
+}
+
+/// The blocks of all that a graph holds from the seam `start` on, with the operations in each.
+pub(crate) fn blocks_from(
+    graph: &Graph,
+    mut start: Op,
+) -> Result<Vec<(Range<Op>, Block)>, Refusal> {
+    let ends = &graph.seams()[graph.seams().partition_point(|&seam| seam <= start)..];
+    let block = |&end: &Op| {
+        let ops = std::mem::replace(&mut start, end)..end;
+        Ok((ops.clone(), graph.block(ops)?))
+    };
+    ends.iter().map(block).collect()
+}
+
+impl BlockIndex {
     /// Makes a batch durable.
     pub fn store<D: Disk>(&mut self, disk: &mut D, batch: &Batch) -> Result<(), D::Error> {
         let (ranges, blocks): (Vec<_>, Vec<_>) = batch.blocks().unzip();
@@ -57,18 +104,18 @@ impl Index {
         self.tail.len() > 4 * limits::LOOSE_BLOCKS
     }
 
+    /// Replaces all that is on the disk by all that is in memory, stranded blocks included.
     pub fn store_afresh<D: Disk>(
         &mut self,
         disk: &mut D,
-        dossier: &Dossier,
+        graph: &Graph,
     ) -> Result<(), SaveError<D::Error>> {
         self.tail.clear();
-        let graph = dossier.graph();
-        let mut start = Op(0);
-        for &end in graph.seams() {
-            disk.append(&[graph.block(start..end).map_err(Refusal::from)?])
-                .map_err(SaveError::Disk)?;
-            start = end;
+        let mut blocks = Vec::from_iter(blocks_from(graph, Op(0))?.into_iter().map(|it| it.1));
+        blocks.extend(self.stranded.iter().map(|stranded| stranded.block.clone()));
+        let positions = disk.replace_all(&blocks).map_err(SaveError::Disk)?;
+        for (stranded, position) in self.stranded.iter_mut().rev().zip(positions.rev()) {
+            stranded.position = position;
         }
         Ok(())
     }

@@ -1,0 +1,107 @@
+//! Telling the user what a damaged disk has lost, and letting them accept the loss.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::Dossier;
+use tideline_node::OpenDossier;
+use utoipa::ToSchema;
+
+use crate::{Answer, Kind, Person, Problem, Service, count, service::Desk};
+
+/// Something that was saved in a dossier here is missing, or cannot be applied. This lasts until
+/// all of it has come back from a colleague or a bundle, or the loss is accepted.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Damage {
+    /// The dossier's id.
+    pub dossier: String,
+    /// At least this many operations were saved here and are not applied.
+    pub missing: usize,
+    /// Who had been removed by a revocation that is missing. They are sent nothing new meanwhile.
+    pub barred: Vec<Person>,
+    /// What is the matter, in sentences.
+    pub message: String,
+    /// What can be done.
+    pub hint: String,
+}
+
+/// The user's word that what a damaged disk has lost need not be waited for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct AcceptLoss {
+    /// Whether people whose removal was lost may be members again.
+    pub readmit: bool,
+}
+
+impl Damage {
+    /// What is wrong with an open dossier, if anything.
+    pub(crate) fn of(open: &OpenDossier) -> Option<Self> {
+        Some(Self::describe(open.dossier(), &open.damage()?))
+    }
+
+    pub(crate) fn describe(dossier: &Dossier, damage: &tideline_node::Damage) -> Self {
+        let (view, id) = (dossier.now(), dossier.id());
+        let barred = Vec::from_iter(damage.barred.iter().map(|&who| Person::of(&view, who)));
+        let title = view.title().map(|title| format!("{title:?} ")).unwrap_or_default();
+        let mut sentences = vec![format!("Your copy of {title}({id:.12}) was damaged on disk.")];
+        if damage.missing > 0 {
+            let whose = if damage.has_own_work { ", including your own work" } else { "" };
+            let missing = count(damage.missing, "saved operation");
+            sentences.push(format!("It lacks at least {missing}{whose}."));
+        }
+        if damage.has_unlisted_blocks {
+            sentences.push("Not all that it lost is known, so check who is a member.".into());
+        } else if damage.has_permissions && barred.is_empty() {
+            sentences.push("A change of permissions is missing.".into());
+        }
+        sentences.extend(barred.iter().map(|person| {
+            format!("The removal of {person} is missing; they are sent nothing new meanwhile.")
+        }));
+        let hint = format!(
+            "sync with colleagues, or read a bundle from a backup; if nobody has what is missing, \
+             run `tideline accept-loss {id:.8}`"
+        );
+        let (dossier, message) = (id.to_string(), sentences.join(" "));
+        Self { dossier, missing: damage.missing, barred, message, hint }
+    }
+}
+
+impl From<Damage> for Problem {
+    fn from(damage: Damage) -> Self {
+        Kind::Conflict.because(damage.message, damage.hint)
+    }
+}
+
+/// The damage in every dossier that is known to have some. Opening a dossier is what finds it.
+#[utoipa::path(get, path = "/api/damage", responses((status = OK, body = Vec<Damage>)))]
+pub(crate) async fn list_damage(State(service): State<Service>) -> Answer<Vec<Damage>> {
+    let mut all = Vec::new();
+    for id in service.peer.damaged_dossiers() {
+        all.extend(service.peer.with(id, |open| Damage::of(open)).await?);
+    }
+    Ok(Json(all))
+}
+
+/// Stops waiting for what is missing, and answers with what that was. The damaged file is kept.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/accept-loss",
+    request_body = AcceptLoss, responses((status = OK, body = Damage)))]
+pub(crate) async fn accept_loss(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(AcceptLoss { readmit }): Json<AcceptLoss>,
+) -> Answer<Damage> {
+    let accept = move |desk: &mut Desk| {
+        let sound = || Kind::Conflict.because("this copy is not damaged", "nothing need be done");
+        let damage = Damage::of(desk.open).ok_or_else(sound)?;
+        if let Some(person) = damage.barred.first().filter(|_| !readmit) {
+            let cause = format!("that would make {person} a member again; remove them first");
+            let hint = "use `tideline revoke`, or add --readmit if they may come back";
+            return Err(Kind::Conflict.because(cause, hint));
+        }
+        desk.open.accept_loss()?;
+        Ok(Json(damage))
+    };
+    service.with(&dossier, accept).await
+}

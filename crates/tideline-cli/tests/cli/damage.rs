@@ -1,0 +1,202 @@
+//! Damage on disk is survived or reported, and goes on being reported until it is really mended.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+use tideline_harness::{Laptop, Sandbox};
+use tideline_store::{Block, Home};
+
+use crate::{colleague, founder, refusal};
+
+/// Where a piece of a block has its position, and where its body begins.
+const POSITION_AT: usize = 20;
+const BODY_AT: usize = 72;
+
+fn log_file(laptop: &Laptop) -> Result<PathBuf> {
+    let home = Home::open(laptop.home())?;
+    Ok(home.log_path(home.dossiers()?.first().context("there is no dossier")?))
+}
+
+/// Flips a bit in each of so many bytes of a block, counting from the last, which is block 0.
+fn flip(laptop: &Laptop, nth_last: usize, bytes: usize) -> Result<()> {
+    let path = log_file(laptop)?;
+    let mut file = fs::read(&path)?;
+    let mut copies = BTreeMap::<u64, Vec<usize>>::new();
+    for start in (0..file.len()).filter(|&start| file[start..].starts_with(b"\x89TL1")) {
+        let position = file[start + POSITION_AT..].first_chunk().context("a piece is cut short")?;
+        copies.entry(u64::from_le_bytes(*position)).or_default().push(start + BODY_AT + 40);
+    }
+    for &start in copies.values().nth_back(nth_last).context("there is no such block")? {
+        file[start..start + bytes].iter_mut().for_each(|byte| *byte ^= 1);
+    }
+    Ok(fs::write(path, file)?)
+}
+
+/// Damages a block beyond repair.
+fn ruin(laptop: &Laptop, nth_last: usize) -> Result<()> {
+    flip(laptop, nth_last, 16)
+}
+
+fn kept(laptop: &Laptop, extension: &str) -> Result<usize> {
+    let files = fs::read_dir(laptop.home().join("dossiers"))?.flatten();
+    Ok(files.filter(|file| file.path().extension().is_some_and(|it| it == extension)).count())
+}
+
+fn warnings(laptop: &Laptop, line: &str) -> Result<String> {
+    let output = laptop.command(line)?.output()?;
+    assert!(output.status.success(), "`{line}` failed");
+    Ok(String::from_utf8(output.stderr)?)
+}
+
+fn assert_damaged(laptop: &Laptop) -> Result<()> {
+    for line in ["cat d notes", "members d", "--json log d", "list"] {
+        assert!(warnings(laptop, line)?.contains("damaged on disk"), "`{line}` says nothing");
+    }
+    assert!(laptop.json("status d")?["damage"].is_object());
+    assert!(refusal(laptop, "verify d")?.contains("damaged on disk"));
+    Ok(())
+}
+
+fn assert_sound(laptop: &Laptop) -> Result<()> {
+    assert_eq!(warnings(laptop, "verify d")?, "");
+    assert_eq!(laptop.json("status d")?["damage"], Value::Null);
+    assert_eq!(kept(laptop, "damaged")? + kept(laptop, "damage")?, 0);
+    Ok(())
+}
+
+#[test]
+fn one_flipped_bit_in_an_unsynced_revocation_loses_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    ann.run("revoke d Mal --yes")?;
+    flip(&ann, 0, 1)?;
+    assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");
+    assert_sound(&ann)
+}
+
+#[test]
+fn a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ann.up()?;
+    ann.run("revoke d Mal --yes")?;
+    drop(ann.take_process());
+    // Closing the log moves its blocks into one file, and leaves the inventory as the crash did.
+    let home = Home::open(ann.home())?.lock(Duration::ZERO)?;
+    drop(home.log(&home.dossiers()?[0])?);
+    drop(home);
+    ruin(&ann, 0)?;
+
+    assert_damaged(&ann)?;
+    assert_eq!(ann.json("status d")?["damage"]["barred"][0]["key"], mal.key);
+    ann.run("edit d notes --at 0 --insert 'Secret. '")?;
+    ann.up()?;
+    _ = mal.sync("d", &ann);
+    bob.sync("d", &ann)?;
+    assert_eq!(mal.run("cat d notes")?, "The tide");
+    assert_eq!(bob.run("cat d notes")?, "Secret. The tide");
+    assert_damaged(&ann)?;
+
+    assert!(refusal(&ann, "accept-loss d --yes")?.contains("Mal"));
+    ann.run("revoke d Mal --yes")?;
+    ann.run("accept-loss d --yes")?;
+    ann.down()?;
+    assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");
+    assert_eq!(kept(&ann, "lost")?, 1);
+    assert_sound(&ann)
+}
+
+#[test]
+fn a_lost_last_block_is_mended_only_by_a_colleague_who_has_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    cy.receive("d", &ann)?;
+    ruin(&ann, 0)?;
+
+    bob.up()?;
+    let said = ann.run(&format!("sync d --with {}", bob.address()?))?;
+    assert!(said.contains("still damaged") && !said.contains("done"), "{said}");
+    assert_damaged(&ann)?;
+    assert_eq!(kept(&ann, "damaged")?, 1);
+
+    cy.up()?;
+    ann.sync("d", &cy)?;
+    assert_eq!(ann.run("cat d notes")?, "The tide is out");
+    assert_sound(&ann)
+}
+
+#[test]
+fn a_bundle_that_omits_stranded_edits_says_so_and_completes_no_copy() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.run(&format!("grant d {} --role editor", dee.key))?;
+    ann.run("edit d notes --at 8 --insert ' is'")?;
+    ann.run("bundle write d backup")?;
+    ann.run("edit d notes --at 11 --insert ' out'")?;
+    ruin(&ann, 1)?;
+
+    assert!(ann.run("bundle write d part")?.contains("only part"));
+    assert!(dee.run("verify part")?.contains("only part"));
+    assert_eq!(dee.json("bundle read part")?["complete"], false);
+    ann.run("accept-loss d --yes")?;
+    assert_sound(&ann)?;
+    assert!(ann.run("bundle write d rest")?.contains("lost to damage"));
+
+    // Even what was given up is applied if its ancestors come back.
+    ann.run("bundle read backup")?;
+    assert_eq!(ann.run("cat d notes")?, "The tide is out");
+    assert!(ann.run("bundle write d whole")?.contains("whole history"));
+    Ok(())
+}
+
+#[test]
+fn a_block_that_cannot_be_decoded_is_kept_and_reported() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let block = Block { pack: b"no pack at all", ids: &[7; 32] };
+    let log = || -> Result<_> {
+        let home = Home::open(ann.home())?.lock(Duration::ZERO)?;
+        Ok(home.log(&home.dossiers()?[0])?)
+    };
+    log()?.append(&[block])?;
+    assert_damaged(&ann)?;
+    ann.run("accept-loss d --yes")?;
+    assert_sound(&ann)?;
+    let mut is_kept = false;
+    log()?.load(|_, found| is_kept |= found == block)?;
+    assert!(is_kept);
+    Ok(())
+}
+
+#[test]
+fn a_log_that_is_replaced_by_an_older_sound_one_is_reported() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let older = fs::read(log_file(&ann)?)?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    fs::write(log_file(&ann)?, older)?;
+    assert_damaged(&ann)
+}
+
+#[test]
+fn a_loss_that_no_inventory_covers_is_never_taken_to_be_mended() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    ruin(&ann, 0)?;
+    fs::remove_dir_all(ann.home().join("records"))?;
+    bob.up()?;
+    bob.run("edit d notes --at 0 --insert 'So. '")?;
+    ann.sync("d", &bob)?;
+    assert_damaged(&ann)?;
+    ann.run("accept-loss d --yes")?;
+    assert_sound(&ann)
+}

@@ -1,0 +1,128 @@
+//! What `verify` says of a file, and what hostile names can do to any command's output.
+
+use std::fs;
+
+use anyhow::Result;
+use tideline_api::bundle::{Bundle, Extent};
+use tideline_core::{Author, Dossier, Refusal, Setting, Signer};
+use tideline_harness::{Laptop, Sandbox};
+use tideline_store::Home;
+
+use crate::{colleague, founder, refusal};
+
+/// Has `laptop` take in operations that its own program would refuse to sign.
+fn sign_unchecked(
+    sandbox: &Sandbox,
+    laptop: &Laptop,
+    title: &str,
+    write: impl FnOnce(&mut Author) -> Result<(), Refusal>,
+) -> Result<()> {
+    let file = sandbox.path().join("unchecked");
+    laptop.run("bundle write d unchecked")?;
+    let bytes = fs::read(&file)?;
+    let bundle = Bundle::decode(&bytes)?;
+    let mut dossier = Dossier::new(bundle.dossier);
+    bundle.packs.iter().try_for_each(|pack| dossier.receive(pack).map(drop))?;
+    let signer = Signer::from_seed(Home::open(laptop.home())?.seed()?);
+    let retitle = dossier.now().set(Setting::Title(title.into()));
+    let mut author = dossier.author(&signer, 0);
+    author.edit(&retitle)?;
+    write(&mut author)?;
+    let batch = author.seal()?;
+    let block = batch.graph().block(batch.added()).expect("a sealed batch");
+    fs::write(&file, Bundle { extent: Extent::Part, packs: vec![&block.pack], ..bundle }.encode())?;
+    laptop.run("bundle read unchecked").map(drop)
+}
+
+#[test]
+fn a_dossier_named_after_a_file_is_never_checked_in_its_place() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    ann.run("bundle write d evidence")?;
+    let mut bytes = fs::read(sandbox.path().join("evidence"))?;
+    let forged = bytes.windows(8).position(|window| window == b"The tide").unwrap();
+    bytes[forged] = b't';
+    fs::write(sandbox.path().join("evidence"), bytes)?;
+    ann.run("new evidence")?;
+
+    assert!(refusal(&ann, "verify evidence")?.contains("both a file and a dossier"));
+    assert!(refusal(&ann, "verify --file evidence")?.contains("does not verify"));
+    assert!(ann.run("verify --dossier evidence")?.contains("your own copy"));
+    Ok(())
+}
+
+#[test]
+fn verify_says_what_it_cannot_prove_and_which_revocations_a_file_lacks() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, judge) = (founder(&sandbox)?, Laptop::new(&sandbox, "Judge")?);
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let revocation = ann.field("revoke d Mal", "op")?;
+    mal.run("edit d notes --at 0 --insert 'After my removal. '")?;
+    mal.run("bundle write d omits")?;
+
+    assert!(judge.run("verify omits")?.contains("a revocation that is not in it"));
+    assert!(judge.json("verify omits")?["omissions"].is_null());
+    assert!(ann.run("verify omits")?.contains("lacks 1 revocation"));
+    let lacked = &ann.json("verify omits")?["omissions"]["revocations"][0];
+    assert!(lacked["op"] == revocation && lacked["who"]["key"] == mal.key, "{lacked}");
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+
+    ann.run("bundle write d whole")?;
+    assert_eq!(ann.json("verify whole")?["omissions"]["lacked_revocations"], 0);
+    Ok(())
+}
+
+#[test]
+fn a_bundle_that_is_cut_between_two_packs_is_refused() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    fs::create_dir(sandbox.path().join("in"))?;
+    fs::write(sandbox.path().join("in/several packs.md"), "tide ".repeat(1_000_000))?;
+    ann.run("import d in")?;
+    ann.run("bundle write d whole")?;
+    let bytes = fs::read(sandbox.path().join("whole"))?;
+    let mut bundle = Bundle::decode(&bytes)?;
+    assert!(bundle.packs.len() > 1);
+    bundle.packs.pop();
+    fs::write(sandbox.path().join("cut"), &bytes[..bundle.encode().len()])?;
+    assert!(refusal(&ann, "verify cut")?.contains("cut short"));
+    Ok(())
+}
+
+#[test]
+fn no_name_starts_a_line_or_drives_the_terminal() -> Result<()> {
+    const NAME: &str = "d\nFORGED\rFORGED\u{2028}FORGED\u{1b}[2J\u{9b}2J\u{202e}";
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let id = ann.field("status d", "dossier")?;
+    sign_unchecked(&sandbox, &ann, NAME, |author| author.new_document(NAME).map(drop))?;
+    let op = ann.field(&format!("edit {id} notes --at 0 --insert '{NAME}'"), "op")?;
+    let lines =
+        ["list".into(), format!("list {id}"), format!("status {id}"), format!("why {id} {op}")];
+    for line in lines.into_iter().flat_map(|line: String| [format!("--json {line}"), line]) {
+        let output = ann.run(&line)?;
+        assert!(output.contains("FORGED") && !output.contains("\nFORGED"), "{line}: {output}");
+        assert!(!output.contains(['\r', '\u{2028}', '\u{1b}', '\u{9b}', '\u{202e}']), "{line}");
+    }
+    assert_eq!(ann.json(&format!("status {id}"))?["name"], NAME);
+    Ok(())
+}
+
+#[test]
+fn every_document_is_exported_inside_the_folder_whatever_it_is_called() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let (long, deep) = ("é".repeat(500), "/".repeat(1000));
+    let names = ["", "", " ", "..", "a/../../b", "\0", &long, &long, &deep, "link/through"];
+    let make =
+        |author: &mut Author| names.iter().try_for_each(|it| author.new_document(it).map(drop));
+    sign_unchecked(&sandbox, &ann, "d", make)?;
+    assert_eq!(ann.json("export d in/out")?["documents"], names.len() + 1);
+    assert_eq!(fs::read_dir(sandbox.path().join("in"))?.count(), 1);
+
+    fs::create_dir(sandbox.path().join("linked"))?;
+    std::os::unix::fs::symlink(sandbox.path(), sandbox.path().join("linked/link"))?;
+    assert!(refusal(&ann, "export d linked")?.contains("through the link"));
+    assert!(!sandbox.path().join("through.md").exists());
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! Homes and bundles of an earlier format are refused clearly, and left as they are.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::Result;
+use tideline_disk_faults::copy_home;
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::refusal;
+
+const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
+
+/// Every file and folder under `root`, with when it was last changed and what it holds.
+fn contents(root: &Path) -> Result<BTreeMap<PathBuf, (SystemTime, Vec<u8>)>> {
+    let (mut found, mut unvisited) = (BTreeMap::new(), vec![root.to_owned()]);
+    while let Some(path) = unvisited.pop() {
+        unvisited.extend(fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
+        let state = (path.metadata()?.modified()?, fs::read(&path).unwrap_or_default());
+        found.insert(path, state);
+    }
+    Ok(found)
+}
+
+#[test]
+fn a_home_in_the_old_format_is_refused_and_left_untouched() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = Laptop::new(&sandbox, "Ann")?;
+    copy_home(&Path::new(FORMAT_1).join("home"), ann.home())?;
+    let before = contents(ann.home())?;
+    for line in ["id", "list", "cat harbour story", "new other", "up --no-open --no-discovery"] {
+        let complaint = refusal(&ann, line)?;
+        assert!(complaint.contains("format 1") && complaint.contains("export"), "{complaint}");
+    }
+    assert!(contents(ann.home())? == before);
+    Ok(())
+}
+
+#[test]
+fn an_old_log_that_is_copied_into_a_new_home_is_not_taken_for_a_damaged_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = Laptop::new(&sandbox, "Ann")?;
+    let dossiers = ann.home().join("dossiers");
+    copy_home(&Path::new(FORMAT_1).join("home/dossiers"), &dossiers)?;
+    let logs = || -> Result<Vec<_>> {
+        let files = contents(&dossiers)?.into_iter().filter(|(_, (_, bytes))| !bytes.is_empty());
+        Ok(files.collect())
+    };
+    let before = logs()?;
+    assert!(refusal(&ann, "cat harbour story")?.contains("format 1"));
+    assert!(logs()? == before);
+    Ok(())
+}
+
+#[test]
+fn a_bundle_in_the_old_format_is_refused() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = Laptop::new(&sandbox, "Ann")?;
+    for command in ["bundle read", "verify"] {
+        assert!(refusal(&ann, &format!("{command} {FORMAT_1}/bundle"))?.contains("older version"));
+    }
+    Ok(())
+}

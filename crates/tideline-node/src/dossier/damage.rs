@@ -1,0 +1,118 @@
+//! Keeping an open dossier's [inventory](Inventory) on disk, and its damage on record for as long as
+//! the replica says that something is missing.
+
+use tideline_core::Op;
+use tideline_store::{Durability, Error, Log, Records};
+use tideline_sync::{Inventory, Loader, Millis, Replica};
+
+use super::disk::LogDisk;
+use crate::limits;
+
+/// The inventory is kept twice, since it is needed just when the disk has been unkind.
+const INVENTORIES: [&str; 2] = ["inventory", "inventory-copy"];
+
+/// What is on disk about the state of a dossier's log.
+pub(crate) struct DamageRecords {
+    records: Records,
+    /// What the log says was wrong with its file, while it has that on record.
+    symptom: Option<String>,
+    /// The end of the graph that the saved inventory describes, if it is known to describe one.
+    listed: Option<Op>,
+    /// When an inventory that is out of date is to be saved.
+    due: Option<Millis>,
+    /// The inventory that was loaded or last saved.
+    saved: Inventory,
+}
+
+impl DamageRecords {
+    /// Reads them, and tells `loader` what the log should have held.
+    pub fn read(
+        records: Records,
+        damage: Option<tideline_store::Damage>,
+        loader: &mut Loader,
+    ) -> Self {
+        let read = |name| Inventory::decode(&records.get(name).ok()??).ok();
+        let saved = INVENTORIES.into_iter().find_map(read).unwrap_or_default();
+        loader.expect(saved.clone(), damage.as_ref().map_or(0, |damage| damage.intact_from));
+        let symptom = damage.map(|damage| damage.symptom);
+        Self { records, symptom, listed: None, due: None, saved }
+    }
+
+    pub fn symptom(&self) -> Option<&str> {
+        self.symptom.as_deref()
+    }
+
+    /// When [`DamageRecords::save_inventory`] should next be called.
+    pub fn due(&self) -> Option<Millis> {
+        self.due
+    }
+
+    /// Brings the records up to date with whatever has just happened to the replica.
+    pub fn follow(&mut self, replica: &mut Replica<LogDisk>, has_permissions: bool, now: Millis) {
+        if replica.disk().met_damage && !replica.disk().is_full {
+            self.symptom.get_or_insert_with(|| "a write met a damaged page".into());
+            replica.disk_mut().met_damage = replica.store_afresh().is_err();
+            self.listed = None;
+        }
+        if self.symptom.is_some()
+            && !replica.is_damaged()
+            && !replica.disk().met_damage
+            && !replica.disk().is_full
+            && replica.disk_mut().write(Log::discard_damage).is_ok()
+        {
+            let symptom = self.symptom.take();
+            tracing::warn!(symptom, "a dossier's file was damaged, and is now mended");
+        }
+        if self.listed != Some(replica.dossier().graph().end()) {
+            self.due.get_or_insert(now + limits::INVENTORY_DELAY.as_millis() as Millis);
+        }
+        if has_permissions && replica.removed() != self.saved.removed() {
+            self.save_inventory(replica);
+        }
+    }
+
+    /// Saves the inventory, unless it is up to date. After a failure it falls due again.
+    pub fn save_inventory(&mut self, replica: &mut Replica<LogDisk>) {
+        self.due = None;
+        if let Err(error) = self.try_to_save_inventory(replica) {
+            tracing::debug!(%error, "the inventory could not be saved");
+        }
+    }
+
+    /// Ends the report of damage, on the user's word.
+    pub fn accept_loss(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        now: Millis,
+    ) -> Result<(), Error> {
+        replica.disk_mut().write(Log::accept_damage)?;
+        self.symptom = None;
+        replica.accept_loss(now);
+        self.listed = None;
+        self.try_to_save_inventory(replica)
+    }
+
+    /// Saves this inventory durably.
+    pub fn put(&mut self, inventory: Inventory) -> Result<(), Error> {
+        self.listed = None;
+        if inventory != self.saved {
+            let bytes = inventory.encode();
+            for name in INVENTORIES {
+                self.records.put(name, &bytes, Durability::Durable)?;
+            }
+            self.saved = inventory;
+        }
+        Ok(())
+    }
+
+    fn try_to_save_inventory(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
+        let graph_end = replica.dossier().graph().end();
+        // A first copy that has not begun has no log, and must not be given one.
+        if graph_end > Op(0) && self.listed != Some(graph_end) {
+            let end = replica.disk_mut().next_position()?;
+            self.put(replica.inventory(end))?;
+        }
+        self.listed = Some(graph_end);
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! What is kept of damage, beside the log, until its owner says that it is mended or accepted.
+//!
+//! ```text
+//! DOSSIER.damage             what was wrong, and how far into the log blocks may be missing
+//! DOSSIER.TIME.damaged       the file as it was found, and its WAL in DOSSIER.TIME-wal.damaged
+//! DOSSIER.TIME.lost          the same, once the loss is accepted; it is never deleted
+//! ```
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use super::{Position, wal};
+use crate::{
+    error::{At, Damage, Error},
+    files::{self, Durability},
+};
+
+const NOTE: &str = "damage";
+const DAMAGED: &str = "damaged";
+const LOST: &str = "lost";
+
+/// The damage that is on record for the log at `log`.
+pub(super) fn read(log: &Path) -> Result<Option<Damage>, Error> {
+    let note = log.with_extension(NOTE);
+    if !note.try_exists().at(&note)? {
+        return Ok(None);
+    }
+    let bytes = files::read_checked(&note, NOTE)?.unwrap_or_default();
+    Ok(Some(match bytes.split_first_chunk() {
+        Some((&end, symptom)) => Damage {
+            symptom: String::from_utf8_lossy(symptom).into(),
+            intact_from: Position::from_le_bytes(end),
+        },
+        None => Damage::new("the note of earlier damage is damaged too"),
+    }))
+}
+
+/// Adds `damage` to what is on record and keeps the log's files, all durably.
+pub(super) fn record(log: &Path, damage: &Damage, is_readable: bool) -> Result<(), Error> {
+    let sum = damage.clone().after(read(log)?);
+    let note = [&sum.intact_from.to_le_bytes(), sum.symptom.as_bytes()].concat();
+    files::write_checked(&log.with_extension(NOTE), NOTE, &note, Durability::Durable)?;
+
+    // A file of which nothing is readable may be a misnamed one, and somebody's only copy.
+    let state = if is_readable { DAMAGED } else { LOST };
+    let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    for (file, part) in [(log.to_owned(), ""), (wal::path_of(log), "-wal")] {
+        if file.metadata().is_ok_and(|file| file.len() > 0) {
+            keep(&file, &log.with_extension(format!("{time}{part}.{state}"))).at(log)?;
+        }
+    }
+    files::sync_parent(log).at(log)
+}
+
+/// Forgets the damage, and deletes the files that were kept of it.
+pub(super) fn discard(log: &Path) -> Result<(), Error> {
+    close(log, |copy| fs::remove_file(copy))
+}
+
+/// Forgets the damage, but keeps its files for good.
+pub(super) fn accept(log: &Path) -> Result<(), Error> {
+    close(log, |copy| fs::rename(copy, copy.with_extension(LOST)))
+}
+
+fn close(log: &Path, dispose: impl Fn(&Path) -> io::Result<()>) -> Result<(), Error> {
+    damaged_copies(log).at(log)?.iter().try_for_each(|copy| dispose(copy)).at(log)?;
+    files::if_present(fs::remove_file(log.with_extension(NOTE))).at(log)?;
+    files::sync_parent(log).at(log)
+}
+
+/// A second name takes no room, and is safe because a damaged file is replaced and never written
+/// to. Not every file system allows one.
+fn keep(file: &Path, copy: &Path) -> io::Result<()> {
+    fs::hard_link(file, copy).or_else(|_| fs::copy(file, copy).map(drop))?;
+    File::open(copy)?.sync_all()
+}
+
+fn damaged_copies(log: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut copies = Vec::new();
+    for entry in fs::read_dir(log.parent().unwrap_or(log))? {
+        let path = entry?.path();
+        if path.file_prefix() == log.file_prefix() && path.extension() == Some(DAMAGED.as_ref()) {
+            copies.push(path);
+        }
+    }
+    Ok(copies)
+}

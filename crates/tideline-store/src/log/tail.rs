@@ -1,0 +1,29 @@
+//! The mark that says where a log ends. Without it, a log that had lost its last blocks would look
+//! whole. Like a piece, it can be found in a damaged file with no help from SQLite.
+//!
+//! ```text
+//! magic 4 | next position 8 | checksum 8
+//! ```
+
+use super::Position;
+use crate::DossierId;
+
+const MAGIC: [u8; 4] = *b"\x89END";
+
+/// The mark of a log whose next block will be at `next`.
+pub(super) fn encode(dossier: &DossierId, next: Position) -> Vec<u8> {
+    let next = next.to_le_bytes();
+    [&MAGIC[..], &next, &blake3::keyed_hash(dossier, &next).as_bytes()[..8]].concat()
+}
+
+/// Reads the mark with which `bytes` begin, unless it is damaged.
+pub(super) fn parse(dossier: &DossierId, bytes: &[u8]) -> Option<Position> {
+    let next = Position::from_le_bytes(*bytes.strip_prefix(&MAGIC)?.first_chunk()?);
+    bytes.starts_with(&encode(dossier, next)).then_some(next)
+}
+
+/// The furthest end that any intact mark in a file's image gives.
+pub(super) fn search(dossier: &DossierId, image: &[u8]) -> Option<Position> {
+    let starts = memchr::memmem::find_iter(image, &MAGIC);
+    starts.filter_map(|start| parse(dossier, &image[start..])).max()
+}
