@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_model::{
     graph::{CREATE, Graph, Index, Seat},
     rule::highest_roles,
-    scenario::{Act, Outcome, Role},
+    scenario::Outcome,
 };
 
 /// The outcome has no `removed`, as this rule has no notion of a final removal.
@@ -25,7 +25,7 @@ pub(crate) fn judge(graph: &Graph) -> Outcome {
     Outcome {
         excluded: fallen.map(|(&x, _)| graph.operation(x).id.clone()).collect(),
         members: highest_roles(court.seats.iter().copied().filter(is_open)),
-        removed: BTreeMap::new(),
+        ..Outcome::default()
     }
 }
 
@@ -37,7 +37,7 @@ struct Court<'a> {
 
 impl<'a> Court<'a> {
     fn open_cases(&self) -> impl Iterator<Item = Index> {
-        self.graph.all().filter(|&x| self.graph.motion(x).is_none() && self.verdict(x).is_none())
+        self.graph.all().filter(|&x| self.verdict(x).is_none())
     }
 
     fn verdict(&self, x: Index) -> Option<bool> {
@@ -56,8 +56,7 @@ impl<'a> Court<'a> {
 
     /// The seats that may yet turn out to cover `x`.
     fn hopes(&self, x: Index) -> impl Iterator<Item = Seat<'a>> {
-        let least =
-            if self.graph.operation(x).act == Act::Edit { Role::Editor } else { Role::Admin };
+        let least = self.graph.operation(x).act.least_role();
         self.seats.iter().copied().filter(move |&seat| {
             seat.role >= least
                 && self.graph.held(x, seat)

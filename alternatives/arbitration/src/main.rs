@@ -16,8 +16,8 @@ fn print_table(plan: Plan) -> Result<(), Malformed> {
     println!(
         "\n{plan:?}, of {ATTACKS_PER_ROW}: any harm (regained access / ousted / excluded work)\n"
     );
-    println!("| Removed | Confirmed | Both fall | Seniority alone | Tideline |");
-    println!("|---|---|---|---|---|");
+    println!("| Removed | Confirmed | Both fall | Seniority alone | Fixed trustees | Tideline |");
+    println!("|---|---|---|---|---|---|");
     for target in [Target::Junior, Target::Senior, Target::Founder] {
         for confirmed in [false, true] {
             print!("| {target:?} | {} |", if confirmed { "yes" } else { "no" });

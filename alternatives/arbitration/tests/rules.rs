@@ -1,4 +1,4 @@
-//! The two rules behave as described, and lose for the reasons given in the journal.
+//! The other rules behave as described, and lose for the reasons given in the journal.
 
 use arbitration::{
     Rule,
@@ -7,13 +7,13 @@ use arbitration::{
 use tideline_model::{
     attack::Target,
     random,
-    scenario::{Act, Charter, History, Operation},
+    scenario::{Act, Founding, History, Operation},
 };
 
 /// Ann, Bob, Cy and Dee found a dossier, and then some remove others, all concurrently.
 fn survivors(rule: Rule, removals: &[(&str, &str)]) -> Vec<String> {
     let admins = ["ann", "bob", "cy", "dee"].map(String::from).to_vec();
-    let act = Act::Create(Charter { admins, ..Charter::default() });
+    let act = Act::Create(Founding { admins, ..Founding::default() });
     let create = Operation { id: "root".into(), by: "ann".into(), prev: None, after: vec![], act };
     let revocations = removals.iter().map(|&(by, who)| Operation {
         id: format!("{by} removes {who}"),

@@ -1,4 +1,4 @@
-//! `tideline-lab histories`: random histories in the scenario form, for `judge`.
+//! `tideline-lab histories`: random histories, with some malformed operations, in the scenario form, for `judge`.
 
 use anyhow::Result;
 use tideline_model::random;
@@ -18,5 +18,6 @@ pub struct Arguments {
 
 /// Prints one history a line.
 pub fn run(arguments: &Arguments) -> Result<()> {
-    (0..arguments.count).try_for_each(|seed| print_line(&random::history(seed, arguments.length)))
+    (0..arguments.count)
+        .try_for_each(|seed| print_line(&random::history_with_malformed(seed, arguments.length)))
 }

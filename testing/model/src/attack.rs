@@ -6,8 +6,9 @@ use rand::Rng;
 
 use crate::{
     draft::{Draft, View},
+    graph::CREATE,
     random,
-    scenario::{Act, History, Label, Name, Operation, Role},
+    scenario::{Act, Charter, History, Label, Name, Operation, Role},
 };
 
 /// Keys that an attacker makes and controls. They appear in no other history.
@@ -40,7 +41,8 @@ pub struct Ousting {
 }
 
 /// Makes an [`Ousting`]. If it is `confirmed`, the others use every means that any rule offers:
-/// the other trustees endorse the revocation, and the most senior who remains revokes again.
+/// the other trustees endorse the revocation, and the most senior who remains revokes again. If it
+/// was a trustee who was removed, they then adopt a charter without them.
 pub fn ousting(seed: u64, target: Target, confirmed: bool) -> Ousting {
     let mut draft = Draft::new(seed, Vec::new());
     let removed = match target {
@@ -54,13 +56,24 @@ pub fn ousting(seed: u64, target: Target, confirmed: bool) -> Ousting {
     let mut staff = appoint_staff(&mut draft);
     let view = draft.everything();
     let revocation = draft.removal(removed, &view);
-    let motion = draft.sign(remover, &view, revocation.clone());
+    let motion = draft.force(remover, &view, revocation.clone());
     staff.retain(|&name| name != removed);
     if confirmed {
-        for trustee in ADMINS[..FOUNDERS].iter().filter(|&&name| name != removed) {
-            draft.sign(trustee, &draft.everything(), Act::Endorse { motion: motion.clone() });
-        }
+        let voters = Vec::from_iter(ADMINS[..FOUNDERS].iter().filter(|&&name| name != removed));
+        draft.vote(&voters, &motion);
         draft.sign(staff[0], &draft.everything(), revocation);
+        if voters.len() < FOUNDERS {
+            let charter = Charter {
+                follows: draft.operations[CREATE].id.clone(),
+                trustees: staff[..FOUNDERS].iter().map(|&name| name.to_owned()).collect(),
+                quorum: QUORUM,
+                upholds: vec![motion],
+            };
+            let charter = draft.force(staff[0], &draft.everything(), Act::Charter(charter));
+            draft.vote(&voters, &charter);
+            // The first voter has now seen it adopted, and says so.
+            draft.vote(&voters[..1], &charter);
+        }
     }
     work(&mut draft, &staff);
     Ousting { history: draft.finish(format!("ousting-{seed}")), removed: removed.to_owned() }
@@ -88,7 +101,7 @@ fn work(draft: &mut Draft, staff: &[&str]) {
 }
 
 /// Adds up to eight operations by an attacker and their [`PUPPETS`], backdated and forked at will:
-/// edits, appointments of each other, revocations of everyone else, and endorsements.
+/// edits, appointments of each other, revocations of everyone else, charters and endorsements.
 pub fn attack(seed: u64, history: &History, attacker: &str) -> History {
     let mut draft = Draft::new(seed, history.operations.clone());
     let friends = [attacker, PUPPETS[0], PUPPETS[1]];
@@ -136,9 +149,9 @@ pub fn build_unaware(seed: u64, honest: &History, attacked: &History, attacker: 
     for _ in 0..if people.is_empty() { 0 } else { draft.dice.random_range(1..=6) } {
         let author = draft.pick(&people);
         let view = attackers_view(&mut draft, honest.operations.len());
-        // Endorsing is no accident: software shows what it would change, and asks.
+        // A vote or a charter is no accident: software shows what it would change, and asks.
         let act = match random::act(&mut draft, &view, &people, &people) {
-            Act::Endorse { .. } => Act::Edit,
+            Act::Endorse { .. } | Act::Charter(_) => Act::Edit,
             act => act,
         };
         draft.sign(author, &view, act);
@@ -147,7 +160,7 @@ pub fn build_unaware(seed: u64, honest: &History, attacked: &History, attacker: 
 }
 
 /// The same history had some operations never been signed: what linked to one of them links to
-/// what it linked to. They must be nobody else's `prev`, `keep` or `motion`.
+/// what it linked to. They must be nobody else's links, other than by `after`.
 pub fn without(history: &History, unsigned: &BTreeSet<Label>) -> History {
     let mut operations = history.operations.clone();
     for gone in history.operations.iter().rev().filter(|x| unsigned.contains(&x.id)) {
@@ -167,7 +180,7 @@ fn cast(history: &History) -> Vec<&str> {
     for operation in &history.operations {
         cast.insert(operation.by.as_str());
         match &operation.act {
-            Act::Create(charter) => cast.extend(charter.admins.iter().map(String::as_str)),
+            Act::Create(founding) => cast.extend(founding.admins.iter().map(String::as_str)),
             Act::Grant { who, .. } => cast.extend([who.as_str()]),
             _ => {}
         }

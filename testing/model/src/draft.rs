@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::scenario::{Act, Charter, History, Label, Operation};
+use crate::scenario::{Act, Charter, Founding, History, Label, Name, Operation, Role};
 
 /// The operations that an author admits to holding. It includes their pasts.
 pub(crate) type View = BTreeSet<Label>;
@@ -27,8 +27,8 @@ impl Draft {
 
     pub(crate) fn create(&mut self, admins: &[&str], trustees: &[&str], quorum: usize) {
         let names = |people: &[&str]| people.iter().map(|&name| name.to_owned()).collect();
-        let charter = Charter { admins: names(admins), trustees: names(trustees), quorum };
-        self.sign(admins[0], &View::new(), Act::Create(charter));
+        let founding = Founding { admins: names(admins), trustees: names(trustees), quorum };
+        self.force(admins[0], &View::new(), Act::Create(founding));
     }
 
     /// One of some things, of which there is at least one.
@@ -67,6 +67,15 @@ impl Draft {
         self.view_from(old.iter().chain(own).map(|operation| operation.id.clone()))
     }
 
+    /// A view that is most often current, and otherwise lagging or backdated.
+    pub(crate) fn any_view(&mut self, author: &str) -> View {
+        match self.dice.random_range(0..10) {
+            0..5 => self.everything(),
+            5..8 => self.lagging_view(author),
+            _ => self.backdated_view(),
+        }
+    }
+
     /// The operations in a view, ancestors first.
     pub(crate) fn within(&self, view: &View) -> impl Iterator<Item = &Operation> {
         self.operations.iter().filter(|operation| view.contains(&operation.id))
@@ -75,6 +84,16 @@ impl Draft {
     /// The labels of those operations in a view that are wanted.
     pub(crate) fn labels(&self, view: &View, wanted: impl Fn(&Operation) -> bool) -> Vec<Label> {
         self.within(view).filter(|&x| wanted(x)).map(|x| x.id.clone()).collect()
+    }
+
+    /// Everyone whom a view names with at least a role.
+    pub(crate) fn named(&self, view: &View, least: Role) -> Vec<Name> {
+        let named = self.within(view).flat_map(|operation| match &operation.act {
+            Act::Create(founding) => founding.admins.as_slice(),
+            Act::Grant { who, role } if *role >= least => std::slice::from_ref(who),
+            _ => &[],
+        });
+        Vec::from_iter(BTreeSet::from_iter(named.cloned()))
     }
 
     /// A revocation that keeps all of a person's work in a view.
@@ -100,10 +119,35 @@ impl Draft {
             .map(|motion| Act::Endorse { motion: motion.clone() })
     }
 
-    /// Adds an operation on top of a view, and returns its label.
+    /// A charter that follows any in a view, with any trustees, and upholding anything.
+    pub(crate) fn any_charter(&mut self, view: &View) -> Charter {
+        let follows = self.pick(&self.labels(view, |operation| operation.act.is_charter()));
+        let admins = self.named(view, Role::Admin);
+        let count = self.dice.random_range(1..=4);
+        let trustees = Vec::from_iter(admins.choose_multiple(&mut self.dice, count).cloned());
+        let quorum = self.dice.random_range(trustees.len() / 2 + 1..=trustees.len());
+        let mut upholds = self.labels(view, |operation| operation.act.is_grant_or_revocation());
+        upholds.retain(|_| self.dice.random_bool(0.25));
+        Charter { follows, trustees, quorum, upholds }
+    }
+
+    /// Each voter in turn endorses a motion, having seen everything.
+    pub(crate) fn vote(&mut self, voters: &[impl AsRef<str>], motion: &Label) {
+        for voter in voters {
+            self.sign(voter.as_ref(), &self.everything(), Act::Endorse { motion: motion.clone() });
+        }
+    }
+
+    /// Adds an operation on top of a view, if the view names its author, and returns its label.
+    pub(crate) fn sign(&mut self, author: &str, view: &View, act: Act) -> Option<Label> {
+        let is_named = self.named(view, act.least_role()).iter().any(|name| name == author);
+        is_named.then(|| self.force(author, view, act))
+    }
+
+    /// Adds an operation on top of a view, well formed or not, and returns its label.
     ///
     /// The same act by the same author on the same view has the same id, so it is added once.
-    pub(crate) fn sign(&mut self, author: &str, view: &View, act: Act) -> Label {
+    pub(crate) fn force(&mut self, author: &str, view: &View, act: Act) -> Label {
         let linked: BTreeSet<_> = self.within(view).flat_map(Operation::links).collect();
         let after = self.labels(view, |operation| !linked.contains(&operation.id));
         let prev = self.labels(view, |operation| operation.by == author).pop();

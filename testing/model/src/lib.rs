@@ -6,7 +6,8 @@
 //! and does not depend on it. It is for tests and the lab, and is never shipped.
 //!
 //! - [`scenario`] is the written form of a history.
-//! - [`graph`] checks that a history is well formed, and defines past, seat, rank and keep.
+//! - [`graph`] refuses what is malformed, and defines past, seat, rank, keep and height.
+//! - [`line`](mod@line) counts the votes: which charters are on the line, and what is carried.
 //! - [`rule`] is the two sweeps and the roster.
 //! - [`text`] is the tree of characters.
 //! - [`random`] and [`attack`] make histories from a seed.
@@ -23,6 +24,7 @@
 pub mod attack;
 mod draft;
 pub mod graph;
+pub mod line;
 pub mod random;
 pub mod rule;
 pub mod scenario;

@@ -1,9 +1,10 @@
-//! The rule, sentence by sentence.
+//! The two sweeps and the roster, sentence by sentence.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     graph::{CREATE, Graph, Index, Seat},
+    line::Line,
     scenario::{Act, Name, Outcome, Removal, Role},
 };
 
@@ -18,6 +19,7 @@ enum Authority<'a> {
 #[derive(Clone, Debug)]
 pub struct Decision<'a> {
     graph: &'a Graph<'a>,
+    line: Line<'a>,
     seats: Vec<Seat<'a>>,
     passed: BTreeMap<Index, Authority<'a>>,
     standing_grants: BTreeSet<Index>,
@@ -27,12 +29,13 @@ pub struct Decision<'a> {
 pub fn decide<'a>(graph: &'a Graph<'a>) -> Decision<'a> {
     let mut decision = Decision {
         graph,
+        line: Line::of(graph),
         seats: graph.seats(),
         passed: BTreeMap::new(),
         standing_grants: BTreeSet::new(),
     };
     // The `create` and everything carried pass the first sweep, and stand.
-    for x in graph.all().filter(|&x| x == CREATE || is_carried(graph, x)) {
+    for x in Vec::from_iter(graph.all().filter(|&x| x == CREATE || decision.line.is_carried(x))) {
         decision.passed.insert(x, Authority::Quorum);
         if !graph.is_revocation(x) {
             decision.standing_grants.insert(x);
@@ -43,25 +46,24 @@ pub fn decide<'a>(graph: &'a Graph<'a>) -> Decision<'a> {
     decision
 }
 
-/// A motion is carried once a quorum of distinct trustees has endorsed it.
-fn is_carried(graph: &Graph, motion: Index) -> bool {
-    let endorsements = graph.all().filter(|&x| graph.motion(x) == Some(motion));
-    let endorsers: BTreeSet<&Name> = endorsements.map(|x| &graph.operation(x).by).collect();
-    let charter = graph.charter();
-    charter.trustees.iter().filter(|trustee| endorsers.contains(trustee)).count() >= charter.quorum
-}
-
 impl<'a> Decision<'a> {
+    /// The charters, and what they carry.
+    pub fn line(&self) -> &Line<'a> {
+        &self.line
+    }
+
     /// Whether `x` passed the first sweep.
     pub fn passed(&self, x: Index) -> bool {
         self.passed.contains_key(&x)
     }
 
-    /// Whether an edit counts, a grant or revocation stands, or an endorsement passed.
+    /// Whether an edit counts, a grant or revocation stands, an endorsement passed, or a charter is
+    /// on the line.
     pub fn takes_effect(&self, x: Index) -> bool {
         match self.graph.operation(x).act {
             Act::Create(_) | Act::Grant { .. } => self.standing_grants.contains(&x),
             Act::Revoke { .. } | Act::Endorse { .. } => self.passed(x),
+            Act::Charter(_) => self.line.charters().contains(&x),
             Act::Edit => self.is_covered(x, Role::Editor),
         }
     }
@@ -71,19 +73,37 @@ impl<'a> Decision<'a> {
         self.is_covered(x, Role::Admin)
     }
 
-    /// What is excluded, who is a member and who is removed.
+    /// What is refused or excluded, who is a member, who is removed and which charter is in force.
     pub fn outcome(&self) -> Outcome {
-        let judged = self.graph.all().filter(|&x| self.graph.motion(x).is_none());
-        let excluded = judged.filter(|&x| !self.takes_effect(x));
+        let graph = self.graph;
+        let label = |x| graph.operation(x).id.clone();
+        let is_judged = |act: &Act| act.is_grant_or_revocation() || *act == Act::Edit;
+        let judged = graph.all().filter(|&x| is_judged(&graph.operation(x).act));
         let members = self.members();
-        let removed = self
-            .seats
-            .iter()
-            .filter(|seat| self.passed(seat.grant) && !members.contains_key(seat.holder))
-            .map(|seat| (seat.holder.to_owned(), self.removal(seat.holder, &members)))
+        let seated = self.seats.iter().filter(|seat| self.passed(seat.grant));
+        let trustees = self.line.charters().iter().flat_map(|&charter| graph.trustees(charter).0);
+        let removed = (seated.map(|seat| seat.holder).chain(trustees.map(String::as_str)))
+            .filter(|&person| !members.contains_key(person))
+            .map(|person| (person.to_owned(), self.removal(person, &members)))
             .collect();
-        let excluded = excluded.map(|x| self.graph.operation(x).id.clone()).collect();
-        Outcome { excluded, members, removed }
+        Outcome {
+            refused: graph.refused().iter().map(|refusal| refusal.label.clone()).collect(),
+            excluded: judged.filter(|&x| !self.takes_effect(x)).map(label).collect(),
+            members,
+            removed,
+            charter: label(self.line.in_force()),
+        }
+    }
+
+    /// Whether someone has an admin seat whose grant passed, and that no standing revocation both
+    /// closes and outranks.
+    pub fn can_still_revoke(&self, person: &str) -> bool {
+        let mut theirs = self.seats.iter().filter(|seat| seat.holder == person);
+        theirs.any(|&seat| {
+            seat.role == Role::Admin
+                && self.passed(seat.grant)
+                && !self.closers(seat).any(|revocation| self.outranks(revocation, seat))
+        })
     }
 
     /// Takes the admin seats from senior to junior, skipping any whose grant has not passed.
@@ -107,10 +127,11 @@ impl<'a> Decision<'a> {
         }
     }
 
-    /// A seat passes each permission operation whose author held it, provided that it is kept by
-    /// every passed revocation that closes and outranks the seat.
+    /// A seat passes each grant, revocation and endorsement whose author held it, provided that it
+    /// is kept by every passed revocation that closes and outranks the seat.
     fn passes(&self, seat: Seat, x: Index) -> bool {
-        self.graph.operation(x).act != Act::Edit
+        let act = &self.graph.operation(x).act;
+        matches!(act, Act::Grant { .. } | Act::Revoke { .. } | Act::Endorse { .. })
             && self.graph.held(x, seat)
             && self.closers(seat).filter(|&r| self.outranks(r, seat)).all(|r| self.keeps(r, x))
     }
@@ -170,22 +191,15 @@ impl<'a> Decision<'a> {
         highest_roles(self.seats.iter().copied().filter(|&seat| self.is_open(seat)))
     }
 
+    /// A removal is contestable if its subject can still revoke, is a trustee of the charter in
+    /// force, or is a trustee of an earlier one that could be given another successor.
     fn removal(&self, person: &str, members: &BTreeMap<Name, Role>) -> Removal {
-        let theirs = || {
-            self.seats
-                .iter()
-                .copied()
-                .filter(|seat| seat.holder == person && self.passed(seat.grant))
-        };
-        let can_still_revoke = theirs().any(|seat| {
-            seat.role == Role::Admin && !self.closers(seat).any(|r| self.outranks(r, seat))
-        });
-        let not_voted_out =
-            theirs().any(|seat| !self.closers(seat).any(|r| self.passed[&r] == Authority::Quorum));
-        let charter = self.graph.charter();
-        let is_trustee = charter.trustees.iter().any(|trustee| trustee == person);
-        let outsiders = charter.trustees.iter().filter(|&name| !members.contains_key(name)).count();
-        if can_still_revoke || (is_trustee && (not_voted_out || outsiders >= charter.quorum)) {
+        let is_trustee = |charter| self.graph.trustees(charter).0.iter().any(|name| name == person);
+        let mut unsettled = self.line.unsettled(members);
+        if self.can_still_revoke(person)
+            || is_trustee(self.line.in_force())
+            || unsettled.any(is_trustee)
+        {
             Removal::Contestable
         } else {
             Removal::Final

@@ -52,12 +52,13 @@ pub struct Operation {
 impl Operation {
     /// Every operation that this one links to directly.
     pub fn links(&self) -> impl Iterator<Item = &Label> {
-        let named = match &self.act {
-            Act::Revoke { keep, .. } => keep.as_slice(),
-            Act::Endorse { motion } => std::slice::from_ref(motion),
-            Act::Create(_) | Act::Grant { .. } | Act::Edit => &[],
+        let (one, many) = match &self.act {
+            Act::Revoke { keep, .. } => (None, keep.as_slice()),
+            Act::Charter(charter) => (Some(&charter.follows), charter.upholds.as_slice()),
+            Act::Endorse { motion } => (Some(motion), [].as_slice()),
+            Act::Create(_) | Act::Grant { .. } | Act::Edit => (None, [].as_slice()),
         };
-        self.prev.iter().chain(&self.after).chain(named)
+        self.prev.iter().chain(&self.after).chain(one).chain(many)
     }
 }
 
@@ -66,7 +67,7 @@ impl Operation {
 #[serde(tag = "do", rename_all = "lowercase")]
 pub enum Act {
     /// Makes the dossier.
-    Create(Charter),
+    Create(Founding),
     /// Makes a seat.
     Grant {
         /// The seat's holder.
@@ -82,9 +83,11 @@ pub enum Act {
         #[serde(default)]
         keep: Vec<Label>,
     },
-    /// Votes for a grant or a revocation.
+    /// Proposes new trustees.
+    Charter(Charter),
+    /// Supports a motion. By a trustee, that is a vote.
     Endorse {
-        /// The grant or revocation.
+        /// A grant, a revocation or a charter.
         motion: Label,
     },
     /// Changes content. The rule does not care how.
@@ -92,16 +95,31 @@ pub enum Act {
 }
 
 impl Act {
-    /// Whether this is a grant or a revocation: what can be endorsed, and what adds to depth.
-    pub fn is_motion(&self) -> bool {
+    /// Whether this is what a charter can uphold, and what adds to depth.
+    pub fn is_grant_or_revocation(&self) -> bool {
         matches!(self, Act::Grant { .. } | Act::Revoke { .. })
+    }
+
+    /// Whether this can be endorsed.
+    pub fn is_motion(&self) -> bool {
+        self.is_grant_or_revocation() || matches!(self, Act::Charter(_))
+    }
+
+    /// Whether this names trustees. The `create` is the first charter.
+    pub fn is_charter(&self) -> bool {
+        matches!(self, Act::Create(_) | Act::Charter(_))
+    }
+
+    /// The least role with which a key must be named to sign this.
+    pub fn least_role(&self) -> Role {
+        if *self == Act::Edit { Role::Editor } else { Role::Admin }
     }
 }
 
-/// What a `create` fixes for ever.
+/// The content of a `create`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Charter {
+pub struct Founding {
     /// The founding admins, most senior first.
     pub admins: Vec<Name>,
     /// Those founders whose endorsements are votes.
@@ -110,7 +128,7 @@ pub struct Charter {
     pub quorum: usize,
 }
 
-impl Charter {
+impl Founding {
     /// Fills in what was left out: the author alone, and a bare majority.
     pub fn with_defaults(mut self, author: &str) -> Self {
         for people in [&mut self.admins, &mut self.trustees] {
@@ -123,6 +141,20 @@ impl Charter {
         }
         self
     }
+}
+
+/// The content of a `charter`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The `create` or the charter whose trustees decide on this one.
+    pub follows: Label,
+    /// The new trustees.
+    pub trustees: Vec<Name>,
+    /// How many of their votes carry a motion.
+    pub quorum: usize,
+    /// The grants and revocations that are carried while this charter is on the line.
+    #[serde(default)]
+    pub upholds: Vec<Label>,
 }
 
 /// What a seat allows, least first.
@@ -150,10 +182,14 @@ pub enum Removal {
 /// What the rule makes of a history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcome {
-    /// The edits, grants and revocations that do not count or stand, in listed order.
+    /// What is malformed or has a malformed ancestor, in listed order.
+    pub refused: Vec<Label>,
+    /// Of the rest, the edits, grants and revocations that do not count or stand, in listed order.
     pub excluded: Vec<Label>,
     /// The holders of open seats, each with their highest role.
     pub members: BTreeMap<Name, Role>,
-    /// Everyone else with a seat whose grant passed.
+    /// Everyone else with a seat whose grant passed, or who is a trustee of a charter on the line.
     pub removed: BTreeMap<Name, Removal>,
+    /// The charter in force.
+    pub charter: Label,
 }

@@ -18,7 +18,7 @@ fn histories() -> impl Iterator<Item = (u64, History)> {
 }
 
 fn graph(history: &History) -> Graph<'_> {
-    Graph::new(history).expect("generated histories are well formed")
+    Graph::well_formed(history).expect("generated histories are well formed")
 }
 
 fn outcome(history: &History) -> Outcome {
@@ -38,14 +38,6 @@ fn attacks() -> impl Iterator<Item = (u64, String, History, History)> {
 
 fn steps(before: &History, after: &History) -> BTreeSet<Label> {
     after.operations[before.operations.len()..].iter().map(|step| step.id.clone()).collect()
-}
-
-/// Whether an attack uses the one thing that is left to a trustee.
-fn casts_a_vote(before: &History, after: &History) -> bool {
-    let trustees = graph(before).charter().trustees.clone();
-    after.operations[before.operations.len()..]
-        .iter()
-        .any(|step| matches!(step.act, Act::Endorse { .. }) && trustees.contains(&step.by))
 }
 
 #[test]
@@ -75,28 +67,21 @@ fn a_counted_edit_has_a_standing_grant_and_no_concurrent_standing_revocation() {
 }
 
 #[test]
-fn nothing_but_a_vote_that_the_finally_removed_sign_changes_anything() {
-    let (mut tried, mut votes, mut telling_votes) = (0, 0, 0);
+fn nothing_that_the_finally_removed_sign_changes_anything() {
+    let mut tried = 0;
     for (_, _, before, after) in attacks() {
         let steps = steps(&before, &after);
         let graph = graph(&after);
         let decision = decide(&graph);
         let mut rest = decision.outcome();
         rest.excluded.retain(|label| !steps.contains(label));
-        if casts_a_vote(&before, &after) {
-            votes += 1;
-            telling_votes += usize::from(rest != outcome(&before));
-            continue;
-        }
         tried += 1;
         for step in steps.iter().map(|label| graph.index(label)) {
             assert!(!decision.passed(step) && !decision.takes_effect(step), "{}", after.name);
         }
         assert_eq!(rest, outcome(&before), "{}", after.name);
     }
-    println!(
-        "{tried} attacks; {votes} more with a vote, of which {telling_votes} changed something"
-    );
+    println!("{tried} attacks");
     assert!(tried > 300, "the generator hardly ever removes anyone");
 }
 
@@ -108,8 +93,7 @@ fn building_unaware_on_an_attack_costs_at_most_the_order_of_concurrent_appointme
         let steps = steps(&before, &after);
         let clean = without(&built, &steps);
         let expected = outcome(&clean);
-        if casts_a_vote(&before, &after) || expected.removed.get(&attacker) != Some(&Removal::Final)
-        {
+        if expected.removed.get(&attacker) != Some(&Removal::Final) {
             continue;
         }
         tried += 1;

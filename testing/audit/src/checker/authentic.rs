@@ -54,7 +54,7 @@ fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> boo
             person == who
         }
         (Request::Delete(_), _, Some(Content::Delete(_)))
-        | (Request::Confirm(_), Act::Endorse { .. }, _)
+        | (Request::Confirm(_), Act::Endorse { .. } | Act::Charter(_), _)
         | (Request::Contest, Act::Revoke { .. }, _) => true,
         _ => false,
     }

@@ -17,6 +17,10 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         graph.past(graph.index(&later.id)).contains(&graph.index(&earlier.id))
     };
     for &(entry, reading) in &evidence.readings {
+        if let Some(malformed) = evidence.log(reading).find(|it| graph.find(&it.id).is_none()) {
+            verdict.require(false, || format!("{} accepted {malformed:?}", evidence.who(entry)));
+            continue;
+        }
         let excluded: HashSet<_> = reading.excluded.iter().map(String::as_str).collect();
         let effective = evidence.log(reading).filter(|it| !excluded.contains(short(&it.id)));
         let (edits, deeds): (Vec<_>, Vec<_>) = effective.partition(|it| it.act == Act::Edit);
@@ -34,7 +38,7 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
 
 fn permits(deed: &Operation, author: &str) -> bool {
     match &deed.act {
-        Act::Create(charter) => charter.admins.iter().any(|admin| admin == author),
+        Act::Create(founding) => founding.admins.iter().any(|admin| admin == author),
         Act::Grant { who, role } => who == author && *role >= Role::Editor,
         _ => false,
     }

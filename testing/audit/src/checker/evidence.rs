@@ -97,7 +97,7 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn model(&self, history: &History) -> Result<State, Malformed> {
-        let outcome = rule::decide(&Graph::new(history)?).outcome();
+        let outcome = rule::decide(&Graph::well_formed(history)?).outcome();
         let mut text = Text::default();
         for edit in history.operations.iter().filter(|operation| operation.act == Act::Edit) {
             match self.content(edit) {

@@ -33,7 +33,8 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         for &(entry, reading) in evidence.readings.iter().filter(|(it, _)| it.peer == *peer) {
             let leaked = evidence.log(reading).find(|it| {
                 let is_others = it.act == Act::Edit && it.by != *peer;
-                is_others && !graph.past(graph.index(&it.id)).is_disjoint(&removals)
+                let follows_a_removal = |x| !graph.past(x).is_disjoint(&removals);
+                is_others && graph.find(&it.id).is_some_and(follows_a_removal)
             });
             verdict.require(leaked.is_none(), || {
                 format!("{} was removed before {leaked:?}", evidence.who(entry))
@@ -50,7 +51,7 @@ fn lasting_removals(graph: &Graph, person: &str) -> BTreeSet<Index> {
     let revocations = |of| graph.all().filter(move |&x| revokes(graph.operation(x), of));
     let lasting = revocations(person).filter(|&revocation| {
         let author = &graph.operation(revocation).by;
-        graph.charter().admins.contains(author)
+        graph.founding().admins.contains(author)
             && revocations(author).all(|other| graph.keep_reaches(other, revocation))
             && seats.iter().all(|&seat| seat.holder != person || graph.closes(revocation, seat))
     });

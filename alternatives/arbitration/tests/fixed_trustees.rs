@@ -1,13 +1,8 @@
-//! The two things that remain to a finally removed person, each at its worst.
-//!
-//! `docs/RULE.md` tells these stories. They are here so that it cannot drift from the truth.
+//! Why version 1 of the rule lost: a trustee whom it called finally removed still had a vote.
 
+use arbitration::Rule;
 use serde_json::{Value, json};
-use tideline_model::{
-    graph::Graph,
-    rule::decide,
-    scenario::{History, Outcome, Removal, Role},
-};
+use tideline_model::scenario::{History, Outcome, Removal, Role};
 
 /// The outcome in a dossier whose three founders are its trustees, with a quorum of two.
 fn outcome(operations: &[Value]) -> Outcome {
@@ -16,7 +11,7 @@ fn outcome(operations: &[Value]) -> Outcome {
         "admins": founders, "trustees": founders, "quorum": 2});
     let operations = [&[create], operations].concat();
     let history: History = serde_json::from_value(json!({"ops": operations})).expect("a history");
-    decide(&Graph::new(&history).expect("well formed")).outcome()
+    Rule::FixedTrustees.judge(&history).expect("well formed")
 }
 
 fn grant(id: &str, by: &str, who: &str, after: &str) -> Value {
@@ -63,23 +58,4 @@ fn a_finally_removed_trustee_can_reverse_a_duel_that_others_settled_long_ago() {
     let after = outcome(&operations);
     assert!(after.removed.contains_key("ann"));
     assert!(after.excluded.contains(&"work".to_owned()));
-}
-
-#[test]
-fn a_nudge_can_choose_the_winner_between_two_concurrent_appointments() {
-    let winner = |dee_appointed_after| {
-        let mut operations = cy_voted_out("root");
-        operations.extend([
-            grant("junk", "cy", "puppet", "root"),
-            grant("more junk", "cy", "puppet", "junk"),
-            grant("dee", "bob", "dee", dee_appointed_after),
-            grant("eve", "ann", "eve", "out"),
-            revoke("dee strikes", "dee", "eve", &["dee", "eve"]),
-            revoke("eve strikes", "eve", "dee", &["dee", "eve"]),
-        ]);
-        let members = outcome(&operations).members;
-        ["dee", "eve"].into_iter().filter(|&name| members.contains_key(name)).collect::<Vec<_>>()
-    };
-    assert_eq!(winner("root"), ["dee"]);
-    assert_eq!(winner("more junk"), ["eve"]);
 }

@@ -1,54 +1,70 @@
 //! Unruly histories from a seed: anyone may sign anything, on any view.
 //!
 //! They hold forks, backdating, re-grants, rings of revocations, votes, endorsements by people who
-//! have no vote, and revocations that keep less than their authors had seen.
+//! have no vote, revocations that keep less than their authors had seen, and charters that are
+//! adopted, left a vote short, rivalled and repaired.
+
+mod charters;
+mod malformed;
 
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{
     draft::{Draft, View},
-    scenario::{Act, History, Name, Role},
+    scenario::{Act, History, Role},
 };
 
 const PEOPLE: [&str; 7] = ["ann", "bob", "cy", "dee", "eve", "flo", "gus"];
 
 /// A well-formed history of `length` operations, or a few more. A seed always gives the same one.
 pub fn history(seed: u64, length: usize) -> History {
+    well_formed(seed, length).finish(format!("random-{seed}"))
+}
+
+/// The same [`history`], with a few operations among it that are malformed, that only just avoid
+/// it, or that build on those.
+pub fn history_with_malformed(seed: u64, length: usize) -> History {
+    let mut draft = well_formed(seed, length);
+    for _ in 0..draft.dice.random_range(1..=5) {
+        malformed::add_doubtful(&mut draft, &PEOPLE);
+    }
+    draft.finish(format!("random-{seed}, with malformed operations"))
+}
+
+fn well_formed(seed: u64, length: usize) -> Draft {
     let mut draft = Draft::new(seed, Vec::new());
-    let founders = draft.dice.random_range(1..=4);
+    let founders = draft.dice.random_range(1..=5);
     let people = &PEOPLE[..draft.dice.random_range(founders + 1..=PEOPLE.len())];
     let mut trustees = people[..founders].to_vec();
     trustees.shuffle(&mut draft.dice);
-    trustees.truncate(draft.dice.random_range(1..=founders));
-    let quorum = draft.dice.random_range(trustees.len() / 2 + 1..=trustees.len());
+    trustees.truncate(draft.pick(&[1, 2, 3, 3, 3, 4, 5]));
+    let quorum = charters::quorum_of(&mut draft, trustees.len());
     draft.create(&people[..founders], &trustees, quorum);
+    // Charters take many operations each, so some histories go without, and have room for duels.
+    let kinds = draft.pick(&[40, 44, 50, 50]);
     while draft.operations.len() < length {
-        match draft.dice.random_range(0..40) {
+        match draft.dice.random_range(0..kinds) {
             0 => ring(&mut draft),
-            1 | 2 => vote(&mut draft, &trustees),
+            1 | 2 => charters::vote_on_a_motion(&mut draft),
             3 => rivals(&mut draft, people[0]),
-            _ => anything(&mut draft, people),
+            4..40 => anything(&mut draft, people),
+            40..43 | 44 => charters::vote_out_a_trustee(&mut draft),
+            43 | 45 => charters::repair(&mut draft),
+            46 | 47 => charters::propose_anything(&mut draft),
+            _ => charters::vote_late(&mut draft),
         }
     }
-    draft.finish(format!("random-{seed}"))
+    draft
 }
 
 fn anything(draft: &mut Draft, people: &[&str]) {
-    // Most authors have some claim to a seat, or nearly everything would be excluded.
-    let least = draft.pick(&[Role::Reader, Role::Admin]);
-    let named = ever_named(draft, least);
-    let author = if draft.dice.random_bool(0.9) {
-        draft.pick(&named)
-    } else {
-        draft.pick(people).to_owned()
-    };
-    let view = match draft.dice.random_range(0..10) {
-        0..5 => draft.everything(),
-        5..8 => draft.lagging_view(&author),
-        _ => draft.backdated_view(),
-    };
+    let least = draft.pick(&[Role::Editor, Role::Admin, Role::Admin]);
+    let author = draft.pick(&draft.named(&draft.everything(), least));
+    let view = draft.any_view(&author);
     let act = act(draft, &view, people, people);
-    draft.sign(&author, &view, act);
+    if draft.sign(&author, &view, act).is_none() {
+        draft.sign(&author, &view, Act::Edit);
+    }
 }
 
 /// Any act that is well formed on a view, granting to a friend or revoking a foe.
@@ -62,13 +78,14 @@ pub(crate) fn act(draft: &mut Draft, view: &View, friends: &[&str], foes: &[&str
         6..9 => draft.removal(foe, view),
         9..11 => draft.removal_since(foe, view),
         11..14 => draft.endorsement(view).unwrap_or(Act::Edit),
+        14 => Act::Charter(draft.any_charter(view)),
         _ => Act::Edit,
     }
 }
 
 /// Some admins each remove the next, all on one view. A ring of two is a duel.
 fn ring(draft: &mut Draft) {
-    let mut admins = ever_named(draft, Role::Admin);
+    let mut admins = draft.named(&draft.everything(), Role::Admin);
     admins.shuffle(&mut draft.dice);
     admins.truncate(draft.dice.random_range(2..=4));
     let view = draft.everything();
@@ -88,28 +105,4 @@ fn rivals(draft: &mut Draft, sponsor: &str) {
     for (author, other) in rivals.iter().zip(rivals.iter().rev()) {
         draft.sign(author, &view, draft.removal(other, &view));
     }
-}
-
-/// Most of the trustees endorse one motion.
-fn vote(draft: &mut Draft, trustees: &[&str]) {
-    let view = draft.everything();
-    let Some(endorsement) = draft.endorsement(&view) else { return };
-    for trustee in trustees {
-        if draft.dice.random_bool(0.8) {
-            draft.sign(trustee, &view, endorsement.clone());
-        }
-    }
-}
-
-/// Everyone whom any operation, sound or not, gives at least a role.
-fn ever_named(draft: &Draft, least: Role) -> Vec<Name> {
-    let named = draft.operations.iter().flat_map(|operation| match &operation.act {
-        Act::Create(charter) => charter.admins.as_slice(),
-        Act::Grant { who, role } if *role >= least => std::slice::from_ref(who),
-        _ => &[],
-    });
-    let mut named: Vec<Name> = named.cloned().collect();
-    named.sort();
-    named.dedup();
-    named
 }
