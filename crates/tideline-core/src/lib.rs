@@ -58,7 +58,7 @@
 //! | Module | Its one idea |
 //! |---|---|
 //! | `operation` | What an operation says, its canonical encoding, its id and signature |
-//! | [`rule`] | The two sweeps, over permission operations alone |
+//! | [`rule`] | Charters and the two sweeps, over permission operations alone |
 //! | [`graph`] | All operations, as runs on branches; versions as [cuts](graph::Cut) |
 //! | `text` | The order of characters, and which are shown |
 //! | [`pack`] | How operations travel and are stored |
@@ -87,8 +87,8 @@ pub use dossier::{
 };
 pub use error::{Malformed, Refusal, Unprovable};
 pub use operation::{
-    Action, Anchor, Char, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission, Proof,
-    Role, Setting, Side, Signature, Signer, verify, verify_all,
+    Action, Anchor, Char, Charter, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission,
+    Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
 pub use pack::{Block, Fate, Pack, PackOptions, Pen, VerifiedPack};
 pub use text::TextChange;

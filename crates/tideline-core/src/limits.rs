@@ -14,6 +14,8 @@ pub const LINKS: usize = 8192;
 pub const CLAIMS: usize = 256;
 /// The most founding admins.
 pub const FOUNDERS: usize = 1024;
+/// The most trustees of one charter.
+pub const TRUSTEES: usize = 1024;
 
 /// The most [work](crate::pack) in one pack or block: some twenty milliseconds of it. Any single
 /// operation that is within the limits above fits.

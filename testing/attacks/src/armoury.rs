@@ -4,7 +4,8 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Deed, Dossier, Edit, Footing, Founding, Key, Op, Setting, Signer, graph::Cut,
+    Anchor, Char, Deed, Dossier, Draft, Edit, Footing, Founding, Key, Op, Role, Setting, Signer,
+    graph::Cut,
 };
 use tideline_sync::{Hello, Notice};
 
@@ -50,6 +51,7 @@ impl Armoury {
         let (anchor, notices, bombs) = (Anchor::after(0), Vec::new(), Vec::new());
         let mut armoury =
             Self { signer, plan, dossier, base, footing, anchor, hellos, notices, bombs };
+        armoury.get_named()?;
         armoury.anchor = Anchor::after(armoury.root()?);
         match armoury.plan.attack.clone() {
             Attack::Withhold { writes, .. } => armoury.write_withheld(writes)?,
@@ -66,6 +68,38 @@ impl Armoury {
     pub fn dice(&self, purpose: &[u8]) -> ChaCha8Rng {
         let material = [&self.plan.seed.to_le_bytes()[..], &self.signer.key().0, purpose];
         ChaCha8Rng::from_seed(blake3::hash(&material.concat()).into())
+    }
+
+    /// Only named keys sign, so an attacker who lacks the role for its attack forges a grant of it.
+    /// Targets are then sent a bad signature, and operations that rest on it.
+    fn get_named(&mut self) -> Result<()> {
+        let (me, graph) = (self.signer.key(), self.dossier.graph());
+        let needed = match self.plan.attack {
+            Attack::Puppets { .. } | Attack::BackdateRevoke { .. } => Role::Admin,
+            Attack::Demand | Attack::Bombs => return Ok(()),
+            _ => Role::Editor,
+        };
+        let seats = graph.ledger().seats_of(me).iter().filter(|seat| seat.role >= needed);
+        let mut grants = seats.map(|seat| graph.op_of(seat.grant));
+        let grant = match grants.find(|&grant| self.base.contains(graph, grant)) {
+            Some(grant) => grant,
+            None => {
+                let mut draft = self.dossier.draft();
+                let grant = forge_grant(&mut draft, me)?;
+                draft.seal(|graph, op| Some(self.signer.prove(graph.id(op), 0)))?.commit();
+                self.base.insert(self.dossier.graph(), grant);
+                grant
+            }
+        };
+        // An honest footing leaves out a grant that did not pass.
+        let Footing { last_edit, basis, claims, .. } = &mut self.footing;
+        if needed == Role::Admin && !basis.contains(&grant) {
+            basis.push(grant);
+        }
+        if last_edit.is_none() && claims.is_empty() {
+            claims.push(grant);
+        }
+        Ok(())
     }
 
     fn root(&mut self) -> Result<Char> {
@@ -146,6 +180,13 @@ impl Armoury {
         self.footing.basis = vec![op];
         Ok(())
     }
+}
+
+/// Drafts a grant of admin to `who` in the name of the creator, whose key the attacker lacks.
+pub(super) fn forge_grant(draft: &mut Draft, who: Key) -> Result<Op> {
+    let create = Op(0);
+    let creator = draft.graph().author(create);
+    Ok(draft.deed(creator, None, &[create], &[create], &Deed::Grant(who, Role::Admin))?)
 }
 
 /// Text that [shows](super::is_marked) where it came from, and does not compress.

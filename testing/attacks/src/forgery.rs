@@ -13,7 +13,7 @@ use tideline_core::{
 
 use super::{
     Attack, Base,
-    armoury::{Armoury, marks},
+    armoury::{Armoury, forge_grant, marks},
 };
 
 impl Armoury {
@@ -64,12 +64,11 @@ impl Forge<'_> {
             Attack::Forge { claim } => {
                 let last_edit = self.some_edit_by(claim, |seqs| seqs.end - 1);
                 self.branch(me, footing, 1, 8)?;
-                self.branch(
-                    claim,
-                    &Footing { last_edit, claims: Vec::new(), ..footing.clone() },
-                    1,
-                    8,
-                )
+                let claims = match last_edit {
+                    Some(_) => Vec::new(),
+                    None => vec![self.grant_to(claim)?],
+                };
+                self.branch(claim, &Footing { last_edit, claims, ..footing.clone() }, 1, 8)
             }
             Attack::Fork { depth, chars, base: Base::Anywhere } => {
                 let footing = self.anywhere();
@@ -99,9 +98,19 @@ impl Forge<'_> {
         Ok(())
     }
 
-    /// Edits by a key of no account, which are left out of the packs.
+    /// A grant that lets `who` edit: a true one if the base holds any, or else a forged one.
+    fn grant_to(&mut self, who: Key) -> Result<Op> {
+        let graph = self.draft.graph();
+        let seats = graph.ledger().seats_of(who).iter().filter(|seat| seat.role >= Role::Editor);
+        let grant = seats.map(|it| graph.op_of(it.grant)).find(|&it| self.base.contains(graph, it));
+        grant.map_or_else(|| forge_grant(&mut self.draft, who), Ok)
+    }
+
+    /// Edits by a key of no account, which are left out of the packs with the grant that names it.
     fn phantoms(&mut self, count: u32) -> Result<Vec<Op>> {
-        let author = Key(self.me.0.map(|byte| !byte));
+        let author = Signer::from_seed(self.me.0).key();
+        let grant = forge_grant(&mut self.draft, author)?;
+        self.have.insert(self.draft.graph(), grant);
         let mut phantoms = Vec::new();
         let mut prev = self
             .draft
@@ -113,7 +122,7 @@ impl Forge<'_> {
             let edit = Edit::Insert { anchor: self.anchor, text: marks(&mut self.dice, 1) };
             let op = self
                 .draft
-                .edit(Links { author, prev, after: LinkSet::EMPTY, claims: &[] }, &edit)?;
+                .edit(Links { author, prev, after: LinkSet::EMPTY, claims: &[grant] }, &edit)?;
             self.have.insert(self.draft.graph(), op);
             phantoms.push(op);
             prev = Some(op);

@@ -5,13 +5,16 @@
 //! supplied here add nothing to any operation's past, so the outcome must be the same.
 //!
 //! The scenario form has no limits either. Links that are too many for one operation are handed to
-//! unlabelled edits just before it, which nothing else links and which change no verdict.
+//! unlabelled edits by the creator just before it, which nothing else links and which change no verdict.
+//!
+//! What the engine refuses as malformed is listed, and so is all that links it, which cannot be signed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_core::{
-    Deed, Dossier, Draft, Edit, Founding, Key, Links, Op, Role, Signer, graph::Graph, limits,
+    Deed, Dossier, Draft, Edit, Founding, Key, Links, Malformed, Op, Refusal, Role, Signer,
+    graph::Graph, limits,
 };
 use tideline_model::scenario::{self, Act, History, Label, Name, Operation};
 
@@ -28,6 +31,8 @@ pub struct Enactment {
     pub dossier: Dossier,
     /// The operation that each label stands for, in listed order.
     pub labels: Vec<(Label, Op)>,
+    /// The labels that stand for none, in listed order.
+    pub refused: Vec<Label>,
     /// Everyone who signs or is named.
     pub cast: Cast,
     signed: BTreeMap<Label, Signed>,
@@ -83,17 +88,33 @@ impl Enactment {
         let (create, rest) = history.operations.split_first().context("the history is empty")?;
         let blame = |operation: &Operation| format!("operation {:?}", operation.id);
         let mut enactment = Self::create(create, salt).with_context(|| blame(create))?;
+        let mut refused = BTreeSet::new();
         for operation in rest {
-            enactment.sign(operation, content).with_context(|| blame(operation))?;
+            let is_new =
+                !enactment.signed.contains_key(&operation.id) && !refused.contains(&operation.id);
+            ensure!(is_new, "two operations are labelled {:?}", operation.id);
+            let signing = match operation.links().any(|link| refused.contains(link)) {
+                true => Err(malformed("an ancestor is malformed")),
+                false => enactment.sign(operation, content),
+            };
+            match signing {
+                Err(error) if matches!(error.downcast_ref(), Some(Refusal::Malformed(_))) => {
+                    refused.insert(&operation.id);
+                    enactment.refused.push(operation.id.clone());
+                }
+                other => other.with_context(|| blame(operation))?,
+            }
         }
         Ok(enactment)
     }
 
     fn create(create: &Operation, salt: [u8; 32]) -> Result<Self> {
-        let Act::Create(charter) = &create.act else { bail!("a history must start with a create") };
+        let Act::Create(founding) = &create.act else {
+            bail!("a history must start with a create")
+        };
         ensure!(create.links().next().is_none(), "a create has no links");
-        let scenario::Charter { admins, trustees, quorum } =
-            charter.clone().with_defaults(&create.by);
+        let scenario::Founding { admins, trustees, quorum } =
+            founding.clone().with_defaults(&create.by);
         ensure!(admins[0] == create.by, "the creator must be the first admin");
         let mut cast = Cast::default();
         let [admins, trustees] =
@@ -102,22 +123,26 @@ impl Enactment {
         let dossier = Dossier::create(founding, &signer_named(&create.by), 0)?;
         let logs = Logs { permission: Some(CREATE), ..Logs::default() };
         let signed = [(create.id.clone(), Signed { op: CREATE, logs, basis: vec![CREATE] })].into();
-        Ok(Self { dossier, labels: vec![(create.id.clone(), CREATE)], cast, signed })
+        Ok(Self {
+            dossier,
+            labels: vec![(create.id.clone(), CREATE)],
+            refused: Vec::new(),
+            cast,
+            signed,
+        })
     }
 
     fn sign(&mut self, operation: &Operation, content: &mut Content) -> Result<()> {
-        ensure!(!self.signed.contains_key(&operation.id), "an earlier operation has this label");
         let author = self.cast.key(&operation.by);
-        let prev = operation.prev.as_ref().map(|prev| self.logs_of(prev, author, "prev"));
+        let prev = operation.prev.as_ref().map(|prev| self.logs_of(prev, author));
         let mut logs = prev.transpose()?.unwrap_or_default();
         let linked = operation.links().map(|label| self.find(label)).collect::<Result<Vec<_>>>()?;
         let links = Vec::from_iter(BTreeSet::from_iter(linked.iter().map(|link| link.op)));
         let mut basis = heads(self.dossier.graph(), linked.iter().flat_map(|link| &link.basis));
         let deed = self.deed(&operation.act)?;
-        let filler = self.cast.key("");
 
         let mut draft = self.dossier.draft();
-        let mut after = bundle(&mut draft, filler, &links)?;
+        let mut after = bundle(&mut draft, &links)?;
         let mut claims = Vec::new();
         if deed.is_none() {
             claims = new_claims(draft.graph(), author, &logs, &basis);
@@ -138,8 +163,8 @@ impl Enactment {
                 break op;
             }
             // Two labels can describe the very same bytes, and yet one be kept and the other not. To
-            // tell them apart the second also links an edit by a stranger, with no past.
-            after.push(add_blank(&mut draft, filler, None, &[], &[])?);
+            // tell them apart the second also links an edit with no past but the create.
+            after.push(add_filler(&mut draft, &[])?);
         };
         let people = &self.cast.people;
         let prove = |graph: &Graph, op| people[&graph.author(op)].1.prove(graph.id(op), 0);
@@ -164,20 +189,24 @@ impl Enactment {
     /// What a permission operation does. An edit has no deed.
     fn deed(&mut self, act: &Act) -> Result<Option<Deed>> {
         Ok(Some(match act {
-            Act::Create(_) => bail!("a history has only one create"),
+            Act::Create(_) => return Err(malformed("a history has only one create")),
             Act::Edit => return Ok(None),
             Act::Grant { who, role } => Deed::Grant(self.cast.key(who), Role::ALL[*role as usize]),
-            Act::Endorse { motion } => {
-                let motion = self.find(motion)?.op;
-                let is_permission = self.dossier.graph().entry_of(motion).is_some();
-                ensure!(is_permission, "a motion is a grant or a revocation");
-                Deed::Endorse(motion)
+            Act::Charter(charter) => {
+                let upholds = BTreeSet::from_iter(&charter.upholds).into_iter();
+                Deed::Charter {
+                    follows: self.permission(&charter.follows)?,
+                    upholds: upholds.map(|it| self.permission(it)).collect::<Result<_>>()?,
+                    trustees: charter.trustees.iter().map(|name| self.cast.key(name)).collect(),
+                    quorum: charter.quorum.try_into().unwrap_or(u32::MAX),
+                }
             }
+            Act::Endorse { motion } => Deed::Endorse(self.permission(motion)?),
             Act::Revoke { who, keep } => {
                 let who = self.cast.key(who);
                 let mut kept = BTreeSet::new();
                 for last in keep {
-                    let logs = self.logs_of(last, who, "keep")?;
+                    let logs = self.logs_of(last, who)?;
                     kept.extend(logs.edit.into_iter().chain(logs.permission));
                 }
                 let graph = self.dossier.graph();
@@ -196,15 +225,25 @@ impl Enactment {
             .with_context(|| format!("no earlier operation is labelled {label:?}"))
     }
 
-    fn logs_of(&self, label: &str, author: Key, field: &str) -> Result<Logs> {
-        let signed = self.find(label)?;
-        ensure!(
-            self.dossier.graph().author(signed.op) == author,
-            "`{field}` names {label:?}, which is not by {}",
-            self.cast.name(author)
-        );
-        Ok(signed.logs.clone())
+    /// The operation behind a link that the format allows only to a permission operation.
+    fn permission(&self, label: &str) -> Result<Op> {
+        let op = self.find(label)?.op;
+        let entry = self.dossier.graph().entry_of(op);
+        entry.map(|_| op).ok_or_else(|| malformed("this link cannot be to an edit"))
     }
+
+    fn logs_of(&self, label: &str, author: Key) -> Result<Logs> {
+        let signed = self.find(label)?;
+        let is_theirs = self.dossier.graph().author(signed.op) == author;
+        is_theirs
+            .then(|| signed.logs.clone())
+            .ok_or_else(|| malformed("this link is to another's log"))
+    }
+}
+
+/// The refusal of an operation that the format has no way to write.
+fn malformed(rule: &'static str) -> anyhow::Error {
+    Refusal::Malformed(Malformed::Invalid(rule)).into()
 }
 
 /// Whether one permission operation is another, or has it in its past.
@@ -215,20 +254,14 @@ fn reaches(graph: &Graph, later: Op, earlier: Op) -> bool {
 }
 
 fn heads<'a>(graph: &Graph, permissions: impl Iterator<Item = &'a Op>) -> Vec<Op> {
-    let all = BTreeSet::from_iter(permissions.filter_map(|&op| graph.entry_of(op)));
-    let mut heads = Vec::new();
-    // Latest first, as only a later operation can reach an earlier one.
-    for entry in all.into_iter().rev() {
-        if !heads.iter().any(|&head| graph.ledger().in_past(entry, head)) {
-            heads.push(entry);
-        }
-    }
+    let heads = graph.ledger().heads(permissions.filter_map(|&op| graph.entry_of(op)));
     heads.into_iter().map(|head| graph.op_of(head)).collect()
 }
 
-/// The grants to an edit's author that are in its past and not in that of its `prev`, by id.
+/// The grants of editor or admin to an edit's author that are in its past and not in that of its `prev`, by id.
 fn new_claims(graph: &Graph, author: Key, logs: &Logs, basis: &[Op]) -> Vec<Op> {
-    let grants = graph.ledger().seats_of(author).iter().map(|seat| graph.op_of(seat.grant));
+    let seats = graph.ledger().seats_of(author).iter().filter(|seat| seat.role >= Role::Editor);
+    let grants = seats.map(|seat| graph.op_of(seat.grant));
     let saw = |basis: &[Op], grant| basis.iter().any(|&head| reaches(graph, head, grant));
     let is_new = |&grant: &Op| saw(basis, grant) && !saw(&logs.basis_of_edit, grant);
     let mut claims = Vec::from_iter(grants.filter(is_new));
@@ -237,11 +270,11 @@ fn new_claims(graph: &Graph, author: Key, logs: &Logs, basis: &[Op]) -> Vec<Op> 
 }
 
 /// An `after` that reaches all of `links` and has room for one more.
-fn bundle(draft: &mut Draft, stranger: Key, links: &[Op]) -> Result<Vec<Op>> {
+fn bundle(draft: &mut Draft, links: &[Op]) -> Result<Vec<Op>> {
     if links.len() < limits::LINKS {
         return Ok(links.to_vec());
     }
-    links.chunks(limits::LINKS).map(|some| add_blank(draft, stranger, None, some, &[])).collect()
+    links.chunks(limits::LINKS).map(|some| add_filler(draft, some)).collect()
 }
 
 fn add_edit(
@@ -254,6 +287,11 @@ fn add_edit(
 ) -> Result<Op> {
     let after = draft.link_set(after.iter().copied().filter(|&op| Some(op) != prev).collect())?;
     Ok(draft.edit(Links { author, prev, after, claims }, edit)?)
+}
+
+/// Adds a blank edit by the creator, on a branch of its own.
+fn add_filler(draft: &mut Draft, after: &[Op]) -> Result<Op> {
+    add_blank(draft, draft.graph().author(CREATE), None, after, &[CREATE])
 }
 
 /// Adds an edit that is unlike any other, and is there only for its links.

@@ -19,7 +19,7 @@ use crate::{
 pub struct Judgement {
     /// The history's name.
     pub name: String,
-    /// The real id of each operation, in hexadecimal.
+    /// The real id of each operation that was not refused, in hexadecimal.
     pub ids: BTreeMap<Label, String>,
     /// As decided by a replica that received everything at once.
     #[serde(flatten)]
@@ -63,7 +63,8 @@ pub fn outcome_on(replica: &Dossier, enactment: &Enactment) -> Result<Outcome> {
         Ok((label.clone(), here.with_context(|| format!("operation {label:?} never arrived"))?))
     };
     let labels = enactment.labels.iter().map(locate).collect::<Result<Vec<_>>>()?;
-    Ok(outcome(&replica.now(), labels, |key| enactment.cast.name(key)))
+    let outcome = outcome(&replica.now(), labels, |key| enactment.cast.name(key));
+    Ok(Outcome { refused: enactment.refused.clone(), ..outcome })
 }
 
 /// A version's verdicts and roster, in the scenario form.
@@ -72,15 +73,20 @@ pub(crate) fn outcome(
     labels: impl IntoIterator<Item = (Label, Op)>,
     name: impl Fn(Key) -> Name,
 ) -> Outcome {
-    let excluded = labels.into_iter().filter(|&(_, op)| view.is_excluded(op));
+    let labels = Vec::from_iter(labels);
+    let excluded = labels.iter().filter(|&&(_, op)| view.is_excluded(op));
+    let in_force = view.roster().charter().map(|charter| view.graph().op_of(charter));
+    let charter = labels.iter().find(|&&(_, op)| Some(op) == in_force);
     let removed = view.roster().removed().map(|(who, removal)| match removal {
         rule::Removal::Final => (name(who), Removal::Final),
         rule::Removal::Contestable => (name(who), Removal::Contestable),
     });
     Outcome {
-        excluded: excluded.map(|(label, _)| label).collect(),
+        refused: Vec::new(),
+        excluded: excluded.map(|(label, _)| label.clone()).collect(),
         members: view.roster().members().map(|(who, held)| (name(who), role(held))).collect(),
         removed: removed.collect(),
+        charter: charter.map(|(label, _)| label.clone()).unwrap_or_default(),
     }
 }
 

@@ -12,7 +12,7 @@ use tideline_core::{
 };
 use tideline_model::{
     rule::Decision,
-    scenario::{Act, Charter, History, Label, Operation},
+    scenario::{Act, Charter, Founding, History, Label, Operation},
     text::{Anchor, CharacterId, Text},
 };
 
@@ -91,10 +91,10 @@ fn scenario(graph: &Graph, op: Op) -> Operation {
     let piece = graph.piece(op);
     let act = match piece.effect() {
         Effect::Permission { entry, kept_edits } => match &graph.ledger().get(entry).action {
-            Action::Create(charter) => Act::Create(Charter {
-                admins: charter.admins.iter().copied().map(name).collect(),
-                trustees: charter.trustees.iter().copied().map(name).collect(),
-                quorum: charter.quorum as usize,
+            Action::Create(founding) => Act::Create(Founding {
+                admins: founding.admins.iter().copied().map(name).collect(),
+                trustees: founding.trustees.iter().copied().map(name).collect(),
+                quorum: founding.quorum as usize,
             }),
             Action::Grant { who, role: given } => {
                 Act::Grant { who: name(*who), role: role(*given) }
@@ -104,6 +104,12 @@ fn scenario(graph: &Graph, op: Op) -> Operation {
                 let keep = keep.iter().map(OpId::to_string).chain(kept_edits).collect();
                 Act::Revoke { who: name(*who), keep }
             }
+            Action::Charter(charter) => Act::Charter(Charter {
+                follows: charter.follows.to_string(),
+                trustees: charter.trustees.iter().copied().map(name).collect(),
+                quorum: charter.quorum as usize,
+                upholds: charter.upholds.iter().map(OpId::to_string).collect(),
+            }),
             Action::Endorse { motion } => Act::Endorse { motion: motion.to_string() },
         },
         _ => Act::Edit,

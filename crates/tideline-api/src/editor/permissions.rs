@@ -45,6 +45,7 @@ enum DeedKind {
     Create,
     Grant,
     Revoke,
+    Charter,
     Endorse,
     Name,
 }
@@ -77,6 +78,7 @@ fn describe(view: &View, entry: Entry) -> Deed {
             Action::Create(_) => DeedKind::Create,
             Action::Grant { .. } => DeedKind::Grant,
             Action::Revoke { .. } => DeedKind::Revoke,
+            Action::Charter(_) => DeedKind::Charter,
             Action::Endorse { .. } => DeedKind::Endorse,
         },
         author: Person::of(view, permission.author),

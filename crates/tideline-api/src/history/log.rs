@@ -38,6 +38,7 @@ enum LogContent {
     Create { admins: Vec<String>, trustees: Vec<String>, quorum: u32 },
     Grant { who: String, role: Role },
     Revoke { who: String, keep: BTreeSet<String> },
+    Charter { follows: String, trustees: Vec<String>, quorum: u32, upholds: Vec<String> },
     Endorse { motion: String },
     Edit,
 }
@@ -98,6 +99,12 @@ fn content(view: &View, op: Op) -> LogContent {
             let keep = kept.map(|id| id.to_string()).collect();
             LogContent::Revoke { who: who.to_string(), keep }
         }
+        Action::Charter(charter) => LogContent::Charter {
+            follows: charter.follows.to_string(),
+            trustees: hex(&charter.trustees),
+            quorum: charter.quorum,
+            upholds: charter.upholds.iter().map(ToString::to_string).collect(),
+        },
         Action::Endorse { motion } => LogContent::Endorse { motion: motion.to_string() },
     }
 }

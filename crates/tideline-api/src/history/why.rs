@@ -83,7 +83,7 @@ fn ground(view: &View, op: Op) -> Ground {
     let author = by(op);
     let (sentence, cause) = match view.reason(op) {
         Reason::Create => ("It made the dossier, and always stands.".into(), None),
-        Reason::Carried => ("A quorum of the trustees has endorsed it.".into(), None),
+        Reason::Carried => ("The trustees have carried it.".into(), None),
         Reason::Seat { grant } if !view.takes_effect(op) => (
             format!("It changes nothing, because no admin seat of {author} covers it."),
             Some(grant),
@@ -152,6 +152,9 @@ fn action_summary(view: &View, action: &Action) -> String {
         }
         Action::Grant { who, role } => format!("made {} {role}", Person::of(view, who)),
         Action::Revoke { who, .. } => format!("revoked {}", Person::of(view, who)),
+        Action::Charter(ref charter) => {
+            format!("proposed a charter with {}", count(charter.trustees.len(), "trustee"))
+        }
         Action::Endorse { motion } => format!("endorsed {motion:.12}"),
     }
 }

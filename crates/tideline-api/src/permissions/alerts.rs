@@ -1,11 +1,11 @@
 //! What someone should know about a dossier's permissions: "What it does not" in `docs/RULE.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
     Key, Reason, View,
-    rule::{Entry, Removal, Standing},
+    rule::{Removal, Standing},
 };
 use utoipa::ToSchema;
 
@@ -48,7 +48,7 @@ impl Concern {
     pub(crate) fn about(self, view: &View, who: Key) -> Alert {
         let person = Person::of(view, who);
         let confirm = format!("`tideline confirm {:.8} {who:.8}`", view.ledger().dossier());
-        let is_trustee = view.ledger().trustees().contains(&who);
+        let is_trustee = view.roster().trustees().contains(&who);
         let deciders =
             if is_trustee { "a quorum of trustees" } else { "a more senior admin or the trustees" };
         let is_final = view.roster().standing(who) == Some(Standing::Removed(Removal::Final));
@@ -79,7 +79,7 @@ impl Concern {
             ),
             Self::VoteShort => (
                 format!("Removed trustees could carry a motion about {person} with their votes."),
-                "votes never expire; if that would do harm, move the work to a new dossier".into(),
+                "a charter that leaves them out makes those votes lapse".into(),
             ),
             Self::Flood => (
                 format!("{person} has flooded the dossier with forks, and is no longer heard."),
@@ -130,14 +130,12 @@ fn has_lapsed_removal(view: &View, who: Key) -> bool {
 /// revocations of people who are out anyway.
 fn within_reach_of_outsiders(view: &View) -> impl Iterator<Item = Key> {
     let (ledger, roster) = (view.ledger(), view.roster());
-    let quorum = ledger.founding().map_or(0, |founding| founding.quorum as usize);
-    let outsiders = ledger.trustees().iter().filter(|&&trustee| roster.role(trustee).is_none());
+    let quorum = roster.quorum() as usize;
+    let outsiders = roster.trustees().iter().filter(|&&trustee| roster.role(trustee).is_none());
     let outsiders = BTreeSet::from_iter(outsiders.copied());
-    let mut voters = BTreeMap::<Entry, BTreeSet<Key>>::new();
-    for (trustee, _, motion) in ledger.votes() {
-        voters.entry(motion).or_default().insert(trustee);
-    }
-    let subjects = voters.into_iter().filter_map(|(motion, voters)| {
+    let voted_on = ledger.entries().filter(|&motion| roster.voters(motion).next().is_some());
+    let subjects = voted_on.filter_map(|motion| {
+        let voters = BTreeSet::from_iter(roster.voters(motion));
         let who = ledger.get(motion).who()?;
         let matters = !ledger.is_revocation(motion) || roster.role(who).is_some();
         let is_in_reach = voters.len() < quorum && voters.union(&outsiders).count() >= quorum;

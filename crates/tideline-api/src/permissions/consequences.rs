@@ -105,6 +105,7 @@ fn outline(people: &[Change], works: [&[Work]; 2]) -> String {
 fn subject(view: &View, deed: &Deed) -> Option<Key> {
     match *deed {
         Deed::Grant(who, _) | Deed::Revoke(who, _) => Some(who),
+        Deed::Charter { .. } => None,
         Deed::Endorse(motion) => view.ledger().get(view.graph().entry_of(motion)?).who(),
     }
 }

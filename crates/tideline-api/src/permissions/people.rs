@@ -87,11 +87,8 @@ fn profiles(view: &View, me: tideline_core::Key) -> People {
         person: Person::of(view, who),
         fingerprint: fingerprint(who),
         standing: standing.into(),
-        is_trustee: ledger.trustees().contains(&who),
+        is_trustee: roster.trustees().contains(&who),
         is_you: who == me,
     };
-    People {
-        people: everyone.into_iter().map(describe).collect(),
-        quorum: ledger.founding().map_or(0, |founding| founding.quorum),
-    }
+    People { people: everyone.into_iter().map(describe).collect(), quorum: roster.quorum() }
 }

@@ -116,7 +116,7 @@ impl View<'_> {
     /// Confirms the removal or demotion of `who`, or adopts one that lapsed.
     pub fn plan_confirmation(&self, by: Key, who: Key) -> Result<Act, ActError> {
         // A trustee's vote counts whatever has become of them.
-        let is_trustee = self.ledger().trustees().contains(&by);
+        let is_trustee = self.roster().trustees().contains(&by);
         if !is_trustee {
             self.require(by, Role::Admin)?;
         }
@@ -147,7 +147,7 @@ impl View<'_> {
     /// Contests the removal or demotion of `by`.
     pub fn plan_contest(&self, by: Key) -> Result<Act, ActError> {
         let (ledger, roster) = (self.ledger(), self.roster());
-        let is_trustee = ledger.trustees().contains(&by);
+        let is_trustee = self.roster().trustees().contains(&by);
         if roster.standing(by) == Some(Standing::Removed(Removal::Final)) {
             return Err(ActError::NothingToContest);
         }
@@ -216,8 +216,9 @@ impl View<'_> {
                 && self.passed_seats(who).filter(is_live).any(|seat| ledger.closes(motion, seat))
         });
         doubtful.sort_by_cached_key(|&motion| {
-            let votes =
-                self.endorsers(motion).filter(|(endorser, _)| ledger.trustees().contains(endorser));
+            let votes = self
+                .endorsers(motion)
+                .filter(|(endorser, _)| self.roster().trustees().contains(endorser));
             (Reverse(votes.count()), !roster.stands(motion), signer_rank(motion), ledger.id(motion))
         });
         doubtful
@@ -272,7 +273,7 @@ impl View<'_> {
             .filter(|&entry| self.holds(self.graph().op_of(entry)))
             .map(|entry| (ledger.get(entry).author, entry))
             .filter(|(author, entry)| {
-                self.roster().passed(*entry) || ledger.trustees().contains(author)
+                self.roster().passed(*entry) || self.roster().trustees().contains(author)
             })
     }
 

@@ -28,9 +28,8 @@ impl View<'_> {
         let (graph, ledger) = (self.graph(), self.ledger());
         let mut heads = self.essentials().tips(graph);
         heads.retain(|&tip| !self.is_linked(tip));
-        let entries = self.essential_entries();
-        let is_head = |&&entry: &&_| !entries.iter().any(|&other| ledger.in_past(entry, other));
-        let basis = entries.iter().filter(is_head).map(|&entry| graph.op_of(entry)).collect();
+        let basis = ledger.heads(self.essential_entries()).into_iter();
+        let basis = basis.map(|entry| graph.op_of(entry)).collect();
         let last_edit = self.longest_tip(who, Log::Edits);
         Footing {
             last_edit,
@@ -145,11 +144,11 @@ impl<'a> Author<'a> {
         }
     }
 
-    /// Signs a grant, revocation or endorsement.
+    /// Signs a grant, revocation, charter or endorsement.
     pub fn deed(&mut self, deed: &Deed) -> Result<Op, Refusal> {
         let after = match deed {
             Deed::Revoke(_, keep) => self.whole_past(keep),
-            Deed::Grant(..) | Deed::Endorse(_) => self.footing.heads.clone(),
+            Deed::Grant(..) | Deed::Charter { .. } | Deed::Endorse(_) => self.footing.heads.clone(),
         };
         let Footing { last_permission: prev, basis, .. } = &self.footing;
         let basis = self.graph().complete_basis(basis, &after);

@@ -1,10 +1,6 @@
 //! Operations that are proven but not yet decided.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 use super::{
     Draft, Load,
@@ -82,7 +78,9 @@ impl<'a> Batch<'a> {
     /// The permission state as it would be after the batch.
     pub fn roster(&self) -> Cow<'_, Roster> {
         if self.has_permissions() {
-            Cow::Owned(Roster::decide(self.graph().ledger()))
+            let mut roster = self.0.dossier.roster().clone();
+            roster.catch_up(self.graph().ledger());
+            Cow::Owned(roster)
         } else {
             Cow::Borrowed(&self.draft.dossier.roster)
         }
@@ -118,7 +116,7 @@ impl<'a> Batch<'a> {
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
         let mut pasts = dossier.verdicts.pasts.clone();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);
-        let affected = BTreeSet::from_iter(roster.differences(graph.ledger(), &dossier.roster));
+        let affected = roster.differences(graph.ledger(), &dossier.roster);
         for &branch in affected.into_iter().flat_map(|who| graph.branches_of(who, Log::Edits)) {
             let old = dossier.verdicts.windows.get(branch.index()).cloned().unwrap_or_default();
             let end = graph.branch(branch).end_before(self.added().start);

@@ -16,7 +16,7 @@ use crate::{
     Key, Log,
     bits::Bits,
     graph::{BranchId, Cut, Effect, Graph, Mark, Piece},
-    rule::Roster,
+    rule::Affected,
     text::Visibility,
 };
 
@@ -85,9 +85,10 @@ impl Dossier {
 
         let mut affected = self.take_in(since, &mut update);
         if permissions {
-            let roster = Roster::decide(self.graph.ledger());
-            affected.extend(roster.differences(self.graph.ledger(), &self.roster));
-            self.roster = roster;
+            let ledger = self.graph.ledger();
+            let Affected { revocations, people } = self.roster.catch_up(ledger);
+            affected
+                .extend(revocations.iter().filter_map(|&it| ledger.get(it).who()).chain(people));
         }
         let revised = self.revise(affected, &mut update);
         self.count_new(&update);

@@ -4,7 +4,8 @@ use super::View;
 use crate::{Digest, codec::Put, rule::Standing};
 
 impl View<'_> {
-    /// One digest of every document's bytes, the comments, the names and the permission state.
+    /// One digest of every document's bytes, the comments, the names who stands where, and the
+    /// charter in force.
     pub fn digest(&self) -> Digest {
         let graph = self.graph();
         let mut state = graph.ledger().dossier().0.to_vec();
@@ -20,6 +21,8 @@ impl View<'_> {
             });
             put_name(self.person_name(who), out);
         });
+        let charter = self.roster().charter().map(|charter| graph.ledger().id(charter));
+        state.put_option(charter, |id, out| out.put(&id.0));
         state.put_list(&self.documents(), |document, out| {
             out.put(&document.id.0);
             out.put_bytes(document.name.as_bytes());

@@ -6,8 +6,8 @@ use imbl::ordmap;
 
 use super::{Batch, Dossier};
 use crate::{
-    Action, Anchor, Digest, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal, Role,
-    Signer,
+    Action, Anchor, Charter, Digest, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal,
+    Role, Signer,
     error::require,
     graph::{Graph, Mark, Place, SetId},
     limits,
@@ -39,7 +39,8 @@ pub struct Links<'a> {
     pub prev: Option<Op>,
     /// The heads that they saw.
     pub after: LinkSet,
-    /// Grants to them, in ascending order of id. An edit holds the seats that it or an edit that it
+    /// Grants of editor or admin to them, in ascending order of id. A log's first edit must name
+    /// one. An edit holds the seats that it or an edit that it
     /// reaches by `prev` names here; a founder names the create.
     pub claims: &'a [Op],
 }
@@ -51,13 +52,24 @@ impl Links<'_> {
     }
 }
 
-/// A grant, revocation or endorsement, in local handles.
+/// A grant, revocation, charter or endorsement, in local handles.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Deed {
     /// See [`Action::Grant`].
     Grant(Key, Role),
     /// See [`Action::Revoke`]. The operations to keep may be from both logs.
     Revoke(Key, Vec<Op>),
+    /// See [`Action::Charter`].
+    Charter {
+        /// The create, or another charter.
+        follows: Op,
+        /// The new trustees.
+        trustees: Vec<Key>,
+        /// How many of their votes carry a motion.
+        quorum: u32,
+        /// The grants and revocations that stay carried.
+        upholds: Vec<Op>,
+    },
     /// See [`Action::Endorse`].
     Endorse(Op),
 }
@@ -168,7 +180,7 @@ impl<'a> Draft<'a> {
         Ok(links.prev.ok_or(Malformed::Truncated)?)
     }
 
-    /// Adds a grant, revocation or endorsement. `prev` and `basis` must be permission operations.
+    /// Adds a grant, revocation, charter or endorsement. `prev` and `basis` must be permission operations.
     pub fn deed(
         &mut self,
         author: Key,
@@ -187,6 +199,12 @@ impl<'a> Draft<'a> {
         let action = match deed {
             &Deed::Grant(who, role) => Action::Grant { who, role },
             &Deed::Endorse(motion) => Action::Endorse { motion: graph.id(motion) },
+            Deed::Charter { follows, trustees, quorum, upholds } => Action::Charter(Charter {
+                follows: graph.id(*follows),
+                trustees: trustees.clone(),
+                quorum: *quorum,
+                upholds: sorted_ids(upholds),
+            }),
             Deed::Revoke(who, keep) => {
                 let kept: Vec<Op>;
                 (kept, kept_edits) = keep.iter().partition(|&&op| graph.entry_of(op).is_some());

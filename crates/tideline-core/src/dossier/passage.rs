@@ -81,8 +81,12 @@ impl Dossier {
     /// # let mut author = dossier.author(&ann, 0);
     /// # let notes = author.new_document("notes")?;
     /// # author.seal()?.commit();
-    /// // Anyone can sign. Dee has no seat, so what she signs is excluded.
-    /// let dee = Signer::from_seed([2; 32]);
+    /// # let dee = Signer::from_seed([2; 32]);
+    /// # let mut author = dossier.author(&ann, 0);
+    /// # author.deed(&tideline_core::Deed::Grant(dee.key(), tideline_core::Role::Editor))?;
+    /// # author.deed(&tideline_core::Deed::Revoke(dee.key(), Vec::new()))?;
+    /// # author.seal()?.commit();
+    /// // Dee has been removed, so what she signs is excluded.
     /// let mut author = dossier.author(&dee, 0);
     /// author.insert(Anchor::after(notes), "The pier is sold")?;
     /// author.seal()?.commit();

@@ -13,7 +13,7 @@ use crate::{
 pub enum Reason {
     /// It is the create.
     Create,
-    /// A quorum of trustees has endorsed it.
+    /// A quorum of the trustees in force has voted for it, or a charter on the line upholds it.
     Carried,
     /// It counts, stands or passed by the seat that this grant made. For a revocation, that may be
     /// the seat of an endorser.
@@ -97,7 +97,7 @@ impl View<'_> {
         let roster = self.roster();
         let grant = self.graph().op_of(seat.grant);
         // A grant must survive the second sweep; anything else, only the first.
-        let is_grant = ledger.get(entry).who().is_some() && !ledger.is_revocation(entry);
+        let is_grant = ledger.is_grant(entry);
         let seat_survives =
             if is_grant { roster.stands(seat.grant) } else { roster.passed(seat.grant) };
         if !ledger.in_past(seat.grant, entry) {

@@ -107,7 +107,7 @@ impl<'a> View<'a> {
         self.windows[branch.index()].within(self.seqs(branch))
     }
 
-    /// Whether an edit counts, a grant or revocation stands, or an endorsement passed.
+    /// Whether an edit counts, a grant or revocation stands, or a charter or endorsement passed.
     pub fn counts(&self, op: Op) -> bool {
         let (branch, seq) = self.graph().position(op);
         match self.graph().branch(branch).log {
@@ -133,9 +133,8 @@ impl<'a> View<'a> {
 
     /// Whether an operation is an edit, grant or revocation that does not count or stand.
     pub fn is_excluded(&self, op: Op) -> bool {
-        let is_endorsement =
-            self.graph().entry_of(op).is_some_and(|entry| self.ledger().motion(entry).is_some());
-        !is_endorsement && !self.counts(op)
+        let entry = self.graph().entry_of(op);
+        entry.is_none_or(|entry| self.ledger().get(entry).who().is_some()) && !self.counts(op)
     }
 
     /// How many operations are [excluded](View::is_excluded).
@@ -149,9 +148,9 @@ impl<'a> View<'a> {
             + permissions.filter(|&op| self.holds(op) && self.is_excluded(op)).count()
     }
 
-    /// What every member must hold: the edits that count, what passed the first sweep, the trustees'
-    /// endorsements, and what those reach by `prev`. With their past, these decide all that is shown,
-    /// and nobody is obliged to fetch the rest.
+    /// What every member must hold: the edits that count, the [essential](Roster::is_essential)
+    /// permission operations, and what those reach by `prev`. With their past, these decide all that
+    /// is shown, and nobody is obliged to fetch the rest.
     pub fn essentials(&self) -> Cut {
         let graph = self.graph();
         let last_counted = |(id, branch): (BranchId, &Branch)| {
@@ -167,22 +166,19 @@ impl<'a> View<'a> {
         Digest::of_set(self.essentials().tips(graph).into_iter().map(|tip| graph.id(tip)))
     }
 
-    /// The last essential permission operation on each branch.
+    /// The essential permission operations, leaving out most that others reach by `prev`.
     pub(super) fn essential_entries(&self) -> Vec<Entry> {
         let (graph, ledger) = (self.graph(), self.ledger());
-        let is_vote = |entry| {
-            ledger.motion(entry).is_some() && ledger.trustees().contains(&ledger.get(entry).author)
-        };
         let last_on = |id: BranchId| {
             let mut entries =
                 self.seqs(id).rev().filter_map(|seq| graph.entry_of(graph.branch(id).op_at(seq)));
-            entries.find(|&entry| self.roster.passed(entry) || is_vote(entry))
+            entries.find(|&entry| self.roster.is_essential(ledger, entry))
         };
-        graph
-            .branches()
-            .filter(|(_, branch)| branch.log == Log::Permissions)
-            .filter_map(|(id, _)| last_on(id))
-            .collect()
+        let logs = graph.branches().filter(|(_, branch)| branch.log == Log::Permissions);
+        let mut entries = Vec::from_iter(logs.filter_map(|(id, _)| last_on(id)));
+        let is_present = |entry| self.holds(graph.op_of(entry));
+        entries.extend(self.roster.adopting_votes(ledger, &entries, &is_present));
+        entries
     }
 
     /// Whether a counted edit is known to reach `op`, so that a new operation need not link it.

@@ -2,7 +2,7 @@
 
 use super::{Effect, Graph, Place};
 use crate::{
-    Anchor, Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Setting, Side, codec::Put,
+    Anchor, Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Role, Setting, Side, codec::Put,
     error::require, limits, operation::LinkWriter,
 };
 
@@ -129,9 +129,15 @@ impl Graph {
         if !place.claims.is_sorted_by(|&earlier, &later| self.id(earlier) < self.id(later)) {
             return Err(Malformed::NotCanonical("the list of grants claimed"));
         }
-        let seats = || self.ledger.seats_of(place.author).iter();
-        let own = |&claim: &Op| seats().any(|seat| self.op_of(seat.grant) == claim);
-        require(place.claims.iter().all(own), "an edit can claim only a grant to its author")
+        let lets_edit = |&claim: &Op| {
+            let seat = self.entry_of(claim).and_then(|it| self.ledger.seat(place.author, it));
+            seat.is_some_and(|seat| seat.role >= Role::Editor)
+        };
+        let rule = "an edit can claim only a grant that names its author as an editor or admin";
+        require(place.claims.iter().all(lets_edit), rule)?;
+        // "Only named keys sign." Every later edit reaches the claims of its log's first.
+        let is_named = place.prev.is_some() || !place.claims.is_empty();
+        require(is_named, "the author of an edit must be named as an editor or admin in its past")
     }
 
     pub(crate) fn is_edit_by(&self, op: Op, author: Key) -> bool {

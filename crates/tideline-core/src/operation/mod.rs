@@ -8,7 +8,7 @@ mod signature;
 pub use edit::{Anchor, Char, Edit, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use id::{Digest, Key, NotHex, OpId};
-pub use permission::{Action, Founding, Permission, Role};
+pub use permission::{Action, Charter, Founding, Permission, Role};
 pub use signature::{Proof, Signature, Signer, verify, verify_all};
 
 /// Each author keeps two logs, so that the roster can be worked out with no content at all.
@@ -16,6 +16,6 @@ pub use signature::{Proof, Signature, Signer, verify, verify_all};
 pub enum Log {
     /// Changes to content.
     Edits = 0,
-    /// The create, grants, revocations and endorsements.
+    /// The create, grants, revocations, charters and endorsements.
     Permissions = 1,
 }

@@ -48,14 +48,14 @@ impl FromStr for Role {
     }
 }
 
-/// What a create fixes for ever.
+/// What a create says. It is also the first charter.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Founding {
     /// Random bytes, so that no two dossiers share an id.
     pub salt: [u8; 32],
     /// The founding admins, most senior first, starting with the author.
     pub admins: Vec<Key>,
-    /// Those of them whose endorsements are votes.
+    /// Those of them whose endorsements are votes, until a charter names others.
     pub trustees: Vec<Key>,
     /// How many votes carry a motion: a majority of the trustees or more.
     pub quorum: u32,
@@ -81,18 +81,39 @@ impl Founding {
             return Err(Malformed::TooLarge("the list of founders"));
         }
         let admins = BTreeSet::from_iter(&self.admins);
-        let trustees = BTreeSet::from_iter(&self.trustees);
-        let quorum = self.quorum as usize;
         require(self.admins.first() == Some(&author), "the creator must be the first admin")?;
         require(admins.len() == self.admins.len(), "an admin is listed twice")?;
-        require(trustees.len() == self.trustees.len(), "a trustee is listed twice")?;
         require(admins.iter().all(|key| key.is_sound()), "an admin's key is not a usable key")?;
-        require(trustees.is_subset(&admins), "every trustee must be a founding admin")?;
-        require(
-            trustees.len() / 2 < quorum && quorum <= trustees.len(),
-            "the quorum must be a majority of the trustees or more, and at most all of them",
-        )
+        let are_admins = self.trustees.iter().all(|trustee| admins.contains(trustee));
+        require(are_admins, "every trustee must be a founding admin")?;
+        check_trustees(&self.trustees, self.quorum)
     }
+}
+
+/// A change of trustees, which takes effect if the trustees of the charter that it follows adopt it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Charter {
+    /// The create, or another charter.
+    pub follows: OpId,
+    /// The new trustees: at least one, each named as an admin in the charter's past.
+    pub trustees: Vec<Key>,
+    /// How many of their votes carry a motion: from a majority to all.
+    pub quorum: u32,
+    /// The grants and revocations that are carried while it is on the line, in ascending order.
+    pub upholds: Vec<OpId>,
+}
+
+/// The rules that the create and every later charter share.
+fn check_trustees(trustees: &[Key], quorum: u32) -> Result<(), Malformed> {
+    if trustees.len() > limits::TRUSTEES {
+        return Err(Malformed::TooLarge("the list of trustees"));
+    }
+    require(!trustees.is_empty(), "there must be at least one trustee")?;
+    require(BTreeSet::from_iter(trustees).len() == trustees.len(), "a trustee is listed twice")?;
+    require(
+        (trustees.len() / 2 + 1..=trustees.len()).contains(&(quorum as usize)),
+        "the quorum must be a majority of the trustees or more, and at most all of them",
+    )
 }
 
 /// The content of a permission operation.
@@ -116,14 +137,16 @@ pub enum Action {
         /// The [digest](Digest::of_set) of the holder's last edits that stay, if any do.
         keep_edits: Option<Digest>,
     },
-    /// Backs a grant or revocation.
+    /// Proposes other trustees.
+    Charter(Charter),
+    /// Backs a grant, revocation or charter.
     Endorse {
         /// Which.
         motion: OpId,
     },
 }
 
-/// A create, grant, revocation or endorsement.
+/// A create, grant, revocation, charter or endorsement.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Permission {
     /// Who signs it.
@@ -156,18 +179,28 @@ impl Permission {
     pub fn who(&self) -> Option<Key> {
         match self.action {
             Action::Grant { who, .. } | Action::Revoke { who, .. } => Some(who),
-            Action::Create(_) | Action::Endorse { .. } => None,
+            Action::Create(_) | Action::Charter(_) | Action::Endorse { .. } => None,
+        }
+    }
+
+    /// The trustees and the quorum that a create or a charter names.
+    pub fn trustees(&self) -> Option<(&[Key], u32)> {
+        match &self.action {
+            Action::Create(Founding { trustees, quorum, .. })
+            | Action::Charter(Charter { trustees, quorum, .. }) => Some((trustees, *quorum)),
+            Action::Grant { .. } | Action::Revoke { .. } | Action::Endorse { .. } => None,
         }
     }
 
     /// Every permission operation that it links directly.
     pub fn links(&self) -> impl Iterator<Item = &OpId> {
-        let of_action = match &self.action {
-            Action::Revoke { keep, .. } => keep.as_slice(),
-            Action::Endorse { motion } => std::slice::from_ref(motion),
-            Action::Create(_) | Action::Grant { .. } => &[],
+        let (single, listed): (_, &[OpId]) = match &self.action {
+            Action::Revoke { keep, .. } => (None, keep),
+            Action::Charter(charter) => (Some(&charter.follows), &charter.upholds),
+            Action::Endorse { motion } => (Some(motion), &[]),
+            Action::Create(_) | Action::Grant { .. } => (None, &[]),
         };
-        self.prev.iter().chain(&self.basis).chain(of_action)
+        self.prev.iter().chain(&self.basis).chain(single).chain(listed)
     }
 
     /// The rules of well-formedness that need no ancestor.
@@ -183,6 +216,10 @@ impl Permission {
             }
             Action::Grant { who, .. } => require(who.is_sound(), "a grant must name a usable key"),
             Action::Revoke { keep, .. } => check_set(keep, "a keep"),
+            Action::Charter(charter) => {
+                check_set(&charter.upholds, "what a charter upholds")?;
+                check_trustees(&charter.trustees, charter.quorum)
+            }
             Action::Endorse { .. } => Ok(()),
         }
     }
@@ -217,6 +254,13 @@ impl Permission {
                 out.put_byte(3);
                 out.put(&motion.0);
             }
+            Action::Charter(charter) => {
+                out.put_byte(4);
+                out.put(&charter.follows.0);
+                out.put_list(&charter.trustees, |key, out| out.put(&key.0));
+                out.put_number(charter.quorum);
+                out.put_list(&charter.upholds, |id, out| out.put(&id.0));
+            }
         }
     }
 
@@ -238,7 +282,7 @@ fn decode_action(reader: &mut Reader) -> Result<Action, Malformed> {
         0 => Action::Create(Founding {
             salt: reader.array()?,
             admins: reader.list(limits::FOUNDERS, "the list of founders", Key::decode)?,
-            trustees: reader.list(limits::FOUNDERS, "the list of trustees", Key::decode)?,
+            trustees: reader.list(limits::TRUSTEES, "the list of trustees", Key::decode)?,
             quorum: reader.number()?,
         }),
         1 => Action::Grant {
@@ -251,6 +295,12 @@ fn decode_action(reader: &mut Reader) -> Result<Action, Malformed> {
             keep_edits: reader.option(Digest::decode)?,
         },
         3 => Action::Endorse { motion: OpId::decode(reader)? },
+        4 => Action::Charter(Charter {
+            follows: OpId::decode(reader)?,
+            trustees: reader.list(limits::TRUSTEES, "the list of trustees", Key::decode)?,
+            quorum: reader.number()?,
+            upholds: reader.list(limits::LINKS, "what a charter upholds", OpId::decode)?,
+        }),
         _ => return Err(Malformed::Unknown("kind of permission operation")),
     })
 }

@@ -1,8 +1,8 @@
 //! Who is a member, who is removed, and how finally.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Authority, Entry, Ledger, Seat, sweep::Sweeps};
+use super::{Authority, Entry, Ledger, Seat, UnsafeStep, line::Line, sweep::Sweeps};
 use crate::{Key, Role};
 
 /// Whether a removed person can undo their removal.
@@ -10,7 +10,7 @@ use crate::{Key, Role};
 pub enum Removal {
     /// Nothing that they sign can.
     Final,
-    /// They can, until a senior or the trustees confirm it.
+    /// They can, until a senior or the trustees confirm it, or a charter leaves them out.
     Contestable,
 }
 
@@ -24,7 +24,7 @@ impl Removal {
     }
 }
 
-/// Where someone stands who has a seat whose grant passed.
+/// Where someone stands who has a seat whose grant passed, or is a trustee of a charter on the line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     /// They hold an open seat; this is their highest role.
@@ -34,12 +34,18 @@ pub enum Standing {
 }
 
 /// The permission state that follows from a [`Ledger`]. Methods that take a ledger need that one.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
-    sweeps: Sweeps,
+    pub(super) line: Line,
+    pub(super) sweeps: Sweeps,
     people: BTreeMap<Key, Standing>,
+    /// The trustees of the charter in force, and their quorum.
+    trustees: Vec<Key>,
+    quorum: u32,
+    unsafe_steps: Vec<UnsafeStep>,
 }
 
+/// Deciding.
 impl Roster {
     /// Decides a whole ledger.
     pub fn decide(ledger: &Ledger) -> Self {
@@ -48,42 +54,79 @@ impl Roster {
 
     /// Decides as if the ledger held only what is `present`, which must include its own ancestors.
     pub fn decide_among(ledger: &Ledger, present: &dyn Fn(Entry) -> bool) -> Self {
-        let mut roster = Self { sweeps: Sweeps::run(ledger, present), people: BTreeMap::new() };
-        let (mut members, mut removed) = (Vec::new(), Vec::new());
-        for (&who, person) in &ledger.people {
-            let is_open = |seat: &&Seat| roster.sweeps.is_open(ledger, seat, &person.revocations);
-            let open = person.seats.iter().filter(is_open);
-            if let Some(role) = open.map(|seat| seat.role).max() {
-                members.push((who, Standing::Member(role)));
-            } else if person.seats.iter().any(|seat| roster.passed(seat.grant)) {
-                removed.push(who);
-            }
-        }
-        roster.people = BTreeMap::from_iter(members);
-        for who in removed {
-            roster.people.insert(who, Standing::Removed(roster.removal(ledger, who)));
-        }
+        Self::decide_assuming(ledger, present, &[])
+    }
+
+    /// Decides as if every trustee had voted for these motions, and had then seen the result.
+    pub fn decide_with_quorum_for(ledger: &Ledger, motions: &[Entry]) -> Self {
+        Self::decide_assuming(ledger, &|_| true, motions)
+    }
+
+    fn decide_assuming(
+        ledger: &Ledger,
+        present: &dyn Fn(Entry) -> bool,
+        assumed: &[Entry],
+    ) -> Self {
+        let line = Line::count(ledger, present, assumed);
+        let mut sweeps = Sweeps::default();
+        sweeps.grow(ledger);
+        let Some(in_force) = line.in_force() else { return Self { sweeps, ..Self::default() } };
+        line.carried(ledger).chain([Entry::CREATE]).for_each(|entry| sweeps.carry(entry));
+        sweeps.run(ledger, &Vec::from_iter(ledger.entries().filter(|&entry| present(entry))));
+
+        let (trustees, quorum) =
+            (ledger.trustees_of(in_force).to_vec(), ledger.quorum_of(in_force));
+        let mut roster = Self { line, sweeps, trustees, quorum, ..Self::default() };
+        ledger.named().for_each(|who| roster.judge_seats(ledger, who));
+        roster.judge_trustees(ledger, present, assumed);
         roster
     }
 
-    fn removal(&self, ledger: &Ledger, who: Key) -> Removal {
-        let passed = || ledger.seats_of(who).iter().filter(|seat| self.passed(seat.grant));
-        let closed_by_quorum = |seat| {
-            self.closers(ledger, seat)
-                .any(|closer| self.authority(closer) == Some(Authority::Quorum))
+    /// Finds where `who` stands by their seats alone. A trustee needs [`Roster::judge_trustees`] too.
+    pub(super) fn judge_seats(&mut self, ledger: &Ledger, who: Key) {
+        let (seats, revocations) = (ledger.seats_of(who), ledger.revocations_of(who));
+        let open = seats.iter().filter(|seat| self.is_open_despite(ledger, seat, revocations));
+        let standing = if let Some(role) = open.map(|seat| seat.role).max() {
+            Standing::Member(role)
+        } else if seats.iter().any(|seat| self.can_revoke(ledger, seat)) {
+            Standing::Removed(Removal::Contestable)
+        } else if seats.iter().any(|it| self.passed(it.grant)) || self.line.trustees.contains(&who)
+        {
+            Standing::Removed(Removal::Final)
+        } else {
+            return;
         };
-        let outsiders_make_a_quorum = || {
-            let outsiders =
-                ledger.trustees().iter().filter(|&&key| self.role(key).is_none()).count();
-            ledger.founding().is_some_and(|founding| outsiders >= founding.quorum as usize)
-        };
-        let contestable = passed().any(|seat| self.can_revoke(ledger, seat))
-            || (ledger.trustees().contains(&who)
-                && (!passed().all(closed_by_quorum) || outsiders_make_a_quorum()));
-        if contestable { Removal::Contestable } else { Removal::Final }
+        self.people.insert(who, standing);
     }
 
-    /// Where `who` stands, unless no grant to them ever passed.
+    /// Finds the steps of the line that could be undone. The removal of a trustee is contestable if
+    /// their charter is in force, or begins such a step.
+    pub(super) fn judge_trustees(
+        &mut self,
+        ledger: &Ledger,
+        present: &dyn Fn(Entry) -> bool,
+        assumed: &[Entry],
+    ) {
+        let unsafe_steps = self.line.steps(ledger).filter_map(|step| {
+            let has_seen = |it| assumed.contains(&step.successor) || step.was_seen_by(it, present);
+            let mut loose = ledger.trustees_of(step.charter).to_vec();
+            loose.retain(|&trustee| !(self.role(trustee).is_some() && has_seen(trustee)));
+            let (charter, successor) = (step.charter, step.successor);
+            step.could_be_undone_by(&loose).then_some(UnsafeStep { charter, successor, loose })
+        });
+        self.unsafe_steps = unsafe_steps.collect();
+        let charters = self.unsafe_steps.iter().map(|step| step.charter).chain(self.charter());
+        for trustee in charters.flat_map(|charter| ledger.trustees_of(charter)) {
+            if let Some(Standing::Removed(removal)) = self.people.get_mut(trustee) {
+                *removal = Removal::Contestable;
+            }
+        }
+    }
+}
+
+/// People.
+impl Roster {
+    /// Where `who` stands, unless they are neither a member nor removed.
     pub fn standing(&self, who: Key) -> Option<Standing> {
         self.people.get(&who).copied()
     }
@@ -116,30 +159,85 @@ impl Roster {
             Standing::Removed(removal) => Some((who, removal)),
         })
     }
+}
 
-    /// Every admin seat in the ledger, from senior to junior, whatever became of its grant.
-    pub fn admin_seats(&self) -> &[Seat] {
-        &self.sweeps.admin_seats
+/// Charters.
+impl Roster {
+    /// The line: the create, and each successor up to the charter in force.
+    pub fn line(&self) -> &[Entry] {
+        &self.line.charters
     }
 
-    /// Whether an operation passed the first sweep.
+    /// The charter in force, once the create is here.
+    pub fn charter(&self) -> Option<Entry> {
+        self.line.in_force()
+    }
+
+    /// The trustees of the charter in force.
+    pub fn trustees(&self) -> &[Key] {
+        &self.trustees
+    }
+
+    /// How many of their votes carry a motion.
+    pub fn quorum(&self) -> u32 {
+        self.quorum
+    }
+
+    /// Who has voted for a charter under the one that it follows, or for a grant or revocation under
+    /// the charter in force.
+    pub fn voters(&self, motion: Entry) -> impl Iterator<Item = Key> {
+        self.line.voters(motion)
+    }
+
+    /// Whether a charter on the line upholds a grant or revocation, or a quorum has voted for it
+    /// under the charter in force.
+    pub fn is_carried(&self, entry: Entry) -> bool {
+        entry != Entry::CREATE && self.authority(entry) == Some(Authority::Quorum)
+    }
+
+    /// The grants and revocations that a quorum has voted for under the charter in force.
+    pub fn carried_by_votes(&self, ledger: &Ledger) -> impl Iterator<Item = Entry> {
+        self.line.carried_by_votes(ledger)
+    }
+
+    /// The charters that follow `charter` and have a vote, in order of arrival.
+    pub fn followers(&self, charter: Entry) -> impl Iterator<Item = Entry> {
+        self.line.followers(charter)
+    }
+
+    /// The steps of the line that loose trustees could undo, the earliest first.
+    pub fn unsafe_steps(&self) -> &[UnsafeStep] {
+        &self.unsafe_steps
+    }
+}
+
+/// Operations and seats.
+impl Roster {
+    /// Whether an operation passed the first sweep. A charter passes as an endorsement would, which
+    /// says only that a sitting admin wrote it.
     pub fn passed(&self, entry: Entry) -> bool {
         self.sweeps.passed(entry)
     }
 
     /// What it passed by.
     pub fn authority(&self, entry: Entry) -> Option<Authority> {
-        *self.sweeps.authority.get(entry.index())?
+        self.sweeps.authority(entry)
     }
 
-    /// Whether an operation stands. An endorsement is said to if it passed.
+    /// Whether an operation stands. A charter or an endorsement is said to if it passed.
     pub fn stands(&self, entry: Entry) -> bool {
-        self.sweeps.stands.get(entry.index()) == Some(&true)
+        self.sweeps.stands(entry)
     }
 
     /// Whether the seat's grant stands and no standing revocation closes it.
     pub fn is_open(&self, ledger: &Ledger, seat: &Seat) -> bool {
-        self.sweeps.is_open(ledger, seat, ledger.revocations_of(seat.holder))
+        self.is_open_despite(ledger, seat, ledger.revocations_of(seat.holder))
+    }
+
+    /// The latest of `revocations` is tried first, since it usually closes every earlier seat.
+    fn is_open_despite(&self, ledger: &Ledger, seat: &Seat, revocations: &[Entry]) -> bool {
+        self.stands(seat.grant)
+            && !revocations.iter().rev().any(|&it| self.sweeps.closes(ledger, it, seat))
     }
 
     /// Whether this is an admin seat whose grant passed, and which no standing revocation both
@@ -147,18 +245,18 @@ impl Roster {
     pub fn can_revoke(&self, ledger: &Ledger, seat: &Seat) -> bool {
         seat.role == Role::Admin
             && self.passed(seat.grant)
-            && !self.closers(ledger, seat).any(|closer| self.outranks(closer, seat))
+            && !self.closers(ledger, seat).rev().any(|closer| self.outranks(closer, seat))
     }
 
-    /// The standing revocations that close `seat`.
-    pub fn closers(&self, ledger: &Ledger, seat: &Seat) -> impl Iterator<Item = Entry> {
-        self.sweeps.closers(ledger, seat)
+    /// The standing revocations that close `seat`, in order of arrival.
+    pub fn closers(&self, ledger: &Ledger, seat: &Seat) -> impl DoubleEndedIterator<Item = Entry> {
+        let naming = ledger.revocations_of(seat.holder).iter().copied();
+        naming.filter(move |&revocation| self.sweeps.closes(ledger, revocation, seat))
     }
 
-    /// Whether a revocation's authority is the quorum, or strictly senior to the admin `seat`.
+    /// Whether a revocation's authority is the quorum, or strictly senior to `seat`.
     pub fn outranks(&self, revocation: Entry, seat: &Seat) -> bool {
-        let place = self.admin_seats().partition_point(|other| other.rank < seat.rank);
-        self.sweeps.outranks(revocation, Authority::Seat(place as u32))
+        self.sweeps.outranks(revocation, seat)
     }
 
     /// Whether a standing revocation keeps a permission operation of the person that it names.
@@ -168,15 +266,15 @@ impl Roster {
 
     /// The grant whose past a standing revocation keeps, because its seat is the authority.
     pub fn appointment(&self, revocation: Entry) -> Option<Entry> {
-        if self.passed(revocation) { self.sweeps.appointment(revocation) } else { None }
+        self.sweeps.appointment(revocation)
     }
 
     /// The people whose edits may have other verdicts than under `earlier`.
-    pub(crate) fn differences(&self, ledger: &Ledger, earlier: &Self) -> impl Iterator<Item = Key> {
-        let differs = move |&entry: &Entry| {
+    pub(crate) fn differences(&self, ledger: &Ledger, earlier: &Self) -> BTreeSet<Key> {
+        let differs = |&entry: &Entry| {
             self.stands(entry) != earlier.stands(entry)
                 || self.appointment(entry) != earlier.appointment(entry)
         };
-        ledger.entries().filter(differs).filter_map(|entry| ledger.get(entry).who())
+        ledger.entries().filter(differs).filter_map(|entry| ledger.get(entry).who()).collect()
     }
 }

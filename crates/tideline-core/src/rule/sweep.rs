@@ -1,151 +1,192 @@
 //! The two sweeps, over permission operations. Read this beside "Deciding" in `docs/RULE.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::{Entry, Ledger, Seat};
-use crate::{Action, Key, Role};
+use super::{Entry, Ledger, Rank, Seat};
+use crate::{Key, Role};
 
 /// What an operation passed the first sweep by. The lesser is the stronger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Authority {
     /// It is the create, or it is carried.
     Quorum,
-    /// The first seat that passed it, by place in [`Roster::admin_seats`](super::Roster::admin_seats).
-    Seat(u32),
+    /// The first seat that passed it.
+    Seat {
+        /// The seat's rank.
+        rank: Rank,
+        /// The seat's grant.
+        grant: Entry,
+    },
+}
+
+impl From<&Seat> for Authority {
+    fn from(seat: &Seat) -> Self {
+        Self::Seat { rank: seat.rank, grant: seat.grant }
+    }
 }
 
 /// The outcome of the sweeps.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Sweeps {
-    /// Every admin seat, from senior to junior.
-    pub admin_seats: Vec<Seat>,
     /// By entry: its authority, if it passed.
-    pub authority: Vec<Option<Authority>>,
-    /// By entry: whether it stands. An endorsement stands if it passed.
-    pub stands: Vec<bool>,
+    authority: Vec<Option<Authority>>,
+    /// By entry: whether it stands. A charter or an endorsement is said to if it passed.
+    stands: Vec<bool>,
 }
 
+/// An operation that some seat of its author may yet admit.
+struct Candidate {
+    /// The operation, which the revocations that bind the seat must keep.
+    signed: Entry,
+    /// What gains if it is admitted: the operation itself, or the revocation that it endorses. The
+    /// seat's grant must be in the past of this.
+    motion: Entry,
+    /// The revocation that last stopped it. That usually binds the next seat too, so it is tried first.
+    stopped_by: Option<Entry>,
+}
+
+/// The candidates that no seat has admitted so far, by author.
+type Waiting = BTreeMap<Key, Vec<Candidate>>;
+
 impl Sweeps {
-    /// Sweeps the entries that are `present`, which must include their own ancestors.
-    pub fn run(ledger: &Ledger, present: &dyn Fn(Entry) -> bool) -> Self {
-        let seats = ledger.people.values().flat_map(|person| &person.seats);
-        let mut admin_seats: Vec<Seat> =
-            seats.filter(|seat| seat.role == Role::Admin).copied().collect();
-        admin_seats.sort_unstable_by_key(|seat| seat.rank);
-        let mut sweeps = Self {
-            admin_seats,
-            authority: vec![None; ledger.len()],
-            stands: vec![false; ledger.len()],
-        };
-        sweeps.carry(ledger, present);
-        sweeps.first_sweep(ledger, present);
-        sweeps.second_sweep(ledger);
-        sweeps
+    /// Makes room for the entries of a ledger that has grown. They have not passed.
+    pub fn grow(&mut self, ledger: &Ledger) {
+        self.authority.resize(ledger.len(), None);
+        self.stands.resize(ledger.len(), false);
     }
 
     /// "The create and everything carried pass the first sweep, and stand."
-    fn carry(&mut self, ledger: &Ledger, present: &dyn Fn(Entry) -> bool) {
-        let Some(founding) = ledger.founding().filter(|_| present(Entry::CREATE)) else { return };
-        let mut voters = BTreeMap::<Entry, BTreeSet<Key>>::new();
-        for (trustee, _, motion) in ledger.votes().filter(|&(_, vote, _)| present(vote)) {
-            voters.entry(motion).or_default().insert(trustee);
-        }
-        voters.retain(|_, voters| voters.len() >= founding.quorum as usize);
-        for entry in voters.into_keys().chain([Entry::CREATE]) {
-            self.authority[entry.index()] = Some(Authority::Quorum);
-            self.stands[entry.index()] = true;
-        }
+    pub fn carry(&mut self, entry: Entry) {
+        self.authority[entry.index()] = Some(Authority::Quorum);
+        self.stands[entry.index()] = true;
+    }
+
+    /// Runs both sweeps over `entries`, taking every other verdict as it is.
+    pub fn run(&mut self, ledger: &Ledger, entries: &[Entry]) {
+        self.first_sweep(ledger, entries);
+        self.second_sweep(ledger, entries);
     }
 
     /// Finds what passes, and so which revocations stand. Only a senior's revocation binds a seat
     /// here, so all that bind it have passed before its turn comes.
-    fn first_sweep(&mut self, ledger: &Ledger, present: &dyn Fn(Entry) -> bool) {
-        for place in 0..self.admin_seats.len() {
-            let (seat, own) = (self.admin_seats[place], Authority::Seat(place as u32));
+    fn first_sweep(&mut self, ledger: &Ledger, entries: &[Entry]) {
+        let endorsed_revocation =
+            |entry| ledger.motion(entry).filter(|&it| ledger.is_revocation(it));
+        let endorsed =
+            entries.iter().filter_map(|&entry| Some((entry, endorsed_revocation(entry)?)));
+        let mut waiting =
+            waiting(ledger, entries.iter().map(|&entry| (entry, entry)).chain(endorsed));
+        for seat in admin_seats(ledger, &waiting) {
             if !self.passed(seat.grant) {
                 continue;
             }
-            let binding: Vec<Entry> =
-                self.closers(ledger, &seat).filter(|&closer| self.outranks(closer, own)).collect();
-            for &entry in ledger.authored_by(seat.holder) {
-                if present(entry) && self.admits(ledger, &seat, &binding, entry) {
-                    self.pass(ledger, entry, own);
-                    if let Some(motion) = ledger.motion(entry)
-                        && ledger.is_revocation(motion)
-                        && ledger.in_past(seat.grant, motion)
-                    {
-                        self.pass(ledger, motion, own);
-                    }
-                }
+            let binds = |it| self.closes(ledger, it, seat) && self.outranks(it, seat);
+            for entry in self.admit(ledger, seat, binds, &mut waiting) {
+                let authority = self.authority[entry.index()].get_or_insert(seat.into());
+                *authority = Authority::from(seat).min(*authority);
+                self.stands[entry.index()] |= !ledger.is_grant(entry);
             }
         }
     }
 
     /// Finds which grants stand. Now every standing revocation binds, whatever its rank.
-    fn second_sweep(&mut self, ledger: &Ledger) {
-        for place in 0..self.admin_seats.len() {
-            let seat = self.admin_seats[place];
-            if !self.stands[seat.grant.index()] {
+    fn second_sweep(&mut self, ledger: &Ledger, entries: &[Entry]) {
+        // What a seat covers, it has passed.
+        let grants = entries.iter().filter(|&&entry| self.passed(entry) && !self.stands(entry));
+        let mut waiting = waiting(ledger, grants.map(|&grant| (grant, grant)));
+        for seat in admin_seats(ledger, &waiting) {
+            if !self.stands(seat.grant) {
                 continue;
             }
-            let binding: Vec<Entry> = self.closers(ledger, &seat).collect();
-            for &entry in ledger.authored_by(seat.holder) {
-                // What a seat covers, it has passed; so this also skips what is not present.
-                if self.passed(entry) && !self.stands[entry.index()] {
-                    self.stands[entry.index()] = self.admits(ledger, &seat, &binding, entry);
-                }
+            for grant in self.admit(ledger, seat, |it| self.closes(ledger, it, seat), &mut waiting)
+            {
+                self.stands[grant.index()] = true;
             }
         }
     }
 
-    fn pass(&mut self, ledger: &Ledger, entry: Entry, authority: Authority) {
-        self.authority[entry.index()].get_or_insert(authority);
-        self.stands[entry.index()] |= !matches!(ledger.get(entry).action, Action::Grant { .. });
+    /// Takes from `waiting` the operations whose author held `seat`, and that are kept by every
+    /// revocation which `binds` it. Returns their motions.
+    fn admit(
+        &self,
+        ledger: &Ledger,
+        seat: &Seat,
+        binds: impl Fn(Entry) -> bool,
+        waiting: &mut Waiting,
+    ) -> Vec<Entry> {
+        let revocations = ledger.revocations_of(seat.holder).iter().rev().copied();
+        let is_admitted = |candidate: &mut Candidate| {
+            if candidate.stopped_by.is_some_and(&binds)
+                || !ledger.in_past(seat.grant, candidate.motion)
+            {
+                return false;
+            }
+            let stops = |&it: &Entry| binds(it) && !self.keeps(ledger, it, candidate.signed);
+            candidate.stopped_by = revocations.clone().find(stops);
+            candidate.stopped_by.is_none()
+        };
+        let candidates = waiting.entry(seat.holder).or_default();
+        candidates.extract_if(.., is_admitted).map(|candidate| candidate.motion).collect()
     }
 
-    /// Whether the author of `entry` held `seat`, and every one of `revocations` keeps `entry`.
-    fn admits(&self, ledger: &Ledger, seat: &Seat, revocations: &[Entry], entry: Entry) -> bool {
-        ledger.in_past(seat.grant, entry)
-            && revocations.iter().all(|&revocation| self.keeps(ledger, revocation, entry))
+    /// How many entries have been decided.
+    pub fn len(&self) -> usize {
+        self.stands.len()
+    }
+
+    pub fn authority(&self, entry: Entry) -> Option<Authority> {
+        *self.authority.get(entry.index())?
     }
 
     pub fn passed(&self, entry: Entry) -> bool {
-        self.authority.get(entry.index()).is_some_and(Option::is_some)
+        self.authority(entry).is_some()
     }
 
-    /// The passed revocations that close `seat`.
-    pub fn closers(&self, ledger: &Ledger, seat: &Seat) -> impl Iterator<Item = Entry> {
-        let naming = ledger.revocations_of(seat.holder).iter().copied();
-        naming.filter(move |&revocation| self.closes(ledger, revocation, seat))
+    pub fn stands(&self, entry: Entry) -> bool {
+        self.stands.get(entry.index()) == Some(&true)
     }
 
-    /// Whether a seat is open, given the revocations that name its holder. The latest of those is
-    /// tried first, since it usually closes every earlier seat.
-    pub fn is_open(&self, ledger: &Ledger, seat: &Seat, naming: &[Entry]) -> bool {
-        self.stands.get(seat.grant.index()) == Some(&true)
-            && !naming.iter().rev().any(|&revocation| self.closes(ledger, revocation, seat))
-    }
-
-    fn closes(&self, ledger: &Ledger, revocation: Entry, seat: &Seat) -> bool {
+    /// Whether a revocation of the holder of `seat` has passed, and closes it.
+    pub fn closes(&self, ledger: &Ledger, revocation: Entry, seat: &Seat) -> bool {
         self.passed(revocation) && ledger.closes(revocation, seat)
     }
 
-    pub fn outranks(&self, revocation: Entry, seat: Authority) -> bool {
-        self.authority[revocation.index()].is_some_and(|authority| authority < seat)
+    /// "A revocation outranks a seat if its authority is the quorum or a strictly senior seat."
+    pub fn outranks(&self, revocation: Entry, seat: &Seat) -> bool {
+        self.authority(revocation).is_some_and(|authority| authority < seat.into())
     }
 
     /// The grant of the seat that is a revocation's authority, which it cannot reach back before.
     pub fn appointment(&self, revocation: Entry) -> Option<Entry> {
-        match self.authority[revocation.index()]? {
+        match self.authority(revocation)? {
             Authority::Quorum => None,
-            Authority::Seat(place) => Some(self.admin_seats[place as usize].grant),
+            Authority::Seat { grant, .. } => Some(grant),
         }
     }
 
+    /// Whether a revocation keeps an operation of the person that it names.
     pub fn keeps(&self, ledger: &Ledger, revocation: Entry, entry: Entry) -> bool {
         ledger.keep_reaches(revocation, entry)
             || self
                 .appointment(revocation)
                 .is_some_and(|grant| entry == grant || ledger.in_past(entry, grant))
     }
+}
+
+/// Makes candidates of pairs of an operation and its motion.
+fn waiting(ledger: &Ledger, pairs: impl Iterator<Item = (Entry, Entry)>) -> Waiting {
+    let mut waiting = Waiting::new();
+    for (signed, motion) in pairs {
+        let candidate = Candidate { signed, motion, stopped_by: None };
+        waiting.entry(ledger.get(signed).author).or_default().push(candidate);
+    }
+    waiting
+}
+
+/// The admin seats of those who have candidates, from senior to junior.
+fn admin_seats<'a>(ledger: &'a Ledger, waiting: &Waiting) -> Vec<&'a Seat> {
+    let seats = waiting.keys().flat_map(|&author| ledger.seats_of(author));
+    let mut seats = Vec::from_iter(seats.filter(|seat| seat.role == Role::Admin));
+    seats.sort_by_key(|seat| seat.rank);
+    seats
 }

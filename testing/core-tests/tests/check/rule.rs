@@ -14,7 +14,7 @@ use tideline_model::{
     graph::Graph,
     random,
     rule::decide,
-    scenario::{History, Removal, Vector},
+    scenario::{Act, History, Removal, Vector},
 };
 
 use crate::seeds;
@@ -45,10 +45,22 @@ fn unruly_histories_get_the_models_verdicts_in_every_order() -> Result<()> {
 }
 
 #[test]
+fn what_is_malformed_is_refused_with_all_that_follows_it() -> Result<()> {
+    let mut refused = 0;
+    for seed in seeds(300) {
+        let history = random::history_with_malformed(seed, 8 + seed as usize % 40);
+        refused += judge_as_the_model_does(&history, 0, seed)?.outcome.refused.len();
+    }
+    assert!(refused > 100, "only {refused} operations were refused");
+    Ok(())
+}
+
+#[test]
 fn an_edit_holds_every_seat_in_its_past_even_more_than_one_edit_can_claim() -> Result<()> {
     // Only one of the grants stands, and its id decides which of the claiming edits names it.
     let mut ops = vec![
-        json!({"id": "root", "by": "ann", "do": "create"}),
+        json!({"id": "root", "by": "ann", "do": "create", "admins": ["ann", "eve"]}),
+        json!({"id": "void", "by": "ann", "do": "revoke", "who": "eve", "prev": "root"}),
         json!({"id": "0", "by": "ann", "do": "grant", "who": "dee", "role": "editor", "prev": "root"}),
     ];
     let last = 2 * limits::CLAIMS + 100;
@@ -123,11 +135,14 @@ fn a_tie_of_rank_goes_to_the_lower_id() -> Result<()> {
 #[test]
 fn depth_counts_grants_and_revocations_even_void_ones_and_nothing_else() -> Result<()> {
     let history = serde_json::from_value(json!({"ops": [
-        {"id": "root", "by": "ann", "do": "create"},
+        {"id": "root", "by": "ann", "do": "create", "admins": ["ann", "eve"]},
+        {"id": "out", "by": "ann", "do": "revoke", "who": "eve", "prev": "root"},
         {"id": "void", "by": "eve", "do": "grant", "who": "eve", "role": "admin", "after": ["root"]},
         {"id": "aye", "by": "eve", "do": "endorse", "motion": "void"},
         {"id": "aye again", "by": "eve", "do": "endorse", "motion": "void", "prev": "aye"},
-        {"id": "bob", "by": "ann", "do": "grant", "who": "bob", "role": "admin", "after": ["aye again"]},
+        {"id": "charter", "by": "eve", "do": "charter", "follows": "root", "trustees": ["eve"],
+            "quorum": 1, "upholds": [], "prev": "aye again"},
+        {"id": "bob", "by": "ann", "do": "grant", "who": "bob", "role": "admin", "after": ["charter"]},
         {"id": "void too", "by": "eve", "do": "revoke", "who": "ann", "prev": "void"},
         {"id": "edit", "by": "ann", "do": "edit", "after": ["void too"]},
         {"id": "cy", "by": "ann", "do": "grant", "who": "cy", "role": "admin", "prev": "edit"},
@@ -158,15 +173,13 @@ fn a_revocation_reaches_further_back_once_it_is_carried() -> Result<()> {
 }
 
 #[test]
-fn a_trustee_whose_later_seat_no_quorum_closed_is_not_finally_removed() -> Result<()> {
+fn a_trustee_in_force_is_not_finally_removed_even_by_a_quorum() -> Result<()> {
     let founders = ["ann", "bob", "cy"];
     let history = serde_json::from_value(json!({"ops": [
         {"id": "root", "by": "ann", "do": "create", "admins": founders, "trustees": founders},
         {"id": "out", "by": "ann", "do": "revoke", "who": "cy", "prev": "root"},
         {"id": "aye", "by": "ann", "do": "endorse", "motion": "out", "prev": "out"},
         {"id": "carried", "by": "bob", "do": "endorse", "motion": "out"},
-        {"id": "back", "by": "ann", "do": "grant", "who": "cy", "role": "reader", "prev": "aye"},
-        {"id": "out again", "by": "ann", "do": "revoke", "who": "cy", "prev": "back"},
     ]}))?;
     assert_eq!(
         judge_as_the_model_does(&history, 2, 0)?.outcome.removed["cy"],
@@ -185,10 +198,9 @@ fn two_labels_for_the_same_bytes_get_verdicts_of_their_own() -> Result<()> {
         {"id": "adrift", "by": "ann", "do": "edit"},
         {"id": "idle", "by": "ann", "do": "revoke", "who": "cy"},
     ]}))?;
-    assert_eq!(
-        judge_as_the_model_does(&history, 4, 0)?.outcome.excluded,
-        ["twin", "adrift", "idle"]
-    );
+    let outcome = judge_as_the_model_does(&history, 4, 0)?.outcome;
+    assert_eq!(outcome.excluded, ["twin"]);
+    assert_eq!(outcome.refused, ["adrift", "idle"]);
     Ok(())
 }
 
@@ -204,9 +216,8 @@ fn an_attack_after_a_confirmed_removal_changes_nothing() -> Result<()> {
         assert_eq!((&after.members, &after.removed), (&before.members, &before.removed));
         let (old, new) = attacked.operations.split_at(honest.history.operations.len());
         assert!(old.iter().all(|operation| !after.excluded.contains(&operation.id)));
-        let mut judged = new
-            .iter()
-            .filter(|step| !matches!(step.act, tideline_model::scenario::Act::Endorse { .. }));
+        let mut judged =
+            new.iter().filter(|step| step.act == Act::Edit || step.act.is_grant_or_revocation());
         assert!(judged.all(|step| after.excluded.contains(&step.id)));
         judge_as_the_model_does(
             &build_unaware(seed, &honest.history, &attacked, &honest.removed),
