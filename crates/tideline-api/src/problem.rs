@@ -122,6 +122,22 @@ impl From<ActError> for Problem {
             ActError::NothingToConfirm => {
                 (Kind::Conflict, "`tideline status` lists the removals that are in doubt")
             }
+            ActError::NotTrustee
+            | ActError::StaleCharter
+            | ActError::VotedForLater
+            | ActError::AlreadyVoted
+            | ActError::NothingToRepair => (
+                Kind::Conflict,
+                "`tideline trustees` shows the trustees, and what awaits their votes",
+            ),
+            ActError::TrusteeNotAdmin(_) => (Kind::Conflict, "grant them the role of admin first"),
+            ActError::BadQuorum | ActError::NoTrusteeLeft => {
+                (Kind::Invalid, "name three or five trustees, and leave the quorum as it is")
+            }
+            ActError::NotAMotion => (Kind::Invalid, "name a grant, a revocation or a charter"),
+            ActError::TooMuchToUphold | ActError::BeyondRepair => {
+                (Kind::Conflict, "move the work to a new dossier")
+            }
             ActError::NothingToContest => {
                 (Kind::Conflict, "a final removal is undone only by a new grant from an admin")
             }

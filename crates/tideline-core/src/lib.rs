@@ -81,9 +81,9 @@ pub mod rule;
 mod text;
 
 pub use dossier::{
-    Act, ActError, Author, Batch, Deed, Difference, Document, Dossier, Draft, Footing, LinkSet,
-    Links, Load, NameChange, Passage, Preview, Reason, Remark, Restoration, Restore, Splice,
-    Thread, Update, View,
+    Act, ActError, Author, Ballot, Batch, Deed, Difference, Document, Dossier, Draft, Footing,
+    LinkSet, Links, Load, NameChange, Obstacle, Passage, Preview, Proposal, Reason, Remark,
+    Restoration, Restore, Splice, Thread, Update, View,
 };
 pub use error::{Malformed, Refusal, Unprovable};
 pub use operation::{

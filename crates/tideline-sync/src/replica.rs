@@ -257,6 +257,29 @@ impl<D: Disk> Replica<D> {
         Ok(author.seal()?.preview())
     }
 
+    /// What an act would change once the other trustees had voted as it does.
+    pub fn preview_with_quorum(&mut self, signer: &Signer, act: &Act) -> Result<Preview, Refusal> {
+        let mut author = self.dossier.author(signer, 0);
+        author.act(act)?;
+        Ok(author.seal()?.preview_with_quorum())
+    }
+
+    /// Signs the user's second endorsement of a charter that they voted for and now see adopted, if
+    /// one is due. A host calls this after loading, and whenever permissions change or a first copy
+    /// is completed. A copy that lacks anything may lack that endorsement, so it signs nothing.
+    pub fn endorse_adoption(
+        &mut self,
+        signer: &Signer,
+        claimed_at_s: u32,
+        now: Millis,
+    ) -> Result<(), SaveError<D::Error>> {
+        let is_whole = self.is_complete && !self.is_damaged();
+        match is_whole.then(|| self.dossier.now().plan_second_endorsement(signer.key())).flatten() {
+            Some(act) => self.sign(signer, claimed_at_s, now, |author| author.act(&act).map(drop)),
+            None => Ok(()),
+        }
+    }
+
     /// Takes a pack from the user, such as one from a bundle. Says whether it was applied, rather
     /// than held for want of an ancestor.
     pub fn import(&mut self, pack: &[u8], now: Millis) -> Result<bool, SaveError<D::Error>> {

@@ -32,9 +32,9 @@ fn judge_answers_each_sound_history_and_says_what_is_wrong_with_the_others() -> 
         "{errors}"
     );
     assert!(errors.contains("line 4: not in the scenario form"), "{errors}");
-    assert_eq!(results[0]["ids"].take()["e"].as_str().map(str::len), Some(64));
-    let expected = json!({"name": "a stranger", "ids": null, "excluded": ["e"],
-        "members": {"ann": "admin"}, "removed": {}, "orders_agree": true});
+    assert_eq!(results[0]["ids"].take()["root"].as_str().map(str::len), Some(64));
+    let expected = json!({"name": "a stranger", "ids": null, "refused": ["e"], "excluded": [],
+        "members": {"ann": "admin"}, "removed": {}, "charter": "root", "orders_agree": true});
     assert_eq!(results, [expected]);
     Ok(())
 }

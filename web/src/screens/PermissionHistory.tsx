@@ -148,10 +148,13 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
       </>
     ),
     revoke: <>removed {subject}</>,
-    endorse: (
+    charter: "proposed other trustees",
+    endorse: subject ? (
       <>
         confirmed the {role ? "appointment" : "removal"} of {subject}
       </>
+    ) : (
+      "voted for other trustees"
     ),
     name: (
       <>

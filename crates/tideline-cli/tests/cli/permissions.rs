@@ -115,8 +115,12 @@ fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
     ben.run("confirm d Ann --yes")?;
     assert_eq!(ben.json("members d")?["removed"][&ann.key], "contestable");
     cat.receive("d", &ben)?;
-    assert!(cat.run("confirm d Ann --yes")?.contains("That is final"));
-    ann.receive("d", &cat)?;
+    cat.run("confirm d Ann --yes")?;
+    // Until Ben has seen the charter adopted, he and Ann could adopt another.
+    assert_eq!(cat.json("members d")?["removed"][&ann.key], "contestable");
+    ben.receive("d", &cat)?;
+    assert_eq!(ben.json("members d")?["removed"][&ann.key], "final");
+    ann.receive("d", &ben)?;
     assert_eq!(ann.json("members d")?["removed"][&ann.key], "final");
     refusal(&ann, "contest d --yes").map(drop)
 }

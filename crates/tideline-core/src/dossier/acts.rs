@@ -6,9 +6,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Deed, View};
+use super::{Deed, Obstacle, View};
 use crate::{
-    Key, Log, Op, Role,
+    Key, Log, Op, Refusal, Role,
     graph::{Cut, Effect},
     limits,
     rule::{Entry, Removal, Seat, Standing},
@@ -19,13 +19,39 @@ use crate::{
 pub struct Act {
     /// In order. Never empty.
     pub deeds: Vec<Deed>,
-    /// Whether the signer, a trustee, also endorses each revocation.
-    pub endorse_revocations: bool,
+    /// Whether the signer, a trustee, also votes for each revocation and charter among them.
+    pub endorses: bool,
+}
+
+impl Act {
+    /// Has `sign` make each operation of the act in turn. A charter also upholds the revocations made
+    /// before it. Returns the charter if there is one, and otherwise the first operation.
+    pub(super) fn perform(
+        &self,
+        mut sign: impl FnMut(&Deed) -> Result<Op, Refusal>,
+    ) -> Result<Option<Op>, Refusal> {
+        let (mut principal, mut revocations) = (None, Vec::new());
+        for mut deed in self.deeds.iter().cloned() {
+            if let Deed::Charter { upholds, .. } = &mut deed {
+                upholds.append(&mut revocations);
+                principal = None;
+            }
+            let op = sign(&deed)?;
+            principal.get_or_insert(op);
+            if matches!(deed, Deed::Revoke(..)) {
+                revocations.push(op);
+            }
+            if self.endorses && matches!(deed, Deed::Revoke(..) | Deed::Charter { .. }) {
+                sign(&Deed::Endorse(op))?;
+            }
+        }
+        Ok(principal)
+    }
 }
 
 impl From<Vec<Deed>> for Act {
     fn from(deeds: Vec<Deed>) -> Self {
-        Self { deeds, endorse_revocations: false }
+        Self { deeds, endorses: false }
     }
 }
 
@@ -62,6 +88,41 @@ pub enum ActError {
     /// The signer has no seat that a revocation has closed and that can still revoke.
     #[error("you have no removal that can be contested")]
     NothingToContest,
+    /// The signer is not a trustee of the charter under which the vote would be cast.
+    #[error("you are not among the trustees who decide that")]
+    NotTrustee,
+    /// Someone proposed as a trustee is neither an admin, nor a member and a trustee already.
+    #[error("{0:.8} is not an admin, so cannot become a trustee")]
+    TrusteeNotAdmin(Key),
+    /// The quorum is less than a majority of the trustees, or more than all.
+    #[error("the quorum must be a majority of the trustees or more, and at most all of them")]
+    BadQuorum,
+    /// The charter would have no trustee.
+    #[error("there must be at least one trustee")]
+    NoTrusteeLeft,
+    /// More is carried by votes than one charter can list.
+    #[error("more motions are carried than one charter can uphold")]
+    TooMuchToUphold,
+    /// The charter neither follows the one in force nor is a repair.
+    #[error(
+        "that charter was written before the one in force, or follows one that was not adopted"
+    )]
+    StaleCharter,
+    /// The signer has voted for a later charter that follows the same one.
+    #[error("you have already voted for a later charter")]
+    VotedForLater,
+    /// The signer's vote is counted already.
+    #[error("you have already voted for that, and it awaits the other trustees if it needs them")]
+    AlreadyVoted,
+    /// The operation is not a grant, a revocation or a charter, or is a charter that was to be upheld.
+    #[error("that operation is not a motion")]
+    NotAMotion,
+    /// No earlier charter could get another successor, or none upholds the motion.
+    #[error("the line of charters needs no repair")]
+    NothingToRepair,
+    /// Members are a quorum neither of the charter in doubt nor of any before it.
+    #[error("too few of the former trustees are still members to repair the line of charters")]
+    BeyondRepair,
 }
 
 fn describe(standing: Option<Standing>) -> &'static str {
@@ -113,33 +174,60 @@ impl View<'_> {
         Ok(vec![self.revocation(who, &keep)].into())
     }
 
-    /// Confirms the removal or demotion of `who`, or adopts one that lapsed.
+    /// Confirms the removal or demotion of `who`, or adopts one that lapsed. For a trustee, past or
+    /// present, it takes whichever step is next: see [`View::obstacles`].
     pub fn plan_confirmation(&self, by: Key, who: Key) -> Result<Act, ActError> {
+        let mut refusal = None;
+        // What is said of the trustees comes last among the obstacles, and settles the most.
+        for obstacle in self.obstacles(who).into_iter().rev() {
+            let plan = match obstacle {
+                Obstacle::BeyondRepair { .. } => Err(ActError::BeyondRepair),
+                Obstacle::NeedsRepair { .. } => self.plan_repair(by),
+                Obstacle::AdoptionUnseen { charter, awaited } if awaited.contains(&by) => {
+                    Ok(vec![Deed::Endorse(charter)].into())
+                }
+                Obstacle::AdoptionUnseen { .. } => Err(ActError::NothingToConfirm),
+                Obstacle::StillTrustee { .. } if self.roster().trustees().contains(&by) => {
+                    self.plan_dismissal(by, who)
+                }
+                Obstacle::StillTrustee { .. } => Err(ActError::NotTrustee),
+                Obstacle::SeatCanRevoke { .. } => self.plan_endorsement(by, who),
+            };
+            match plan {
+                Ok(act) => return Ok(act),
+                Err(error) => refusal = refusal.or(Some(error)),
+            }
+        }
+        refusal.map_or_else(|| self.plan_endorsement(by, who), Err)
+    }
+
+    /// "Endorse the revocation. If that would not close the seat for good, or would exclude more than
+    /// was shown, revoke afresh instead."
+    fn plan_endorsement(&self, by: Key, who: Key) -> Result<Act, ActError> {
         // A trustee's vote counts whatever has become of them.
         let is_trustee = self.roster().trustees().contains(&by);
         if !is_trustee {
             self.require(by, Role::Admin)?;
         }
+        let has_endorsed = |motion| match is_trustee {
+            true => self.has_voted(by, motion),
+            false => self.endorsers(motion).any(|(endorser, _)| endorser == by),
+        };
         let is_member = self.roster().role(who).is_some();
         let doubtful = self.doubtful_revocations(who);
-        let motion = doubtful.iter().copied().find(|&motion| {
-            (is_trustee || self.endorsement_passes(by, motion))
-                && self.would_settle(motion, who, is_member)
-        });
-        match motion {
-            Some(motion) if self.endorsers(motion).any(|(endorser, _)| endorser == by) => {
-                Err(ActError::NothingToConfirm)
-            }
+        let mut settling = self.settling_revocations(who);
+        match settling.find(|&motion| is_trustee || self.endorsement_passes(by, motion)) {
+            Some(motion) if has_endorsed(motion) => Err(ActError::NothingToConfirm),
             Some(motion) => Ok(vec![Deed::Endorse(self.graph().op_of(motion))].into()),
             None if self.roster().standing(who).is_none() => Err(ActError::Stranger),
             None if is_member && doubtful.is_empty() => Err(ActError::NothingToConfirm),
             None => {
-                let mut deeds = vec![self.revocation(who, &self.standing_work_of(who))];
+                let mut deeds = vec![self.fresh_revocation(who)];
                 let was_demoted = doubtful.iter().all(|&motion| self.roster().stands(motion));
                 if was_demoted && let Some(role) = self.roster().role(who) {
                     deeds.push(Deed::Grant(who, role));
                 }
-                Ok(Act { deeds, endorse_revocations: is_trustee })
+                Ok(Act { deeds, endorses: is_trustee })
             }
         }
     }
@@ -167,7 +255,7 @@ impl View<'_> {
         if deeds.is_empty() {
             Err(ActError::NothingToContest)
         } else {
-            Ok(Act { deeds, endorse_revocations: is_trustee })
+            Ok(Act { deeds, endorses: is_trustee })
         }
     }
 
@@ -209,16 +297,18 @@ impl View<'_> {
                 seats.filter(|seat| seat.role == Role::Admin && ledger.in_past(seat.grant, motion));
             held.filter(|seat| roster.passed(seat.grant)).map(|seat| seat.rank).min()
         };
+        let live = Vec::from_iter(self.passed_seats(who).filter(is_live));
+        // A trustee whose grant lapsed is removed, though they have no seat to close.
+        let is_removed = matches!(roster.standing(who), Some(Standing::Removed(_)));
         let mut doubtful = ledger.revocations_of(who).to_vec();
         doubtful.retain(|&motion| {
             self.holds(self.graph().op_of(motion))
-                && signer_rank(motion).is_some()
-                && self.passed_seats(who).filter(is_live).any(|seat| ledger.closes(motion, seat))
+                && (signer_rank(motion).is_some() || roster.is_carried(motion))
+                && (live.is_empty() && is_removed
+                    || live.iter().any(|it| ledger.closes(motion, it)))
         });
         doubtful.sort_by_cached_key(|&motion| {
-            let votes = self
-                .endorsers(motion)
-                .filter(|(endorser, _)| self.roster().trustees().contains(endorser));
+            let votes = roster.voters(motion);
             (Reverse(votes.count()), !roster.stands(motion), signer_rank(motion), ledger.id(motion))
         });
         doubtful
@@ -226,10 +316,25 @@ impl View<'_> {
 
     /// Whether an endorsement that `by` signed now would pass the motion: "The two sweeps".
     fn endorsement_passes(&self, by: Key, motion: Entry) -> bool {
-        let best =
-            self.passed_seats(by).filter(|seat| self.roster().can_revoke(self.ledger(), seat));
-        best.min_by_key(|seat| seat.rank)
-            .is_some_and(|seat| self.ledger().in_past(seat.grant, motion))
+        self.best_revoking_seat(by).is_some_and(|seat| self.ledger().in_past(seat.grant, motion))
+    }
+
+    /// The most senior of someone's seats that can still revoke.
+    pub(super) fn best_revoking_seat(&self, who: Key) -> Option<&Seat> {
+        let seats = self.ledger().seats_of(who).iter();
+        seats.filter(|seat| self.roster().can_revoke(self.ledger(), seat)).min_by_key(|it| it.rank)
+    }
+
+    /// The revocations of `who` that would settle the matter if they were confirmed, the likeliest first.
+    pub(super) fn settling_revocations(&self, who: Key) -> impl Iterator<Item = Entry> {
+        let is_member = self.roster().role(who).is_some();
+        let doubtful = self.doubtful_revocations(who).into_iter();
+        doubtful.filter(move |&motion| self.would_settle(motion, who, is_member))
+    }
+
+    /// A revocation of `who` that keeps what now counts or stands.
+    pub(super) fn fresh_revocation(&self, who: Key) -> Deed {
+        self.revocation(who, &self.standing_work_of(who))
     }
 
     /// Whether a revocation, once confirmed, closes what it should for good and excludes no more
@@ -268,8 +373,9 @@ impl View<'_> {
     fn endorsers(&self, motion: Entry) -> impl Iterator<Item = (Key, Entry)> {
         let ledger = self.ledger();
         ledger
-            .entries()
-            .filter(move |&entry| ledger.motion(entry) == Some(motion))
+            .endorsements_of(motion)
+            .iter()
+            .copied()
             .filter(|&entry| self.holds(self.graph().op_of(entry)))
             .map(|entry| (ledger.get(entry).author, entry))
             .filter(|(author, entry)| {
@@ -294,8 +400,12 @@ impl View<'_> {
     /// Their work, but for these permission operations and those that follow them by `prev`.
     fn work_without(&self, who: Key, unwanted: &BTreeSet<Entry>) -> Cut {
         let (graph, ledger) = (self.graph(), self.ledger());
-        let is_wanted =
-            |&&entry: &&Entry| !ledger.prev_chain(entry).any(|earlier| unwanted.contains(&earlier));
+        let mut dropped = unwanted.clone();
+        let is_wanted = |&&entry: &&Entry| {
+            let is_dropped = ledger.prev_chain(entry).take(2).any(|it| dropped.contains(&it));
+            dropped.extend(is_dropped.then_some(entry));
+            !is_dropped
+        };
         let wanted =
             ledger.authored_by(who).iter().filter(is_wanted).map(|&entry| graph.op_of(entry));
         graph.cut_of(wanted.filter(|&op| self.holds(op)).chain(self.last_ops(who, Log::Edits)))

@@ -159,17 +159,9 @@ impl<'a> Author<'a> {
         Ok(op)
     }
 
-    /// Signs the operations of an act, and returns the first.
+    /// Signs the operations of an act. Returns its charter if it has one, and otherwise the first.
     pub fn act(&mut self, act: &Act) -> Result<Option<Op>, Refusal> {
-        let mut first = None;
-        for deed in &act.deeds {
-            let op = self.deed(deed)?;
-            first.get_or_insert(op);
-            if act.endorse_revocations && matches!(deed, Deed::Revoke(..)) {
-                self.deed(&Deed::Endorse(op))?;
-            }
-        }
-        Ok(first)
+        act.perform(|deed| self.deed(deed))
     }
 
     /// Ends the draft.

@@ -78,7 +78,7 @@ impl<'a> Batch<'a> {
     /// The permission state as it would be after the batch.
     pub fn roster(&self) -> Cow<'_, Roster> {
         if self.has_permissions() {
-            let mut roster = self.0.dossier.roster().clone();
+            let mut roster = self.draft.dossier.roster().clone();
             roster.catch_up(self.graph().ledger());
             Cow::Owned(roster)
         } else {
@@ -111,8 +111,21 @@ impl<'a> Batch<'a> {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn preview(&self) -> Preview {
+        self.preview_under(self.roster().into_owned())
+    }
+
+    /// As [`Batch::preview`], but as it will be once the other trustees have joined the batch in
+    /// voting for every charter that it writes and every motion that it endorses.
+    pub fn preview_with_quorum(&self) -> Preview {
+        let ledger = self.graph().ledger();
+        let motion = |entry| ledger.motion(entry).or(ledger.follows(entry).map(|_| entry));
+        let motions =
+            Vec::from_iter(ledger.entries().skip(self.draft.start.entries).filter_map(motion));
+        self.preview_under(Roster::decide_with_quorum_for(ledger, &motions))
+    }
+
+    fn preview_under(&self, roster: Roster) -> Preview {
         let (dossier, graph) = (&*self.draft.dossier, self.graph());
-        let roster = self.roster().into_owned();
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
         let mut pasts = dossier.verdicts.pasts.clone();
         let mut coverage = Coverage::new(graph, &roster, &mut pasts);

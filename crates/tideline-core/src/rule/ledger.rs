@@ -288,6 +288,11 @@ impl Ledger {
         self.endorsements.get(&motion).map_or(&[], Vec::as_slice)
     }
 
+    /// Every motion that anyone has endorsed.
+    pub fn endorsed(&self) -> impl Iterator<Item = Entry> {
+        self.endorsements.keys().copied()
+    }
+
     /// Whether `entry` is a grant.
     pub fn is_grant(&self, entry: Entry) -> bool {
         matches!(self.get(entry).action, Action::Grant { .. })

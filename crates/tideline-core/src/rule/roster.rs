@@ -109,10 +109,14 @@ impl Roster {
     ) {
         let unsafe_steps = self.line.steps(ledger).filter_map(|step| {
             let has_seen = |it| assumed.contains(&step.successor) || step.was_seen_by(it, present);
-            let mut loose = ledger.trustees_of(step.charter).to_vec();
-            loose.retain(|&trustee| !(self.role(trustee).is_some() && has_seen(trustee)));
+            let trustees = ledger.trustees_of(step.charter).iter().copied();
+            let (members, mut loose): (Vec<_>, _) =
+                trustees.partition(|&it| self.role(it).is_some());
+            let needs_repair = step.could_be_undone_by(&loose);
+            loose.extend(members.into_iter().filter(|&member| !has_seen(member)));
             let (charter, successor) = (step.charter, step.successor);
-            step.could_be_undone_by(&loose).then_some(UnsafeStep { charter, successor, loose })
+            let is_unsafe = step.could_be_undone_by(&loose);
+            is_unsafe.then_some(UnsafeStep { charter, successor, loose, needs_repair })
         });
         self.unsafe_steps = unsafe_steps.collect();
         let charters = self.unsafe_steps.iter().map(|step| step.charter).chain(self.charter());
@@ -208,6 +212,33 @@ impl Roster {
     /// The steps of the line that loose trustees could undo, the earliest first.
     pub fn unsafe_steps(&self) -> &[UnsafeStep] {
         &self.unsafe_steps
+    }
+
+    /// Whether `who` has signed something, among what is `present`, that completes the adoption of a
+    /// charter on the line or has that adoption in its past.
+    pub fn has_seen_adoption(
+        &self,
+        ledger: &Ledger,
+        who: Key,
+        charter: Entry,
+        present: &dyn Fn(Entry) -> bool,
+    ) -> bool {
+        self.line
+            .steps(ledger)
+            .any(|step| step.successor == charter && step.was_seen_by(who, present))
+    }
+
+    /// "A motion that is carried while a new charter is being adopted, and that it does not uphold, is
+    /// carried no more." These are those, by the votes that are `present`.
+    pub fn dropped_motions(
+        &self,
+        ledger: &Ledger,
+        present: &dyn Fn(Entry) -> bool,
+    ) -> BTreeSet<Entry> {
+        let is_member = |who| self.role(who).is_some();
+        let steps = self.line.steps(ledger);
+        let overlooked = steps.flat_map(|step| step.overlooked_motions(is_member, present));
+        overlooked.filter(|&motion| !self.is_carried(motion)).collect()
     }
 }
 

@@ -63,6 +63,8 @@ pub struct OpenDossier {
     pub(crate) damage_records: DamageRecords,
     /// Whether it was damaged when its summary was last made.
     was_damaged: bool,
+    /// Whether permissions have changed since it was last asked if a second endorsement is due.
+    may_owe_endorsement: bool,
 }
 
 impl OpenDossier {
@@ -108,6 +110,7 @@ impl OpenDossier {
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
             damage_records,
+            may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
         Ok(open)
@@ -142,6 +145,11 @@ impl OpenDossier {
     /// What an act would change. Nothing is saved or sent.
     pub fn preview(&mut self, act: &Act) -> Result<Preview, Error> {
         Ok(self.replica.preview(self.peer.signer(), act)?)
+    }
+
+    /// What an act would change once the other trustees had voted as it does.
+    pub fn preview_with_quorum(&mut self, act: &Act) -> Result<Preview, Error> {
+        Ok(self.replica.preview_with_quorum(self.peer.signer(), act)?)
     }
 
     /// Takes a pack from a bundle. Says whether it was applied, rather than held for want of an
@@ -223,7 +231,7 @@ impl OpenDossier {
     /// Passes on what the replica has to tell.
     pub(crate) fn publish(&mut self) {
         let (mut is_outdated, mut has_permissions) = (false, false);
-        while let Some(event) = self.replica.poll_event() {
+        while let Some(event) = self.next_event() {
             let event = match event {
                 tideline_sync::Event::Updated(update) => {
                     is_outdated |= update.permissions || update.catalogue;
@@ -252,6 +260,33 @@ impl OpenDossier {
         is_outdated |= std::mem::replace(&mut self.was_damaged, is_damaged) != is_damaged;
         if is_outdated {
             self.peer.set_summary(self.summary());
+        }
+    }
+
+    /// The replica's next event. Once it has told all, the user's second endorsement of a charter is
+    /// signed if it is due, so that it leaves with the answer to whatever brought the adoption.
+    fn next_event(&mut self) -> Option<tideline_sync::Event> {
+        let event = self.replica.poll_event().or_else(|| {
+            self.endorse_adoption();
+            self.replica.poll_event()
+        })?;
+        self.may_owe_endorsement |= match &event {
+            tideline_sync::Event::Updated(update) => update.permissions,
+            other => *other == tideline_sync::Event::Completed,
+        };
+        Some(event)
+    }
+
+    fn endorse_adoption(&mut self) {
+        let is_held_up = self.replica.disk().is_full || self.replica.is_damaged();
+        if !is_held_up && std::mem::take(&mut self.may_owe_endorsement) {
+            let (signer, now) = (self.peer.signer(), self.peer.now());
+            if let Err(error) =
+                self.replica.endorse_adoption(signer, crate::peer::unix_seconds(), now)
+            {
+                tracing::warn!(%error, "the endorsement of a new charter could not be saved");
+                self.may_owe_endorsement = self.replica.disk().is_full;
+            }
         }
     }
 

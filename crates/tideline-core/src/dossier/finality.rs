@@ -1,0 +1,207 @@
+//! Why a removal is not final, whose step is missing, and what the trustees have yet to decide.
+
+use super::{Act, View};
+use crate::{
+    Key, Op, Role,
+    rule::{Entry, Removal, Roster, Standing, UnsafeStep},
+};
+
+/// How far the trustees have got with a motion.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ballot {
+    /// The trustees who have voted for it.
+    pub voted: Vec<Key>,
+    /// Those who are members and have not.
+    pub awaited: Vec<Key>,
+    /// How many more votes it needs. If fewer are awaited, members cannot carry it alone.
+    pub needed: u32,
+}
+
+/// A charter that awaits votes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The charter.
+    pub op: Op,
+    /// Who wrote it.
+    pub author: Key,
+    /// The charter that it follows, whose trustees vote.
+    pub follows: Op,
+    /// The trustees that it names.
+    pub trustees: Vec<Key>,
+    /// Their quorum.
+    pub quorum: u32,
+    /// The grants and revocations that it upholds.
+    pub upholds: Vec<Op>,
+    /// Whether it follows an earlier charter than the one in force, which it would take off the line.
+    pub is_repair: bool,
+    /// The votes so far.
+    pub ballot: Ballot,
+}
+
+/// One reason why a removal is contestable. Whoever it names takes the missing step with
+/// [`View::plan_confirmation`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// They have an admin seat that no revocation both closes and outranks.
+    SeatCanRevoke {
+        /// The admins who outrank every such seat, any one of whom can close it for good.
+        seniors: Vec<Key>,
+        /// The trustees' votes for the revocation, which would do the same.
+        ballot: Ballot,
+    },
+    /// They are a trustee of the charter in force.
+    StillTrustee {
+        /// The charter that would leave them out, if one has been written.
+        proposal: Option<Op>,
+        /// The votes for it.
+        ballot: Ballot,
+    },
+    /// A charter has left them out, but too few of the former trustees have shown that they know.
+    AdoptionUnseen {
+        /// The charter that was adopted.
+        charter: Op,
+        /// The members who have yet to sign something with the adoption in its past.
+        awaited: Vec<Key>,
+    },
+    /// Trustees who are no longer members could give an earlier charter another successor.
+    NeedsRepair {
+        /// The charter that the repair must follow.
+        charter: Op,
+        /// The repair, if one has been written.
+        proposal: Option<Op>,
+        /// The votes for it.
+        ballot: Ballot,
+    },
+    /// The same, but members are a quorum of no charter up to that one, so nothing can mend it.
+    BeyondRepair {
+        /// The charter that could get another successor.
+        charter: Op,
+    },
+}
+
+impl View<'_> {
+    /// Why the removal of `who` is contestable. There is no reason unless it is.
+    pub fn obstacles(&self, who: Key) -> Vec<Obstacle> {
+        let (ledger, roster) = (self.ledger(), self.roster());
+        let Some(in_force) = roster.charter() else { return Vec::new() };
+        if roster.standing(who) != Some(Standing::Removed(Removal::Contestable)) {
+            return Vec::new();
+        }
+        let mut obstacles = Vec::new();
+        if let Some(seat) = self.best_revoking_seat(who) {
+            let admins = roster.members().filter(|&(_, role)| role == Role::Admin);
+            let is_senior =
+                |&it: &Key| self.best_revoking_seat(it).is_some_and(|it| it.rank < seat.rank);
+            obstacles.push(Obstacle::SeatCanRevoke {
+                seniors: admins.map(|(admin, _)| admin).filter(is_senior).collect(),
+                ballot: self.ballot(in_force, self.settling_revocations(who).next()),
+            });
+        }
+        if roster.trustees().contains(&who) {
+            let terms = self.dismissal_terms(who).ok();
+            let proposal = terms.and_then(|terms| self.dismissal_proposal(who, &terms));
+            let ballot = self.ballot(in_force, proposal);
+            obstacles.push(Obstacle::StillTrustee { proposal: self.op_of(proposal), ballot });
+        }
+        let steps = roster.unsafe_steps().iter();
+        let steps = steps.filter(|step| ledger.trustees_of(step.charter).contains(&who));
+        let (broken, unseen): (Vec<_>, Vec<_>) = steps.partition(|step| step.needs_repair);
+        obstacles.extend(unseen.into_iter().map(|step| self.unseen_adoption(step)));
+        // The earliest break is repaired first, whoever's it is, and that replaces all after it.
+        let broken = self.broken_charter().filter(|_| !broken.is_empty());
+        obstacles.extend(broken.map(|charter| self.missing_repair(charter)));
+        obstacles
+    }
+
+    /// Whether the removal of `who` would be final once `by` had confirmed it.
+    pub fn would_make_final(&self, by: Key, who: Key) -> bool {
+        let act = self.plan_confirmation(by, who).ok();
+        let standing = act.and_then(|act| self.roster_after(by, &act)?.standing(who));
+        standing == Some(Standing::Removed(Removal::Final))
+    }
+
+    /// The charters that await votes, the latest first.
+    pub fn proposals(&self) -> Vec<Proposal> {
+        let (graph, ledger) = (self.graph(), self.ledger());
+        let describe = |charter| {
+            let follows = ledger.follows(charter)?;
+            Some(Proposal {
+                op: graph.op_of(charter),
+                author: ledger.get(charter).author,
+                follows: graph.op_of(follows),
+                trustees: ledger.trustees_of(charter).to_vec(),
+                quorum: ledger.quorum_of(charter),
+                upholds: ledger.upholds(charter).iter().map(|&it| graph.op_of(it)).collect(),
+                is_repair: Some(follows) != self.roster().charter(),
+                ballot: self.ballot(follows, Some(charter)),
+            })
+        };
+        self.pending_charters().into_iter().filter_map(describe).collect()
+    }
+
+    /// The charter that a repair must follow, if trustees who are no longer members could change the
+    /// line and members can stop them. See [`View::plan_repair`].
+    pub fn repair_needed(&self) -> Option<Op> {
+        let terms = self.repair_terms(self.broken_charter()?).ok();
+        self.op_of(terms.map(|terms| terms.follows))
+    }
+
+    /// The grants and revocations that were carried while the line was changing, unknown to the author
+    /// of the charter in force, and that are carried no more. The trustees can vote for them again.
+    pub fn dropped_motions(&self) -> Vec<Op> {
+        let graph = self.graph();
+        let dropped =
+            self.roster().dropped_motions(self.ledger(), &|it| self.holds(graph.op_of(it)));
+        dropped.into_iter().map(|motion| graph.op_of(motion)).collect()
+    }
+
+    fn unseen_adoption(&self, step: &UnsafeStep) -> Obstacle {
+        let members = step.loose.iter().copied().filter(|&it| self.roster().role(it).is_some());
+        Obstacle::AdoptionUnseen {
+            charter: self.graph().op_of(step.successor),
+            awaited: members.collect(),
+        }
+    }
+
+    fn missing_repair(&self, broken: Entry) -> Obstacle {
+        let Ok(terms) = self.repair_terms(broken) else {
+            return Obstacle::BeyondRepair { charter: self.graph().op_of(broken) };
+        };
+        let proposal = self.matching_proposal(&terms);
+        Obstacle::NeedsRepair {
+            charter: self.graph().op_of(terms.follows),
+            proposal: self.op_of(proposal),
+            ballot: self.ballot(terms.follows, proposal),
+        }
+    }
+
+    /// The votes under `charter` for a motion, which may be yet to be written.
+    fn ballot(&self, charter: Entry, motion: Option<Entry>) -> Ballot {
+        let (ledger, roster) = (self.ledger(), self.roster());
+        let voted = Vec::from_iter(motion.into_iter().flat_map(|motion| roster.voters(motion)));
+        let mut awaited = ledger.trustees_of(charter).to_vec();
+        awaited.retain(|trustee| roster.role(*trustee).is_some() && !voted.contains(trustee));
+        let needed = ledger.quorum_of(charter).saturating_sub(voted.len() as u32);
+        Ballot { voted, awaited, needed }
+    }
+
+    /// The roster if `by` signed `act` on this version. It is drafted on a copy, and needs no key.
+    fn roster_after(&self, by: Key, act: &Act) -> Option<Roster> {
+        let (mut copy, footing) = (self.dossier.clone(), self.footing(by));
+        let mut draft = copy.draft();
+        let (mut prev, mut basis) = (footing.last_permission, footing.basis);
+        act.perform(|deed| {
+            let op = draft.deed(by, prev, &basis, &[], deed)?;
+            (prev, basis) = (Some(op), vec![op]);
+            Ok(op)
+        })
+        .ok()?;
+        let (graph, added) = (draft.graph(), draft.added());
+        let is_present = |op| added.contains(&op) || self.holds(op);
+        Some(Roster::decide_among(graph.ledger(), &|entry| is_present(graph.op_of(entry))))
+    }
+
+    fn op_of(&self, entry: Option<Entry>) -> Option<Op> {
+        entry.map(|entry| self.graph().op_of(entry))
+    }
+}
