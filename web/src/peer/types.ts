@@ -1116,7 +1116,7 @@ export interface components {
             who?: components["schemas"]["Person"] | null;
         };
         /** @enum {string} */
-        DeedKind: "create" | "grant" | "revoke" | "endorse" | "name";
+        DeedKind: "create" | "grant" | "revoke" | "charter" | "endorse" | "name";
         /** @description What removing someone everywhere would change. Each dossier then takes its own revocation. */
         Dismissal: {
             /** @description The dossiers of which they are a member. Never empty. */
@@ -1344,6 +1344,14 @@ export interface components {
             do: "revoke";
             keep: string[];
             who: string;
+        } | {
+            /** @enum {string} */
+            do: "charter";
+            follows: string;
+            /** Format: int32 */
+            quorum: number;
+            trustees: string[];
+            upholds: string[];
         } | {
             /** @enum {string} */
             do: "endorse";
