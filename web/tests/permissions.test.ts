@@ -39,7 +39,7 @@ test("a removal in mid-edit keeps the cursor, says what went, and can be restore
   ]);
   const notices = bens.getByRole("status", { name: "Notices" });
   await expect(notices).toContainText(
-    "Ann removed Dee.20 edits by Dee now excluded.The mayor 🖋 signed.",
+    "Ann removed Dee.Work by Dee is now excluded.The mayor 🖋 signed.",
   );
   await bens.keyboard.type("all");
   await expect.poll(() => office.text(ann)).toBe("Seen.\nBen: typing right through it all");
@@ -163,7 +163,7 @@ test("an admin demotes, removes as of a moment, and removes everywhere, each aft
   await expect(sheet(page)).toContainText("lie");
   await manage(page, "Dee", "Remove as of a moment…");
   await page.getByLabel("A thief's lie.").check();
-  await expect(dialog(page)).toContainText("1 edit by Dee will be excluded: “A thief's lie.”");
+  await expect(dialog(page)).toContainText("3 words by Dee will be excluded: “A thief's lie.”");
   await agree(page, "Remove");
   expect(await office.text(ann)).toBe("Honest work. ");
 

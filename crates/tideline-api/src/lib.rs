@@ -33,8 +33,9 @@ mod status;
 mod terms;
 
 pub use content::{
+    collisions::{Choose, Collision, Collisions, Wording},
     documents::{Character, Document, DocumentText, Edit, Import, Imported},
-    excluded::{Excluded, Passage, Restore, Restored},
+    excluded::{Excluded, Passage, PassageCount, PassageFilter},
 };
 pub use damage::{AcceptLoss, Damage};
 pub use dossiers::{Created, Identity, NewDossier, Summary};
@@ -57,7 +58,7 @@ pub use permissions::{
 pub use problem::{Kind, Problem};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
-pub use status::{Partner, Status, SyncState};
+pub use status::{Partner, Review, Status, SyncState};
 pub use terms::{NameWarning, Person, Removal, Role, Standing, count, excerpt};
 
 /// What a handler returns.

@@ -22,7 +22,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     Access, Kind, Problem, Service,
-    content::{changes, documents, excluded},
+    content::{changes, collisions, documents, excluded},
     damage, dossiers, editor, guard,
     history::{log, transfer, verify, why},
     metrics, network,
@@ -58,6 +58,10 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(documents::import))
         .routes(routes!(excluded::excluded))
         .routes(routes!(excluded::restore))
+        .routes(routes!(excluded::dismiss))
+        .routes(routes!(excluded::count_waiting))
+        .routes(routes!(collisions::collisions))
+        .routes(routes!(collisions::choose))
         .routes(routes!(people::members))
         .routes(routes!(people::people))
         .routes(routes!(names::name))

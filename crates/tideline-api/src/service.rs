@@ -6,7 +6,8 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Role, graph::Name};
 use tideline_node::{Error, OpenDossier, Peer};
-use tokio::sync::Semaphore;
+use tideline_store::Records;
+use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
 
 use crate::{Problem, lookup, metrics::Metrics, network::Activity};
@@ -22,6 +23,8 @@ pub struct Service {
     pub(crate) activity: Arc<Activity>,
     pub(crate) metrics: Metrics,
     views: Arc<Semaphore>,
+    /// Held from planning on a copy until the plan is signed.
+    planning: Arc<Mutex<()>>,
 }
 
 impl Service {
@@ -29,7 +32,8 @@ impl Service {
     /// network.
     pub fn new(peer: Peer) -> Self {
         let views = Arc::new(Semaphore::new(CONCURRENT_VIEWS));
-        Self { peer, activity: Arc::default(), metrics: Metrics::default(), views }
+        let (activity, planning) = (Arc::default(), Arc::default());
+        Self { peer, activity, metrics: Metrics::default(), views, planning }
     }
 
     /// The id of a dossier that is here. A whole id is found without a look at any other dossier.
@@ -51,6 +55,11 @@ impl Service {
         }
     }
 
+    /// What this home keeps about a dossier, besides its operations.
+    pub(crate) async fn records(&self, dossier: &str) -> Result<Records, Problem> {
+        Ok(self.peer.home().dossier_records(&self.find(dossier).await?.0))
+    }
+
     /// Answers a request from a copy of a dossier. However long that takes, no save waits for it.
     pub(crate) async fn view<R: IntoResponse>(
         &self,
@@ -59,6 +68,34 @@ impl Service {
     ) -> Result<Response, Problem> {
         let copy = self.copy(dossier).await?;
         self.aside(move || answer(&copy).map(R::into_response)).await?
+    }
+
+    /// Plans some edits on a copy of a dossier, and then signs them. One plan is made at a time, so
+    /// that a request which is sent twice sees the outcome of the first.
+    pub(crate) async fn plan_and_sign<P: Send + 'static, T: Send + 'static>(
+        &self,
+        dossier: &str,
+        plan: impl FnOnce(&Dossier) -> Result<P, Problem> + Send + 'static,
+        sign: impl FnOnce(&mut Desk, P) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let _until_signed = self.planning.lock().await;
+        let copy = |desk: &mut Desk| desk.require(Role::Editor).map(|()| desk.dossier().clone());
+        let copy = self.with(dossier, copy).await?;
+        let last = Op(copy.graph().end().0 - 1);
+        let last_id = copy.graph().id(last);
+        let plan = self.aside(move || plan(&copy)).await??;
+        let carry_out = move |desk: &mut Desk| {
+            desk.require(Role::Editor)?;
+            // A plan refers to characters by handle, and loading a dossier afresh can change those.
+            let graph = desk.dossier().graph();
+            if last >= graph.end() || graph.id(last) != last_id {
+                return Err(
+                    crate::Kind::Conflict.because("the dossier has just changed", "try again")
+                );
+            }
+            sign(desk, plan)
+        };
+        self.with(dossier, carry_out).await
     }
 
     /// A dossier as it is now, which later changes do not touch.

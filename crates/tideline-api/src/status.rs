@@ -7,10 +7,14 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, View};
 use tideline_node::{Access, Progress, Report};
+use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Concern, Damage, Person, Service, Standing, permissions::alerts, service::Desk,
+    Alert, Answer, Concern, Damage, Person, Service, Standing,
+    content::{collisions, dismissed::Dismissed, excluded},
+    permissions::alerts,
+    service::Desk,
 };
 
 /// How one dossier stands on this peer.
@@ -24,6 +28,8 @@ pub struct Status {
     pub excluded: usize,
     /// How many more are held, and not applied, for want of an ancestor.
     pub held: usize,
+    /// What in the text is waiting for a person. Like the digest, it is left out on request.
+    pub review: Option<Review>,
     /// The dossier's id.
     pub dossier: String,
     /// Its name.
@@ -42,6 +48,15 @@ pub struct Status {
     pub peers: Vec<Partner>,
     /// What needs attention.
     pub alerts: Vec<Alert>,
+}
+
+/// What in the text is waiting for a person.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Review {
+    /// How many collisions nobody has settled.
+    pub collisions: usize,
+    /// How many excluded passages are neither restored nor dismissed.
+    pub excluded_passages: usize,
 }
 
 /// A peer with which a dossier is being synced.
@@ -83,7 +98,7 @@ pub enum SyncState {
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Detail {
-    /// `false` leaves out the digest.
+    /// `false` leaves out the digest, and whatever else reads all of the text.
     digest: Option<bool>,
 }
 
@@ -102,11 +117,15 @@ pub(crate) async fn status(
     Query(detail): Query<Detail>,
 ) -> Answer<Status> {
     let (me, online) = (service.peer.key(), service.activity.is_online());
+    let records = service.records(&dossier).await?;
     let observe = move |desk: &mut Desk| {
         let is_removal_expected =
             desk.dossier().roster().role(me).is_some() && desk.open.outlook().role(me).is_none();
         let report = desk.open.report();
-        Ok((desk.dossier().clone(), Circumstances { me, online, is_removal_expected, report }))
+        Ok((
+            desk.dossier().clone(),
+            Circumstances { me, online, is_removal_expected, report, records },
+        ))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
     service.aside(move || Json(survey(&copy, circumstances, detail))).await
@@ -118,10 +137,11 @@ struct Circumstances {
     online: bool,
     is_removal_expected: bool,
     report: Report,
+    records: Records,
 }
 
 fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> Status {
-    let Circumstances { me, online, is_removal_expected, report } = circumstances;
+    let Circumstances { me, online, is_removal_expected, report, records } = circumstances;
     let view = dossier.now();
     let mut alerts = alerts::of_permissions(&view, me);
     if is_removal_expected {
@@ -135,6 +155,10 @@ fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> St
         operations: view.graph().end().0,
         excluded: view.excluded_count(),
         held: report.held,
+        review: detail.wants_digest().then(|| Review {
+            collisions: collisions::find(dossier).len(),
+            excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
+        }),
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
         standing: view.roster().standing(me).map(Standing::from),

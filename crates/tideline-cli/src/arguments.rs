@@ -114,7 +114,23 @@ pub enum Request {
     /// Read excluded work in its context
     Excluded { dossier: String },
     /// Bring excluded work back, as your own
-    Restore(Restore),
+    Restore(Passages),
+    /// Stop counting excluded work as waiting for you; it can still be read and restored
+    Dismiss(Passages),
+    /// List the places where people replaced the same text at the same time
+    Collisions { dossier: String },
+    /// Settle a collision, for everyone
+    Choose {
+        dossier: String,
+        /// The id that `tideline collisions` shows
+        collision: String,
+        /// The number of the wording to keep
+        #[arg(required_unless_present = "as_it_is")]
+        wording: Option<std::num::NonZeroUsize>,
+        /// Leave the text as it is
+        #[arg(long, conflicts_with = "wording")]
+        as_it_is: bool,
+    },
     /// Check every hash and signature afresh, of a dossier or of a bundle's file
     Verify(Verify),
     /// Stop waiting for work that a damaged disk has lost, and that no colleague has
@@ -235,7 +251,7 @@ pub struct Edit {
 }
 
 #[derive(Args)]
-pub struct Restore {
+pub struct Passages {
     pub dossier: String,
     /// The passages, by the operations that `tideline excluded` shows
     #[arg(value_name = "OP", required_unless_present_any = ["by", "all"])]

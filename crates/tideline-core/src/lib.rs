@@ -77,13 +77,14 @@ pub mod limits;
 mod operation;
 pub mod pack;
 mod paged;
+mod ranges;
 pub mod rule;
 mod text;
 
 pub use dossier::{
-    Act, ActError, Author, Ballot, Batch, Deed, Difference, Document, Dossier, Draft, Footing,
-    LinkSet, Links, Load, NameChange, Obstacle, Passage, Preview, Proposal, Reason, Remark,
-    Restoration, Restore, Splice, Thread, Update, View,
+    Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Difference, Document, Dossier,
+    Draft, Footing, LinkSet, Links, Load, NameChange, Obstacle, Passage, Preview, Proposal, Reason,
+    Remark, Restoration, Restore, Splice, Thread, Update, View, Wording,
 };
 pub use error::{Malformed, Refusal, Unprovable};
 pub use operation::{

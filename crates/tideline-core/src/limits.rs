@@ -4,6 +4,8 @@
 pub const INSERT_BYTES: usize = 256 << 10;
 /// The most ranges that one operation deletes. Larger deletions become several operations.
 pub const DELETE_RANGES: usize = 1024;
+/// The most sides of a collision that one operation settles.
+pub const SETTLED_SIDES: usize = 64;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;
 /// The longest comment or reply.

@@ -208,7 +208,7 @@ impl Remote {
         let path = format!("/dossiers/{dossier}/excluded");
         let excluded: Option<Excluded> = unless_absent(self.ask(|api| api.get(&path)))?;
         let passages = excluded.into_iter().flat_map(|excluded| excluded.passages);
-        Ok(passages.filter(|it| !it.is_deletion).map(|it| it.text).collect())
+        Ok(passages.map(|it| it.text).collect())
     }
 
     fn tell(&self, path: &str, request: &Value) -> Result<()> {

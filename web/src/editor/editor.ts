@@ -15,13 +15,21 @@ import { Decoration, EditorView, keymap, placeholder, type ViewUpdate } from "@c
 import { effect, type Signal, signal } from "@preact/signals";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Marks, Reach } from "../peer/types";
+import type { Collision, Marks, Reach } from "../peer/types";
 import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
 import { bold, italic, newLine } from "./commands";
 import { composition, disturbsComposition } from "./composition";
-import { authorship, drawMarks, layers, markUnsaved, threads, unsaved } from "./marks";
+import {
+  authorship,
+  drawCollisions,
+  drawMarks,
+  layers,
+  markUnsaved,
+  threads,
+  unsaved,
+} from "./marks";
 import { reading } from "./reader";
 
 /** The line being typed is kept clear of a notice. */
@@ -156,6 +164,11 @@ export class Editor implements Screen {
       marks.cursors.map(({ key }) => key),
     );
     setKeys(this.authors, marks.authors);
+  }
+
+  markCollisions(collisions: Collision[]) {
+    if (this.view && !this.view.composing)
+      this.view.dispatch({ effects: drawCollisions(this.view.state, collisions) });
   }
 
   stalled(changes: ChangeSet) {

@@ -9,7 +9,8 @@ import {
 } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, WidgetType } from "@codemirror/view";
 import type { Dossier } from "../peer/dossier";
-import type { Marks, Reach } from "../peer/types";
+import type { Collision, Marks, Reach } from "../peer/types";
+import { toUnits } from "../text/units";
 import { count, nameOf, shorten, tint } from "../words";
 
 /** Decorations that move with the text until they are replaced. */
@@ -41,10 +42,11 @@ export const authorship = new Layer();
 /** The user's own text that some admin has yet to see. */
 export const provisional = new Layer();
 export const [unsaved, threads, cursors] = [new Layer(), new Layer(), new Layer()];
+const collided = new Layer();
 
 export const layers = [
   authorship.field,
-  [provisional, unsaved, threads, cursors].map(({ field, drawn }) => [field, drawn]),
+  [provisional, unsaved, threads, cursors, collided].map(({ field, drawn }) => [field, drawn]),
 ];
 
 export function describeReach({ holders, awaited }: Reach): string {
@@ -79,6 +81,23 @@ export function drawMarks(marks: Marks, locate: (points: number) => number, doss
     ),
   ]);
   return [authorship.of(written), provisional.of(own), threads.of(commented), cursors.of(present)];
+}
+
+/**
+ * The peer found these on a text that may be a few keystrokes old. A collision that is no longer at
+ * its position keeps the mark that it had, which has moved with the text.
+ */
+export function drawCollisions(state: EditorState, collisions: Collision[]) {
+  const drawn = new Map<string, Range<Decoration>>();
+  for (const mark = state.field(collided.field).iter(); mark.value; mark.next())
+    drawn.set(mark.value.spec.id, mark.value.range(mark.from, mark.to));
+  const marks = collisions.flatMap(({ id, at, text }) => {
+    const from = toUnits(state.doc, at);
+    const isThere = text && state.sliceDoc(from, from + text.length) === text;
+    const mark = Decoration.mark({ class: "collided", id });
+    return isThere ? mark.range(from, from + text.length) : (drawn.get(id) ?? []);
+  });
+  return collided.of(marks);
 }
 
 const unsavedMark = Decoration.mark({ class: "unsaved" });

@@ -13,9 +13,11 @@ import {
   type Trailing,
   unhandled,
 } from "./routes";
-import type { Deed, Document, Notice, People, Person, Status, Thread } from "./types";
+import type { Collision, Deed, Document, Notice, People, Person, Status, Thread } from "./types";
 
 const STATUS_PAUSE_MS = 400;
+/** Finding what waits for review reads the whole history, so it is done less often. */
+const REVIEW_PAUSE_MS = 1000;
 
 const PREFIX = "dossiers/{dossier}/";
 type Full<R extends string> = `${typeof PREFIX}${R}`;
@@ -31,6 +33,9 @@ export class Dossier {
   readonly people = signal<People>({ people: [], quorum: 0 });
   readonly threads = signal<Thread[]>([]);
   readonly deeds = signal<Deed[]>([]);
+  readonly collisions = signal<Collision[]>([]);
+  /** How many excluded passages are neither restored nor dismissed. */
+  readonly excludedPassages = signal(0);
   readonly isReachable = signal(true);
   readonly failure = signal("");
   readonly notices = new Notices();
@@ -62,6 +67,7 @@ export class Dossier {
   private readonly byKey = computed(
     () => new Map(this.people.value.people.map(({ person }) => [person.key, person])),
   );
+  private readings = 0;
   private readonly line: Line<Full<"changes">>;
 
   constructor(
@@ -118,6 +124,20 @@ export class Dossier {
     });
   }
 
+  /** Reads what is waiting for a person. Of two readings that overlap, the later one stands. */
+  async readReview() {
+    const reading = ++this.readings;
+    const [{ listed }, { passages }] = await Promise.all([
+      this.get("collisions"),
+      this.get("excluded/waiting"),
+    ]);
+    if (reading !== this.readings) return;
+    batch(() => {
+      this.collisions.value = listed;
+      this.excludedPassages.value = passages;
+    });
+  }
+
   private hear(news: Notice) {
     batch(() => {
       this.isReachable.value = true;
@@ -127,6 +147,7 @@ export class Dossier {
     switch (news.event) {
       case "watching":
         this.refreshCatalogue();
+        this.refreshReview();
         return this.refreshPermissions();
       case "updated":
         this.notices.tally(news);
@@ -141,11 +162,15 @@ export class Dossier {
   }
 
   private readonly readStatus = async () => {
+    const before = this.status.peek()?.operations;
     this.status.value = await this.get("status", { digest: false });
+    if (this.status.value.operations !== before) this.refreshReview();
     if (!this.isRemovalExpected.value) this.writesAnyway.value = false;
   };
 
   private readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);
+
+  private readonly refreshReview = coalesce(() => this.readReview(), REVIEW_PAUSE_MS);
 
   private readonly refreshCatalogue = coalesce(async () => {
     await this.readDocuments();

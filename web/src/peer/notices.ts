@@ -10,26 +10,26 @@ export interface Notice {
   removals: { by: Person; who: Person; role: Role | null }[];
   /** Those that no longer do. */
   overturned: Deed[];
-  /** By author, how many edits no longer count, and how many count again. */
-  excluded: Map<string, number>;
-  restored: Map<string, number>;
+  /** The keys of those whose work no longer counts, and of those whose work counts again. */
+  excluded: Set<string>;
+  restored: Set<string>;
   /** Some of the text that went. */
   sample?: string;
 }
 
 export class Notices {
   readonly shown = signal<Notice[]>([]);
-  private excluded = new Map<string, number>();
-  private restored = new Map<string, number>();
+  private excluded = new Set<string>();
+  private restored = new Set<string>();
 
   tally(update: Extract<News, { event: "updated" }>) {
-    add(this.excluded, update.excluded);
-    add(this.restored, update.restored);
+    for (const key in update.excluded) this.excluded.add(key);
+    for (const key in update.restored) this.restored.add(key);
   }
 
   async announce(before: Deed[], now: Deed[], sampleOf: (who: string) => Promise<string>) {
     const { excluded, restored } = this;
-    [this.excluded, this.restored] = [new Map(), new Map()];
+    [this.excluded, this.restored] = [new Set(), new Set()];
     const stood = new Set(before.filter((deed) => deed.stands).map((deed) => deed.id));
     const flipped = now.filter(
       (deed) => before.length && deed.kind === "revoke" && deed.stands !== stood.has(deed.id),
@@ -47,11 +47,6 @@ export class Notices {
   dismiss(notice: Notice) {
     this.shown.value = this.shown.value.filter((other) => other !== notice);
   }
-}
-
-function add(totals: Map<string, number>, counts: Record<string, number>) {
-  for (const [key, edits] of Object.entries(counts))
-    totals.set(key, (totals.get(key) ?? 0) + edits);
 }
 
 /** A demotion is a revocation followed by a grant. */

@@ -114,6 +114,40 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/choose": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Settles a collision for everyone. */
+        post: operations["choose"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/collisions": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The collisions in the documents that are not deleted. */
+        get: operations["collisions"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/comments": {
         parameters: {
             query?: never;
@@ -160,6 +194,23 @@ export interface paths {
         put?: never;
         /** Contests one's own removal. */
         post: operations["contest"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/dismiss": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Stops counting excluded passages as waiting, on this peer alone. Nothing is signed. */
+        post: operations["dismiss"];
         delete?: never;
         options?: never;
         head?: never;
@@ -246,6 +297,23 @@ export interface paths {
         };
         /** The excluded work, in its context and with the reasons. */
         get: operations["excluded"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/excluded/waiting": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** How many excluded passages are neither restored nor dismissed. */
+        get: operations["count_waiting"];
         put?: never;
         post?: never;
         delete?: never;
@@ -974,6 +1042,45 @@ export interface components {
              */
             offset: number;
         };
+        /** @description Which wording a collision is to have. */
+        Choose: {
+            /** @description The collision's id, or a unique start of it. */
+            collision: string;
+            /** @description An index into its wordings. With none, the text stays as it is. */
+            wording?: number | null;
+        };
+        /**
+         * @description A stretch of text that several people replaced, none having seen the others' changes, and that
+         *     now reads as none of them wrote it.
+         */
+        Collision: {
+            /** @description The text just after. */
+            after: string;
+            /**
+             * Format: int32
+             * @description Its position in the present text.
+             */
+            at: number;
+            /** @description The text just before. */
+            before: string;
+            /** @description The id of its document. */
+            document: string;
+            /** @description That document's name. */
+            document_name: string;
+            /** @description The same on every peer. It changes if the wordings do, so nobody chooses one unseen. */
+            id: string;
+            /** @description How it reads now. */
+            text: string;
+            /** @description What can be chosen in place of `text`. */
+            wordings: components["schemas"]["Wording"][];
+        };
+        /** @description The collisions that are waiting for someone to choose. */
+        Collisions: {
+            /** @description The first of them, in an order that is the same on every peer. */
+            listed: components["schemas"]["Collision"][];
+            /** @description How many there are. */
+            total: number;
+        };
         Commentary: {
             /** @description The positions are in the text as it was after so many `operations`. */
             comment: {
@@ -1509,7 +1616,7 @@ export interface components {
             /** @description Why operations are being turned away, in either direction. */
             stuck?: string | null;
         };
-        /** @description Text that one author's excluded edits would add or take away at one place. */
+        /** @description What one author's excluded edits would add, take away or replace at one place. */
         Passage: {
             /** @description The text just after. */
             after: string;
@@ -1522,16 +1629,36 @@ export interface components {
             author: components["schemas"]["Person"];
             /** @description The text just before. */
             before: string;
+            /** @description What they deleted, which therefore still shows. It may be empty. */
+            deleted: string;
             /** @description The name of its document. */
             document: string;
             /** @description Why it is excluded. */
             grounds: components["schemas"]["Ground"][];
-            /** @description Whether they deleted this text, which therefore still shows, rather than wrote it. */
-            is_deletion: boolean;
+            /** @description Whether this person has dismissed it. It can still be restored. */
+            is_dismissed: boolean;
             /** @description The edit responsible for its start, by which it can be restored. */
             op: string;
-            /** @description The text itself. */
+            /** @description What they wrote. It may be empty. */
             text: string;
+        };
+        /** @description A number of excluded passages. */
+        PassageCount: {
+            /** @description How many passages. */
+            passages: number;
+        };
+        /** @description Which passages to restore or dismiss. With neither field, all of them. */
+        PassageFilter: {
+            /**
+             * @description Only this person's.
+             * @default null
+             */
+            by?: string | null;
+            /**
+             * @description Only those that these edits wrote or deleted part of.
+             * @default []
+             */
+            ops?: string[];
         };
         /** @description The permission state, for people to read. */
         People: {
@@ -1671,23 +1798,12 @@ export interface components {
             /** @enum {string} */
             type: "look";
         };
-        /** @description Which passages to restore. With neither field, all of them. */
-        Restore: {
-            /**
-             * @description Only this person's.
-             * @default null
-             */
-            by?: string | null;
-            /**
-             * @description Only those that these edits began or wrote part of.
-             * @default []
-             */
-            ops?: string[];
-        };
-        /** @description What was restored. */
-        Restored: {
-            /** @description How many passages. */
-            passages: number;
+        /** @description What in the text is waiting for a person. */
+        Review: {
+            /** @description How many collisions nobody has settled. */
+            collisions: number;
+            /** @description How many excluded passages are neither restored nor dismissed. */
+            excluded_passages: number;
         };
         /** @description Removes someone, keeping what this peer holds of their work. */
         Revoke: {
@@ -1755,6 +1871,7 @@ export interface components {
             operations: number;
             /** @description The peers with which it is being synced. */
             peers: components["schemas"]["Partner"][];
+            review?: components["schemas"]["Review"] | null;
             standing?: components["schemas"]["Standing"] | null;
         };
         /** @description Changes how this peer finds company. It does these in the order listed. */
@@ -1890,6 +2007,13 @@ export interface components {
             address: string;
             key: string;
         };
+        /** @description How one side of a collision wrote it. */
+        Wording: {
+            /** @description Whose it is. There are several if they wrote the same. */
+            authors: components["schemas"]["Person"][];
+            /** @description The text. */
+            text: string;
+        };
         /** @description Some of one person's edits. */
         Work: {
             /** @description Whose. */
@@ -1898,6 +2022,11 @@ export interface components {
             edits: number;
             /** @description The start of what they insert, in quotes. */
             excerpt?: string | null;
+            /**
+             * @description How many words they insert. A person would not recognise the count of edits, which is in
+             *     keystrokes.
+             */
+            words: number;
         };
     };
     responses: never;
@@ -1913,6 +2042,9 @@ export type Awaited = components['schemas']['Awaited'];
 export type BundleRead = components['schemas']['BundleRead'];
 export type Change = components['schemas']['Change'];
 export type Character = components['schemas']['Character'];
+export type Choose = components['schemas']['Choose'];
+export type Collision = components['schemas']['Collision'];
+export type Collisions = components['schemas']['Collisions'];
 export type Commentary = components['schemas']['Commentary'];
 export type Commented = components['schemas']['Commented'];
 export type Comparison = components['schemas']['Comparison'];
@@ -1963,6 +2095,8 @@ export type Omissions = components['schemas']['Omissions'];
 export type OwnName = components['schemas']['OwnName'];
 export type Partner = components['schemas']['Partner'];
 export type Passage = components['schemas']['Passage'];
+export type PassageCount = components['schemas']['PassageCount'];
+export type PassageFilter = components['schemas']['PassageFilter'];
 export type People = components['schemas']['People'];
 export type Person = components['schemas']['Person'];
 export type Problem = components['schemas']['Problem'];
@@ -1975,8 +2109,7 @@ export type Remark = components['schemas']['Remark'];
 export type Removal = components['schemas']['Removal'];
 export type Reply = components['schemas']['Reply'];
 export type Request = components['schemas']['Request'];
-export type Restore = components['schemas']['Restore'];
-export type Restored = components['schemas']['Restored'];
+export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Revoked = components['schemas']['Revoked'];
 export type Role = components['schemas']['Role'];
@@ -1999,6 +2132,7 @@ export type Tips = components['schemas']['Tips'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
 export type Whereabouts = components['schemas']['Whereabouts'];
+export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
 export type $defs = Record<string, never>;
 export interface operations {
@@ -2255,6 +2389,70 @@ export interface operations {
             };
         };
     };
+    choose: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Choose"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    collisions: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Collisions"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     threads: {
         parameters: {
             query?: never;
@@ -2376,6 +2574,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Signed"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    dismiss: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["PassageFilter"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PassageCount"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -2535,6 +2767,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Excluded"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    count_waiting: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PassageCount"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3170,7 +3432,7 @@ export interface operations {
         };
         requestBody: {
             content: {
-                "application/json": components["schemas"]["Restore"];
+                "application/json": components["schemas"]["PassageFilter"];
             };
         };
         responses: {
@@ -3179,7 +3441,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Restored"];
+                    "application/json": components["schemas"]["PassageCount"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3265,7 +3527,7 @@ export interface operations {
     status: {
         parameters: {
             query?: {
-                /** @description `false` leaves out the digest. */
+                /** @description `false` leaves out the digest, and whatever else reads all of the text. */
                 digest?: boolean;
             };
             header?: never;
@@ -3360,7 +3622,7 @@ export interface operations {
     sync: {
         parameters: {
             query?: {
-                /** @description `false` leaves out the digest. */
+                /** @description `false` leaves out the digest, and whatever else reads all of the text. */
                 digest?: boolean;
             };
             header?: never;
@@ -3457,7 +3719,7 @@ export interface operations {
     tips: {
         parameters: {
             query?: {
-                /** @description `false` leaves out the digest. */
+                /** @description `false` leaves out the digest, and whatever else reads all of the text. */
                 digest?: boolean;
             };
             header?: never;

@@ -42,10 +42,10 @@ export function Consequences({ people, excluded, restored, revoked }: Foreseen) 
   );
 }
 
-function Fate({ work: { author, edits, excerpt }, fate }: { work: Work; fate: string }) {
+function Fate({ work: { author, words, excerpt }, fate }: { work: Work; fate: string }) {
   return (
     <li>
-      <strong>{count(edits, "edit")}</strong> by <Name person={author} /> {fate}
+      <strong>{words ? count(words, "word") : "Changes"}</strong> by <Name person={author} /> {fate}
       {excerpt ? (
         <>
           : <bdi>{excerpt}</bdi>

@@ -16,6 +16,7 @@ import { route } from "../route";
 import { blocksOf } from "../text/markdown";
 import { Outbox } from "../text/outbox";
 import { count, tint } from "../words";
+import { Collisions } from "./Collisions";
 import { Comments } from "./Comments";
 import { deleteDocument, Gone, renameDocument } from "./Filing";
 import type { Within } from "./Shell";
@@ -32,6 +33,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const document = dossier.document(id);
   const isGone = dossier.documents.value?.every((listed) => listed.id !== id);
   const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
+  const collisions = dossier.collisions.value.filter((collision) => collision.document === id);
 
   useLayoutEffect(() => {
     const parent = sheet.current!;
@@ -40,6 +42,10 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
     return () => void opening.then((editor) => editor.close());
   }, []);
   useEffect(() => (editor ? offerToPrint(() => editor.text) : undefined), [editor]);
+  useEffect(
+    () => editor?.markCollisions(collisions),
+    [dossier.collisions.value, editor?.isOpen.value],
+  );
   const { at, length = 0 } = route.value;
   useEffect(
     () => void (at !== undefined && editor?.reveal(at, length)),
@@ -80,6 +86,9 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       <div class="desk-body">
         <div ref={sheet} class="sheet" />
+        {editor && collisions.length > 0 && (
+          <Collisions dossier={dossier} editor={editor} collisions={collisions} />
+        )}
         {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
       </div>
       {editor && (document || !isGone) && <Truth dossier={dossier} editor={editor} />}

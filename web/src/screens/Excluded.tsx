@@ -1,4 +1,4 @@
-// Work that does not count: in its context, with the reason, and one step from being restored.
+// Work that does not count: in its context, with the reason, and one step from being restored or dismissed.
 
 import { useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
@@ -10,41 +10,62 @@ import type { Within } from "./Shell";
 
 const SHOWN_AT_FIRST = 50;
 
+type Act = (route: "restore" | "dismiss", ops: string[]) => void;
+
 export function Excluded({ dossier }: Within) {
   const [restorations, setRestorations] = useState(0);
   const [shown, setShown] = useState(SHOWN_AT_FIRST);
   const survey = useAnswer(
     () => dossier.get("excluded"),
-    [dossier.status.value?.excluded, restorations],
+    [dossier.status.value?.excluded, dossier.excludedPassages.value, restorations],
   );
   const { passages, others } = survey.value ?? { passages: [], others: [] };
+  const waiting = passages.filter(({ is_dismissed }) => !is_dismissed);
+  const dismissed = passages.filter(({ is_dismissed }) => is_dismissed);
   const { isBusy, failure, run } = useAction();
-  const restore = ({ op }: Passage) =>
-    run(() => dossier.post("restore", { ops: [op] }).then(() => setRestorations(restorations + 1)));
+  const act: Act = (route, ops) =>
+    run(async () => {
+      await dossier.post(route, { ops });
+      if (route === "restore") setRestorations(restorations + 1);
+      await dossier.readReview();
+    });
+  const cards = (passages: Passage[]) =>
+    passages
+      .slice(0, shown)
+      .map((passage) => (
+        <Card key={passage.op + passage.at} {...{ dossier, passage, act, isBusy }} />
+      ));
   return (
     <div class="page">
       <h1>Excluded work</h1>
       <p class="soft">
         When someone is removed, the work of theirs that the remover had not seen stops counting. It
-        is never destroyed. Restoring a passage puts it back under your own name.
+        is never destroyed. Restoring a passage puts it back under your own name. Dismissing it only
+        puts it aside, on this computer.
       </p>
       <Failure message={survey.failure ?? failure} />
       <p role="status" class="settled-note">
         {restorations > 0 && `Restored ${count(restorations, "passage")}.`}
       </p>
-      {survey.value && !passages.length && (
+      {survey.value && !waiting.length && (
         <p>
-          {survey.value.operations ? "No text is left to restore." : "Nothing has been excluded."}
+          {survey.value.operations ? "Nothing is waiting for you." : "Nothing has been excluded."}
         </p>
       )}
-      {passages.slice(0, shown).map((passage) => (
-        <Card
-          key={passage.op + passage.at}
-          dossier={dossier}
-          passage={passage}
-          restore={isBusy ? undefined : () => restore(passage)}
-        />
-      ))}
+      {cards(waiting)}
+      {waiting.length > 1 && (
+        <div class="buttons start">
+          <button disabled={isBusy} onClick={() => act("dismiss", [])}>
+            Dismiss all {count(waiting.length, "passage")}
+          </button>
+        </div>
+      )}
+      {dismissed.length > 0 && (
+        <details>
+          <summary>{count(dismissed.length, "passage")} dismissed</summary>
+          {cards(dismissed)}
+        </details>
+      )}
       {others.length > 0 && <h2>Other things that do not count</h2>}
       {others.slice(0, shown).map(({ author, summary, text, grounds }) => (
         <article class="card">
@@ -68,26 +89,38 @@ export function Excluded({ dossier }: Within) {
   );
 }
 
-function Card({ dossier, passage, restore }: Within & { passage: Passage; restore?(): void }) {
-  const { author, document, at, is_deletion, before, text, after, grounds } = passage;
+interface CardProps extends Within {
+  passage: Passage;
+  act: Act;
+  isBusy: boolean;
+}
+
+function Card({ dossier, passage, act, isBusy }: CardProps) {
+  const { op, author, document, at, before, deleted, text, after, grounds } = passage;
   const { id, length = 0 } = dossier.documents.value?.find(({ name }) => name === document) ?? {};
-  const isCutShort = at + [...(is_deletion ? text + after : after)].length < length;
+  const isCutShort = at + [...(deleted + after)].length < length;
+  const verb = !text ? "deleted this from" : deleted ? "replaced this in" : "wrote this in";
   return (
     <article class="card">
       <p>
-        <Name person={author} withKey /> {is_deletion ? "deleted this from" : "wrote this in"}{" "}
-        <bdi>{document}</bdi>
+        <Name person={author} withKey /> {verb} <bdi>{document}</bdi>
       </p>
       <blockquote class="excerpt" dir="auto">
         {[...before].length < at ? fromWholeWord(before) : before}
-        {is_deletion ? <del>{text}</del> : <mark>{text}</mark>}
+        {deleted && <del>{deleted}</del>}
+        {text && <mark>{text}</mark>}
         {isCutShort ? toWholeWord(after) : after}
       </blockquote>
       <Grounds grounds={grounds} />
       <div class="buttons start">
         {dossier.canEdit.value && (
-          <button disabled={!restore} onClick={restore}>
-            {is_deletion ? "Delete it again" : "Restore"}
+          <button disabled={isBusy} onClick={() => act("restore", [op])}>
+            {text ? "Restore" : "Delete it again"}
+          </button>
+        )}
+        {!passage.is_dismissed && (
+          <button class="quiet" disabled={isBusy} onClick={() => act("dismiss", [op])}>
+            Dismiss
           </button>
         )}
         {id && (

@@ -7,7 +7,7 @@ import { Name } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
 import { Outbox } from "../text/outbox";
-import { count, shorten } from "../words";
+import { shorten } from "../words";
 import { contest } from "./Acts";
 import type { Within } from "./Shell";
 
@@ -24,10 +24,10 @@ export function Notices({ dossier }: Within) {
 
 function Card({ dossier, notice }: Within & { notice: Notice }) {
   const dismiss = () => dossier.notices.dismiss(notice);
-  const tally = (edits: Map<string, number>, fate: string) =>
-    [...edits].slice(0, 5).map(([key, number]) => (
+  const tally = (authors: Set<string>, fate: string) =>
+    [...authors].slice(0, 5).map((key) => (
       <p>
-        {count(number, "edit")} by <Name person={dossier.person(key)} /> {fate}.
+        Work by <Name person={dossier.person(key)} /> {fate}.
       </p>
     ));
   return (
@@ -44,13 +44,13 @@ function Card({ dossier, notice }: Within & { notice: Notice }) {
           ’s removal of <Name person={who!} /> no longer stands.
         </p>
       ))}
-      {tally(notice.excluded, "now excluded")}
+      {tally(notice.excluded, "is now excluded")}
       {notice.sample && (
         <p>
           <del dir="auto">{shorten(notice.sample, 140)}</del>
         </p>
       )}
-      {tally(notice.restored, "counted again")}
+      {tally(notice.restored, "counts again")}
       <div class="buttons start">
         {notice.excluded.size > 0 && (
           <a class="button" href={dossier.link("excluded")} onClick={dismiss}>
@@ -127,7 +127,7 @@ export function Removed({ dossier }: Within) {
 async function ownWork(dossier: Dossier): Promise<string> {
   const { passages, others } = await dossier.get("excluded", { by: dossier.me });
   const sections: [title: string, passages: string[]][] = passages
-    .filter((passage) => !passage.is_deletion)
+    .filter((passage) => passage.text)
     .map(({ document, text }) => [`Excluded from ${document}`, [text]]);
   sections.push([
     "Excluded comments",

@@ -7,6 +7,7 @@ import type { Document } from "../peer/types";
 import { go, type Page, route } from "../route";
 import { Outbox } from "../text/outbox";
 import { rescueUnsaved } from "../text/rescue";
+import { count } from "../words";
 import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
@@ -80,6 +81,9 @@ function Links({ dossier, documents, label }: Within & { documents: Document[]; 
             aria-current={id === current && (page === "write" || page === "history") && "page"}
           >
             <bdi>{name}</bdi>
+            {dossier.collisions.value.some(({ document }) => document === id) && (
+              <small class="badge warning">to settle</small>
+            )}
             {id !== current && Outbox.isLeftIn(id) && (
               <small class="badge warning" title="Kept in this browser until Tideline can save it">
                 unsaved
@@ -129,10 +133,11 @@ function Pages({ dossier }: Within) {
       : peers.length
         ? `${peers.length} connected`
         : "offline";
+  const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [
     ["search", "Search", false],
     ["people", "People", alerts > 0 && `${alerts} to review`, true],
-    ["excluded", "Excluded work", !!status?.excluded && status.excluded.toLocaleString("en")],
+    ["excluded", "Excluded work", excluded > 0 && count(excluded, "passage")],
     ["sync", "Sync", connection, isStuck || !dossier.isReachable.value],
   ];
   return (

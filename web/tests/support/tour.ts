@@ -1,7 +1,7 @@
 // Every screen, with something on it: for checking accessibility and safety, and for looking at.
 
 import { expect, type Page } from "@playwright/test";
-import { dialog, manage, type Office, press, sheet, visit } from "./office";
+import { dialog, DOCUMENT, manage, type Office, press, sheet, visit } from "./office";
 
 const STORY = `# Who sold the harbour?
 
@@ -80,6 +80,21 @@ export async function tour(
   await press(page, "Authors");
   await press(page, "Format");
   await within("format");
+
+  await cat.disconnect();
+  const price = [...(await office.text(ann)).split("four million")[0]].length;
+  for (const [laptop, insert] of [
+    [ben, "five"],
+    [cat, "nine"],
+  ] as const)
+    await office.ask(laptop, "edit", { document: DOCUMENT, at: price, delete: 4, insert });
+  await office.sync(cat, ann);
+  await expect(page.locator(".collided")).toBeVisible();
+  await stop("collision", page);
+  await press(page, "Use this");
+  await expect(page.locator(".collision")).toBeHidden();
+  for (const laptop of [cat, ben]) await office.sync(laptop, ann);
+  await sheet(page).focus();
 
   await Promise.all([ben.disconnect(), cat.disconnect()]);
   await append(dee, "The mayor signed the deed himself. ");

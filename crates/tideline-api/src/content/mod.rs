@@ -1,5 +1,8 @@
 //! The text of a dossier: what is shown, what is excluded, and each change as it comes.
 
 pub(crate) mod changes;
+pub(crate) mod collisions;
+pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;
+mod surroundings;

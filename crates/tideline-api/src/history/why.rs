@@ -126,6 +126,9 @@ fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {
             format!("commented {}", excerpt(text.chars()))
         }
+        Effect::Edit(&Edit::Settle { at, .. }) => {
+            format!("settled a collision in {}", document(at))
+        }
         Effect::Edit(Edit::Set { setting, .. }) => setting_summary(&view, setting),
         Effect::Edit(Edit::Insert { .. } | Edit::NewDocument { .. }) => "edited".into(),
         Effect::Permission { entry, .. } => action_summary(&view, &view.ledger().get(entry).action),

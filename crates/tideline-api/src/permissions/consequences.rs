@@ -54,6 +54,9 @@ pub struct Work {
     pub author: Person,
     /// How many.
     pub edits: usize,
+    /// How many words they insert. A person would not recognise the count of edits, which is in
+    /// keystrokes.
+    pub words: usize,
     /// The start of what they insert, in quotes.
     pub excerpt: Option<String>,
 }
@@ -132,10 +135,11 @@ fn work(view: &View, author: Key, edits: &Edits) -> Work {
         Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => chars,
         _ => 0..0,
     });
-    let mut inserted = inserted.flat_map(|chars| graph.chars(chars)).peekable();
+    let inserted = String::from_iter(inserted.flat_map(|chars| graph.chars(chars)));
     Work {
         author: Person::of(view, author),
         edits: edits.iter().map(|(_, seqs)| seqs.len()).sum(),
-        excerpt: inserted.peek().is_some().then(|| excerpt(inserted)),
+        words: inserted.split_whitespace().count(),
+        excerpt: (!inserted.is_empty()).then(|| excerpt(inserted.chars())),
     }
 }

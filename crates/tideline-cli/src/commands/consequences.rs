@@ -47,9 +47,10 @@ fn change(Change { person, is_you, before, after }: &Change) -> String {
     }
 }
 
-fn work(Work { author, edits, excerpt }: &Work, fate: &str) -> String {
+fn work(Work { author, words, excerpt, .. }: &Work, fate: &str) -> String {
     let excerpt = excerpt.as_ref().map_or(".".into(), |excerpt| format!(": {excerpt}"));
-    format!("{} by {author} {fate}{excerpt}", count(*edits, "edit"))
+    let amount = if *words > 0 { count(*words, "word") } else { "Changes".into() };
+    format!("{amount} by {author} {fate}{excerpt}")
 }
 
 fn unseen(LastSeen { person, last_edit_at_s }: &LastSeen) -> String {

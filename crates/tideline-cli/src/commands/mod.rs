@@ -1,6 +1,7 @@
 //! What each command asks of the peer, and how it puts the answer.
 
 mod acts;
+mod collisions;
 mod consequences;
 mod damage;
 mod dossiers;
@@ -95,7 +96,12 @@ impl Context {
             Request::Log { dossier } => self.log(&dossier).await,
             Request::Why { dossier, op } => self.why(&dossier, &op).await,
             Request::Excluded { dossier } => self.excluded(&dossier).await,
-            Request::Restore(restore) => self.restore(restore).await,
+            Request::Restore(passages) => self.restore(passages).await,
+            Request::Dismiss(passages) => self.dismiss_passages(passages).await,
+            Request::Collisions { dossier } => self.collisions(&dossier).await,
+            Request::Choose { dossier, collision, wording, .. } => {
+                self.choose(&dossier, collision, wording).await
+            }
             Request::Verify(verify) => self.verify(verify).await,
             Request::AcceptLoss { dossier, readmit, consent } => {
                 self.accept_loss(&dossier, readmit, consent).await

@@ -1,6 +1,6 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
-use tideline_api::{Partner, Status, SyncState, count};
+use tideline_api::{Partner, Review, Status, SyncState, count};
 
 use super::{Context, Outcome};
 use crate::client::within;
@@ -25,6 +25,7 @@ fn saved(status: &Status) -> Vec<String> {
         format!("Saved    {}, {} excluded", count(status.operations, "operation"), status.excluded),
     ];
     lines.extend(status.digest.iter().map(|digest| format!("Digest   {digest}")));
+    lines.extend(status.review.iter().flat_map(review));
     if status.held > 0 {
         let held = count(status.held, "operation");
         lines.push(format!("Held     {held}, not applied until missing ancestors arrive"));
@@ -37,6 +38,15 @@ fn saved(status: &Status) -> Vec<String> {
     }
     lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
     lines
+}
+
+fn review(&Review { collisions, excluded_passages }: &Review) -> Vec<String> {
+    let waiting = [
+        (collisions, "collision", "to settle; see `tideline collisions`"),
+        (excluded_passages, "excluded passage", "to restore or dismiss; see `tideline excluded`"),
+    ];
+    let waiting = waiting.into_iter().filter(|&(number, ..)| number > 0);
+    waiting.map(|(number, noun, hint)| format!("Review   {} {hint}", count(number, noun))).collect()
 }
 
 fn peers(status: &Status) -> Vec<String> {

@@ -1,10 +1,10 @@
 //! Commands that read and change text, excluded text included.
 
-use tideline_api::{self as api, Document, Excluded, Passage, Restored, count};
+use tideline_api::{self as api, Document, Excluded, Passage, PassageCount, PassageFilter, count};
 
 use super::{Context, Outcome};
 use crate::{
-    arguments::{Edit, Restore},
+    arguments::{Edit, Passages},
     client::{segment, within},
     console::table,
 };
@@ -36,32 +36,50 @@ impl Context {
     pub async fn excluded(&self, dossier: &str) -> Outcome {
         let excluded = self.client.get(&within(dossier, "excluded")).await?;
         self.console.report(&excluded, |Excluded { operations, passages, others }| {
+            let waiting = passages.iter().filter(|passage| !passage.is_dismissed).count();
             let mut lines = Vec::from_iter(passages.iter().flat_map(in_context));
             lines.extend(
                 others.iter().map(|it| format!("{:.12}  {} {}", it.op, it.author, it.summary)),
             );
-            lines.push(format!("Excluded in all: {}.", count(*operations, "operation")));
+            let (waiting, all) = (count(waiting, "passage"), count(*operations, "operation"));
+            lines.push(format!("Waiting for you: {waiting}. Excluded in all: {all}."));
             if !passages.is_empty() {
-                lines.push("An editor can bring a passage back with `tideline restore`.".into());
+                lines.push(
+                    "`tideline restore` brings one back, and `tideline dismiss` lets it lie."
+                        .into(),
+                );
             }
             lines
         })
     }
 
-    pub async fn restore(&self, Restore { dossier, ops, by, .. }: Restore) -> Outcome {
-        let request = api::Restore { ops, by };
-        let restored = self.client.post(&within(&dossier, "restore"), &request).await?;
-        self.console.report(&restored, |Restored { passages }| {
+    pub async fn restore(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
+        let filter = PassageFilter { ops, by };
+        let restored = self.client.post(&within(&dossier, "restore"), &filter).await?;
+        self.console.report(&restored, |PassageCount { passages }| {
             vec![format!("Restored {}, signed as your own work.", count(*passages, "passage"))]
+        })
+    }
+
+    pub async fn dismiss_passages(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
+        let filter = PassageFilter { ops, by };
+        let dismissed = self.client.post(&within(&dossier, "dismiss"), &filter).await?;
+        self.console.report(&dismissed, |PassageCount { passages }| {
+            vec![format!("Dismissed {}, on this computer only.", count(*passages, "passage"))]
         })
     }
 }
 
 fn in_context(passage: &Passage) -> Vec<String> {
-    let Passage { op, author, document, at, before, text, after, .. } = passage;
-    let (verb, sign) = if passage.is_deletion { ("deleted", '-') } else { ("wrote", '+') };
-    let marked = format!("{before}[{sign}{text}{sign}]{after}");
-    let mut lines = vec![format!("{op:.12}  {author} {verb}, in {document:?} at {at}:")];
+    let Passage { op, author, document, at, before, deleted, text, after, .. } = passage;
+    let (verb, change) = match (deleted.is_empty(), text.is_empty()) {
+        (true, _) => ("wrote", format!("[+{text}+]")),
+        (false, true) => ("deleted", format!("[-{deleted}-]")),
+        (false, false) => ("replaced", format!("[-{deleted}-][+{text}+]")),
+    };
+    let marked = format!("{before}{change}{after}");
+    let state = if passage.is_dismissed { " (dismissed)" } else { "" };
+    let mut lines = vec![format!("{op:.12}  {author} {verb}, in {document:?} at {at}{state}:")];
     lines.extend(marked.lines().map(|line| format!("  │ {line}")));
     lines.extend(passage.grounds.iter().map(|ground| format!("  {}", ground.sentence)));
     lines.push(String::new());

@@ -11,6 +11,7 @@ mod log;
 mod names;
 mod old_formats;
 mod permissions;
+mod review;
 mod sharing;
 mod terminal;
 

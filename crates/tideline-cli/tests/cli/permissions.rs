@@ -34,7 +34,7 @@ fn a_removal_is_previewed_and_not_signed_unasked() -> Result<()> {
     assert!(refusal(&ann, &revoke)?.contains("--yes"));
     let preview = String::from_utf8(ann.command(&revoke)?.output()?.stdout)?;
     assert!(preview.contains("That is final"), "{preview}");
-    assert!(preview.contains(&format!("2 edits by Dee ({:.8}) will be excluded: “No”", dee.key)));
+    assert!(preview.contains(&format!("1 word by Dee ({:.8}) will be excluded: “No”", dee.key)));
     assert_eq!(ann.run("cat d notes")?, "No tide is out");
 
     assert_eq!(ann.field(&revoke, "removal")?, "final");

@@ -4,26 +4,42 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{Author, Dossier, Splice, View};
 use crate::{
-    Char, Edit, Key, Log, Op, Refusal,
+    Anchor, Char, Edit, Key, Log, Op, Refusal,
     bits::{Bits, stretches},
     graph::{Effect, Piece},
+    ranges::{covers, union},
 };
 
-/// Text that one author's excluded edits would add or take away at one place.
+/// What one author's excluded edits would change at one place: text that they wrote, text that they
+/// deleted, or both if they replaced one with the other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Passage {
-    /// Who wrote it, or deleted it.
+    /// Whose edits they are.
     pub author: Key,
-    /// The excluded edit responsible for its start.
+    /// The excluded edit that began the text, or if there is none, one that deleted.
     pub op: Op,
-    /// Whether it is shown text whose deletion is excluded, rather than hidden text whose insertion is.
-    pub is_deletion: bool,
     /// The root of its document.
     pub root: Char,
-    /// The character before it, shown or not.
-    pub left: Char,
-    /// Its characters, in reading order. Never empty.
-    pub chars: Vec<Range<Char>>,
+    /// The first of its characters in reading order, whether inserted or deleted.
+    pub first: Char,
+    /// The last.
+    pub last: Char,
+    /// The hidden characters that would appear, in reading order.
+    pub inserted: Vec<Char>,
+    /// The shown characters that would vanish, in reading order.
+    pub deleted: Vec<Char>,
+    /// Characters that the author deleted, and that a counted edit has deleted too.
+    also_deleted: Vec<Char>,
+    /// The inserted characters again, cut wherever other shown text comes between them: for each
+    /// part, the character before it and its indexes in `inserted`.
+    parts: Vec<(Char, Range<usize>)>,
+}
+
+/// Characters that some edits insert or delete, with no other shown text between them.
+struct Place {
+    /// The character before them, shown or not.
+    left: Char,
+    chars: Vec<Char>,
 }
 
 impl<'a> View<'a> {
@@ -51,28 +67,61 @@ impl Dossier {
             return Vec::new();
         }
         let (changed, deleters) = (self.would_change(&pieces), deleters(&pieces));
-        let responsible = |char: Char| match deleters.range(..=char).next_back() {
-            Some((_, &op)) if self.text.shown().contains(char) => op,
-            _ => self.graph.origin(char).0,
-        };
+        let mut mentioned = Bits::default();
+        for chars in union(pieces.iter().flat_map(Piece::chars)) {
+            mentioned.fill(chars, true);
+        }
         let roots = self.catalogue.documents.iter().map(|&op| self.graph.chars_of(op).start);
-        let passages = roots.flat_map(|root| {
-            self.places(root, &changed).into_iter().map(move |(left, chars)| {
-                let first = chars[0].start;
-                let is_deletion = self.text.shown().contains(first);
-                Passage { author, op: responsible(first), is_deletion, root, left, chars }
-            })
+        let places = Vec::from_iter(roots.flat_map(|root| self.places(root, &mentioned)));
+        let continues = self.continuations(&pieces, &places);
+        let numbered = Vec::from_iter(places.iter().enumerate());
+        let groups = numbered.chunk_by(|_, &(next, _)| covers(&continues, next as u32));
+        let passages = groups.filter_map(|group| {
+            self.passage(author, group.iter().map(|&(_, place)| place), &changed, &deleters)
         });
         passages.collect()
     }
 
-    /// The text of a passage.
-    pub fn text_of(&self, passage: &Passage) -> String {
-        passage.chars.iter().flat_map(|chars| self.graph.chars(chars.clone())).collect()
+    /// The passage that neighbouring places make, unless nothing there would change.
+    fn passage<'a>(
+        &self,
+        author: Key,
+        places: impl Iterator<Item = &'a Place>,
+        changed: &Bits,
+        deleters: &BTreeMap<Char, Op>,
+    ) -> Option<Passage> {
+        let (mut inserted, mut deleted, mut also_deleted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut parts, mut ends) = (Vec::new(), None);
+        for place in places {
+            let start = inserted.len();
+            for &char in &place.chars {
+                match (changed.contains(char), self.text.shown().contains(char)) {
+                    (true, false) => inserted.push(char),
+                    (true, true) => deleted.push(char),
+                    (false, _) if self.text.visibility.is_inserted(char) => also_deleted.push(char),
+                    (false, _) => {}
+                }
+                if changed.contains(char) {
+                    ends.get_or_insert((char, char)).1 = char;
+                }
+            }
+            parts.extend((inserted.len() > start).then_some((place.left, start..inserted.len())));
+        }
+        let (first, last) = ends?;
+        let op = match inserted.first() {
+            Some(&char) => self.graph.origin(char).0,
+            None => *deleters.range(..=first).next_back()?.1,
+        };
+        let root = self.root_of(first);
+        Some(Passage { author, op, root, first, last, inserted, deleted, also_deleted, parts })
     }
 
-    /// What restores a passage. Text is inserted afresh and the original deleted, so that it is not
-    /// offered for restoring again, nor shown twice if its author's removal is ever overturned.
+    /// What restores a passage, its deletion together with its insertion. Text is inserted afresh and
+    /// the original deleted, so that it is not offered for restoring again, nor shown twice if its
+    /// author's removal is ever overturned.
+    ///
+    /// What the author deleted is deleted even if it is gone already. If someone else has replaced
+    /// it meanwhile, the two wordings are then a [collision](Dossier::collisions).
     ///
     /// ```
     /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
@@ -101,17 +150,15 @@ impl Dossier {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn plan_restoration(&self, passage: &Passage) -> Restoration {
-        let mut deleted = Vec::new();
-        for mut chars in passage.chars.iter().cloned() {
-            while !chars.is_empty() {
-                let end = chars.end.min(self.graph.origin(chars.start).1.end);
-                deleted.push(chars.start..end);
-                chars.start = end;
-            }
-        }
-        let anchor = self.anchor_between(passage.left, Some(passage.chars[0].start));
-        let text = if passage.is_deletion { String::new() } else { self.text_of(passage) };
-        Restoration { splice: Splice { deleted, anchor }, text }
+        let Passage { inserted, deleted, also_deleted, parts, .. } = passage;
+        let repeated = if inserted.is_empty() { &[] } else { also_deleted.as_slice() };
+        let deleted = self.deletable([deleted, repeated, inserted].concat());
+        let insertions = parts.iter().map(|(left, indexes)| {
+            let chars = &inserted[indexes.clone()];
+            (self.anchor_between(*left, Some(chars[0])), self.spell(chars))
+        });
+        let deletion = Splice { deleted, anchor: Anchor::after(passage.root) };
+        Restoration { deletion, insertions: insertions.collect() }
     }
 
     /// The characters that would appear or vanish if these edits counted.
@@ -127,54 +174,70 @@ impl Dossier {
         changed
     }
 
-    /// Groups the `changed` characters of a document that are alike in being shown or hidden and
-    /// have no other shown text between them, each group with the character before it.
-    fn places(&self, root: Char, changed: &Bits) -> Vec<(Char, Vec<Range<Char>>)> {
-        let shown = self.text.shown();
-        let mut places = Vec::<(Char, Vec<Range<Char>>)>::new();
-        let mut left = root;
-        // While the last group can still grow: whether its characters are shown.
-        let mut open_is_shown = None;
+    /// Groups the `mentioned` characters of a document into places, in reading order.
+    fn places(&self, root: Char, mentioned: &Bits) -> Vec<Place> {
+        let (mut places, mut is_open, mut left) = (Vec::<Place>::new(), false, root);
         for span in self.text.following(root) {
             let window = |bits: &Bits| bits.window(span.start, span.len() as u32);
-            for char in stretches(window(shown) | window(changed), span.start).flatten() {
-                if !changed.contains(char) {
-                    open_is_shown = None;
-                    continue;
-                }
-                let is_shown = shown.contains(char);
-                if open_is_shown != Some(is_shown) {
-                    open_is_shown = Some(is_shown);
-                    places.push((if char == span.start { left } else { char - 1 }, Vec::new()));
-                }
-                if let Some((_, chars)) = places.last_mut() {
-                    extend(chars, char);
+            let relevant = window(self.text.shown()) | window(mentioned);
+            for char in stretches(relevant, span.start).flatten() {
+                let was_open = std::mem::replace(&mut is_open, mentioned.contains(char));
+                match places.last_mut() {
+                    _ if !is_open => {}
+                    Some(place) if was_open => place.chars.push(char),
+                    _ => {
+                        let left = if char == span.start { left } else { char - 1 };
+                        places.push(Place { left, chars: vec![char] });
+                    }
                 }
             }
             left = span.end - 1;
         }
         places
     }
+
+    /// The places that carry on the passage of the place before, by index. Other people's text may
+    /// have come between a deletion and what replaced it, or into the middle of either, and the
+    /// author's change must still be restored whole.
+    fn continuations(&self, pieces: &[Piece], places: &[Place]) -> Vec<Range<u32>> {
+        let chars = (0..)
+            .zip(places)
+            .flat_map(|(index, it)| it.chars.iter().map(move |&char| (char, index)));
+        let place_of = BTreeMap::<Char, u32>::from_iter(chars);
+        let spans = pieces.iter().filter_map(|piece| {
+            let mut ends = piece.chars().flat_map(|chars| [chars.start, chars.end - 1]);
+            let first = ends.next()?;
+            let follower = match piece.effect() {
+                Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => {
+                    self.text.follower(anchor)
+                }
+                _ => None,
+            };
+            let root = self.root_of(first);
+            let others = ends.chain(follower).filter(|&char| self.root_of(char) == root);
+            let indexes = others.chain([first]).filter_map(|char| place_of.get(&char).copied());
+            let indexes = Vec::from_iter(indexes);
+            Some(indexes.iter().min()? + 1..indexes.iter().max()? + 1)
+        });
+        union(spans)
+    }
 }
 
 /// A plan from [`Dossier::plan_restoration`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restoration {
-    splice: Splice,
-    text: String,
+    deletion: Splice,
+    insertions: Vec<(Anchor, String)>,
 }
 
 impl Author<'_> {
     /// Signs an excluded passage as one's own work.
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
-        self.replace(&restoration.splice, &restoration.text).map(drop)
-    }
-}
-
-fn extend(ranges: &mut Vec<Range<Char>>, char: Char) {
-    match ranges.last_mut() {
-        Some(last) if last.end == char => last.end += 1,
-        _ => ranges.push(char..char + 1),
+        self.replace(&restoration.deletion, "")?;
+        restoration
+            .insertions
+            .iter()
+            .try_for_each(|(anchor, text)| self.insert(*anchor, text).map(drop))
     }
 }
 

@@ -41,6 +41,25 @@ impl Dossier {
         self.text.anchor_between(left, right)
     }
 
+    /// The text of some characters, shown or not.
+    pub fn spell(&self, chars: &[Char]) -> String {
+        chars.iter().flat_map(|&char| self.graph.chars(char..char + 1)).collect()
+    }
+
+    /// Characters as the ranges that a deletion takes, each of which lies within one insertion.
+    pub(super) fn deletable(&self, chars: impl IntoIterator<Item = Char>) -> Vec<Range<Char>> {
+        let mut ranges = Vec::<Range<Char>>::new();
+        for char in chars {
+            match ranges.last_mut() {
+                Some(last) if last.end == char && self.graph.origin(char).1.start < char => {
+                    last.end += 1
+                }
+                _ => ranges.push(char..char + 1),
+            }
+        }
+        ranges
+    }
+
     /// Finds the `delete` characters from position `at`.
     pub fn splice(&self, root: Char, at: u32, delete: u32) -> Result<Splice, ActError> {
         let length = self.length(root);

@@ -142,6 +142,18 @@ impl<'a> Piece<'a> {
         }
     }
 
+    /// The characters that it inserts or deletes.
+    pub fn chars(&self) -> impl Iterator<Item = Range<Char>> + use<'a> {
+        let (own, listed) = match self.effect() {
+            Effect::Typed { chars, .. }
+            | Effect::Pasted { chars, .. }
+            | Effect::Erased { chars, .. } => (Some(chars), &[][..]),
+            Effect::Edit(Edit::Delete { ranges }) => (None, ranges.as_slice()),
+            _ => (None, &[][..]),
+        };
+        own.into_iter().chain(listed.iter().cloned())
+    }
+
     /// Its first operation as an edit, unless it is a permission operation.
     pub fn edit(&self) -> Option<Edit> {
         Some(match self.graph.piece(self.first()).effect() {

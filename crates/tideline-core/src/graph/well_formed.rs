@@ -173,6 +173,9 @@ impl Graph {
                 Effect::Edit(Edit::Reply { .. }) => Ok(()),
                 _ => self.check_comment(*to),
             },
+            Edit::Settle { at, .. } => {
+                require(self.is_text(*at), "a collision can be settled only in text")
+            }
             Edit::Set { setting, replaces } => {
                 let is_set = |op| matches!(self.piece(op).effect(), Effect::Edit(Edit::Set { .. }));
                 require(replaces.is_none_or(is_set), "a setting can replace only a setting")?;

@@ -116,6 +116,14 @@ pub enum Edit {
         /// The `Set` that the author saw in force.
         replaces: Option<Op>,
     },
+    /// Records that someone has dealt with a [collision](crate::Collision). It changes no text: the
+    /// deletion that carries out their choice comes just before it, and any insertion just after.
+    Settle {
+        /// An operation of each side.
+        sides: Vec<Op>,
+        /// A character at the place.
+        at: Char,
+    },
 }
 
 /// One way of writing links.
@@ -165,6 +173,11 @@ impl Edit {
                 setting.encode(links, out);
                 out.put_option(*replaces, |op, out| links.op(op, out));
             }
+            Self::Settle { sides, at } => {
+                out.put_byte(6);
+                out.put_list(sides, |&side, out| links.op(side, out));
+                links.char(*at, out);
+            }
         }
     }
 
@@ -191,6 +204,10 @@ impl Edit {
                 setting: Setting::decode(links, from)?,
                 replaces: from.option(|from| links.op(from))?,
             },
+            6 => Self::Settle {
+                sides: from.list(limits::SETTLED_SIDES, "a choice", |from| links.op(from))?,
+                at: links.char(from)?,
+            },
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
     }
@@ -213,7 +230,7 @@ impl Edit {
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
-            Self::Delete { .. } | Self::Set { .. } => None,
+            Self::Delete { .. } | Self::Set { .. } | Self::Settle { .. } => None,
         }
     }
 
@@ -229,6 +246,7 @@ impl Edit {
             Self::NewDocument { .. } | Self::Set { .. } => {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
+            Self::Settle { sides, .. } => (sides.len(), limits::SETTLED_SIDES, "a choice"),
         };
         if size <= limit { Ok(()) } else { Err(Malformed::TooLarge(what)) }
     }

@@ -258,6 +258,14 @@ impl Text {
         })
     }
 
+    /// The character before which text at this anchor was typed, as its author saw the document.
+    pub fn follower(&self, anchor: Anchor) -> Option<Char> {
+        match anchor.side {
+            Side::Before => Some(anchor.char),
+            Side::After => self.after_subtree(anchor.char).filter(|&it| self.root_of(it) != it),
+        }
+    }
+
     /// An anchor on one of two characters that puts text somewhere between them.
     pub fn anchor_between(&self, left: Char, right: Option<Char>) -> Anchor {
         let is_below = |&right: &Char| {

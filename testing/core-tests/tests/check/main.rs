@@ -3,12 +3,14 @@
 mod bytes;
 mod catalogue;
 mod closure;
+mod collisions;
 mod content;
 mod lapsed;
 mod limits;
 mod names;
 mod office;
 mod people;
+mod restoring;
 mod rule;
 mod signatures;
 mod staging;

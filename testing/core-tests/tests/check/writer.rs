@@ -1,6 +1,6 @@
 //! People for the tests that tell a story.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tideline_core::{Act, Dossier, Edit, Founding, Role, Signer, graph::Cut};
 use tideline_core_tests::{
     delivery::{deliver, packs},
@@ -59,6 +59,46 @@ impl Writer {
         } else {
             (at..).zip(letters).try_for_each(|(at, letter)| self.splice(at, 0, letter))
         }
+    }
+
+    /// Selects some ASCII text and types over it: the first keystroke deletes it all.
+    pub fn type_over(&mut self, old: &str, new: &str) -> Result<()> {
+        let at = self.text().find(old).context("no such text")? as u32;
+        let (first, rest) = new.split_at(new.len().min(1));
+        self.splice(at, old.len() as u32, first)?;
+        self.type_word(at + 1, rest, false)
+    }
+
+    /// Rubs out some ASCII text a letter at a time, and returns where it was.
+    pub fn backspace(&mut self, old: &str) -> Result<u32> {
+        let at = self.text().find(old).context("no such text")? as u32;
+        (at..at + old.len() as u32).rev().try_for_each(|at| self.splice(at, 1, ""))?;
+        Ok(at)
+    }
+
+    /// The wordings of each collision, sorted.
+    pub fn wordings(&self) -> Vec<Vec<String>> {
+        let collisions = self.dossier.collisions().into_iter().map(|collision| {
+            let texts = collision.wordings.iter().map(|it| self.dossier.text_with(&collision, it));
+            let mut texts = Vec::from_iter(texts);
+            texts.sort();
+            texts
+        });
+        collisions.collect()
+    }
+
+    /// Settles the first collision with this wording, or by leaving it as it is.
+    pub fn choose(&mut self, text: Option<&str>) -> Result<()> {
+        let dossier = &self.dossier;
+        let collision = dossier.collisions().into_iter().next().context("no collision")?;
+        let find =
+            |text| collision.wordings.iter().find(|it| dossier.text_with(&collision, it) == text);
+        let wording = text.map(|text| find(text).context("no such wording")).transpose()?;
+        let choice = dossier.plan_choice(&collision, wording)?;
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.choose(&choice)?;
+        author.seal()?.commit();
+        Ok(())
     }
 
     pub fn hear(&mut self, other: &Self) -> Result<()> {

@@ -1,0 +1,47 @@
+//! The excluded passages that this person has read, and does not want to restore.
+//!
+//! Dismissing is like marking a letter read, and stays in this home. An operation that recorded it
+//! would have to link the excluded edits, and every peer would then be obliged to fetch and keep them.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{Dossier, Passage};
+use tideline_store::{Durability, Records};
+
+use crate::Problem;
+
+const RECORD: &str = "dismissed";
+
+/// Stands for a passage as it was read. If more of it arrives, it is waiting again.
+type Fingerprint = [u8; 32];
+
+pub(crate) struct Dismissed(BTreeSet<Fingerprint>);
+
+impl Dismissed {
+    /// A record that cannot be read only means that the passages are offered again.
+    pub fn load(records: &Records) -> Self {
+        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        Self(bytes.as_chunks().0.iter().copied().collect())
+    }
+
+    pub fn contains(&self, dossier: &Dossier, passage: &Passage) -> bool {
+        !self.0.is_empty() && self.0.contains(&fingerprint(dossier, passage))
+    }
+
+    pub fn add(
+        mut self,
+        dossier: &Dossier,
+        passages: &[Passage],
+        records: &Records,
+    ) -> Result<(), Problem> {
+        self.0.extend(passages.iter().map(|passage| fingerprint(dossier, passage)));
+        let bytes = Vec::from_iter(self.0.into_iter().flatten());
+        Ok(records.put(RECORD, &bytes, Durability::Cache)?)
+    }
+}
+
+fn fingerprint(dossier: &Dossier, Passage { op, inserted, deleted, .. }: &Passage) -> Fingerprint {
+    let parts =
+        [dossier.graph().id(*op).to_string(), dossier.spell(inserted), dossier.spell(deleted)];
+    blake3::hash(serde_json::json!(parts).to_string().as_bytes()).into()
+}

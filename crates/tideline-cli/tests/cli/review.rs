@@ -1,0 +1,64 @@
+//! What waits for a person: collisions to settle, and excluded work to restore or dismiss.
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tideline_harness::Sandbox;
+
+use crate::{colleague, founder, refusal};
+
+#[test]
+fn concurrent_replacements_are_reported_alike_and_settled_in_one_step() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    ann.run("edit d notes --at 4 --delete 4 --insert pier")?;
+    ben.run("edit d notes --at 4 --delete 4 --insert quay")?;
+    ann.receive("d", &ben)?;
+    ben.receive("d", &ann)?;
+    cat.receive("d", &ann)?;
+
+    assert!(ben.run("status d")?.contains("1 collision to settle"));
+    let listing = ben.run("collisions d")?;
+    assert!(listing.contains("│ The [pier]") && listing.contains("│ The [quay]"), "{listing}");
+    let collisions = ann.json("collisions d")?;
+    assert_eq!(collisions, ben.json("collisions d")?);
+
+    let collision = &collisions["listed"][0];
+    let id = collision["id"].as_str().context("no id")?;
+    let number = if collision["wordings"][0]["text"] == "quay" { 1 } else { 2 };
+    refusal(&cat, &format!("choose d {id:.12} {number}"))?;
+    refusal(&ann, &format!("choose d {id:.12} 3"))?;
+    ann.run(&format!("choose d {id:.12} {number}"))?;
+    assert!(refusal(&ann, &format!("choose d {id:.12} 1"))?.contains("has been settled"));
+    ben.receive("d", &ann)?;
+    assert_eq!(ben.run("cat d notes")?, "The quay");
+    assert_eq!(ben.json("status d")?["review"]["collisions"], 0);
+    Ok(())
+}
+
+#[test]
+fn the_count_of_excluded_passages_falls_as_they_are_restored_or_dismissed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let replacement = dee.field("edit d notes --at 4 --delete 4 --insert pier", "op")?;
+    let remark = dee.field("edit d notes --at 0 --insert 'Hm. '", "op")?;
+    ann.run("revoke d Dee --yes")?;
+    ann.receive("d", &dee)?;
+    let counts = || {
+        let status = ann.json("status d")?;
+        anyhow::Ok(json!([status["excluded"], status["review"]["excluded_passages"]]))
+    };
+    assert_eq!(counts()?, json!([3, 2]));
+    assert!(ann.run("excluded d")?.contains("│ The [-tide-][+pier+]"));
+
+    ann.run(&format!("restore d {replacement}"))?;
+    refusal(&ann, &format!("restore d {replacement}"))?;
+    assert_eq!((ann.run("cat d notes")?.as_str(), counts()?), ("The pier", json!([3, 1])));
+    ann.run(&format!("dismiss d {remark}"))?;
+    assert_eq!(counts()?, json!([3, 0]));
+    ann.run(&format!("restore d {remark}"))?;
+    assert_eq!(ann.run("cat d notes")?, "Hm. The pier");
+    Ok(())
+}

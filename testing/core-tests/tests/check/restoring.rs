@@ -1,0 +1,83 @@
+//! Excluded work is restored whole, and once.
+
+use anyhow::Result;
+
+use crate::writer::Writer;
+
+/// Ann, and Dee, whom she has removed, and who knows nothing of it.
+fn after_a_removal() -> Result<[Writer; 2]> {
+    let [mut ann, mut dee] = Writer::team(["ann", "dee"], 2, [0; 32])?;
+    ann.splice(0, 0, "It cost 400 pounds.")?;
+    dee.hear(&ann)?;
+    ann.remove(&dee)?;
+    Ok([ann, dee])
+}
+
+/// Restores the one passage that there must be, which must leave none.
+fn restore(writer: &mut Writer, of: &Writer) -> Result<()> {
+    let passages = writer.dossier.excluded_passages(of.signer.key());
+    assert_eq!(passages.len(), 1);
+    let plan = writer.dossier.plan_restoration(&passages[0]);
+    let mut author = writer.dossier.author(&writer.signer, 0);
+    author.restore(&plan)?;
+    author.seal()?.commit();
+    assert_eq!(writer.dossier.excluded_passages(of.signer.key()), []);
+    Ok(())
+}
+
+#[test]
+fn a_replacement_is_one_passage_however_it_was_typed() -> Result<()> {
+    let ways: [fn(&mut Writer) -> Result<()>; 3] = [
+        |dee| dee.type_over("400", "900"),
+        |dee| dee.backspace("400").and_then(|at| dee.type_word(at, "900", false)),
+        |dee| dee.type_word(11, "900", false).and_then(|()| dee.splice(8, 3, "")),
+    ];
+    for replace in ways {
+        let [mut ann, mut dee] = after_a_removal()?;
+        replace(&mut dee)?;
+        ann.hear(&dee)?;
+        restore(&mut ann, &dee)?;
+        assert_eq!((&*ann.text(), ann.wordings().len()), ("It cost 900 pounds.", 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replacement_stays_whole_when_counted_text_comes_into_the_middle_of_it() -> Result<()> {
+    let [mut ann, mut dee] = after_a_removal()?;
+    dee.type_over("400 pounds", "nothing")?;
+    ann.splice(12, 0, "*")?;
+    ann.hear(&dee)?;
+    restore(&mut ann, &dee)?;
+    assert_eq!(ann.text(), "It cost nothing*.");
+    Ok(())
+}
+
+#[test]
+fn restoring_over_a_later_replacement_is_a_collision() -> Result<()> {
+    let [mut ann, mut dee] = after_a_removal()?;
+    dee.type_over("400", "900")?;
+    ann.type_over("400", "500")?;
+    ann.hear(&dee)?;
+    restore(&mut ann, &dee)?;
+    assert_eq!(ann.wordings(), [["500", "900"]]);
+    Ok(())
+}
+
+#[test]
+fn two_people_restoring_at_once_is_a_collision_with_one_wording() -> Result<()> {
+    let [mut ann, mut bob, mut dee] = Writer::team(["ann", "bob", "dee"], 3, [0; 32])?;
+    ann.splice(0, 0, "It cost 400 pounds.")?;
+    dee.hear(&ann)?;
+    dee.type_over("400", "900")?;
+    ann.remove(&dee)?;
+    ann.hear(&dee)?;
+    bob.hear(&ann)?;
+    restore(&mut ann, &dee)?;
+    restore(&mut bob, &dee)?;
+    ann.hear(&bob)?;
+    assert_eq!(ann.wordings(), [["900"]]);
+    ann.choose(Some("900"))?;
+    assert_eq!(ann.text(), "It cost 900 pounds.");
+    Ok(())
+}
