@@ -54,6 +54,7 @@ pub use permissions::{
     dismissal::{Dismissal, Prospect},
     names::{IdentityCheck, Naming},
     people::{Members, People, Profile},
+    room::{Room, RoomRequest},
 };
 pub use problem::{Kind, Problem};
 pub use server::{Server, description, router};

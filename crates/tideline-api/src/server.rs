@@ -26,7 +26,7 @@ use crate::{
     damage, dossiers, editor, guard,
     history::{log, transfer, verify, why},
     metrics, network,
-    permissions::{acts, dismissal, names, people},
+    permissions::{acts, dismissal, names, people, room},
     problem, service, status,
 };
 
@@ -64,6 +64,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(collisions::choose))
         .routes(routes!(people::members))
         .routes(routes!(people::people))
+        .routes(routes!(room::room, room::give_room))
         .routes(routes!(names::name))
         .routes(routes!(names::preview_name))
         .routes(routes!(names::fingerprint_of))

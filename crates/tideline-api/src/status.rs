@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Alert, Answer, Concern, Damage, Person, Service, Standing,
     content::{collisions, dismissed::Dismissed, excluded},
-    permissions::alerts,
+    permissions::{alerts, room},
     service::Desk,
 };
 
@@ -147,9 +147,7 @@ fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> St
     if is_removal_expected {
         alerts.push(Concern::RemovalExpected.about(&view, me));
     }
-    let flooders = report.floods.iter().map(|flood| flood.author);
-    let flooders = flooders.filter(|&author| view.roster().role(author).is_some());
-    alerts.extend(flooders.map(|author| Concern::Flood.about(&view, author)));
+    alerts.extend(room::alerts(dossier, me));
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
         operations: view.graph().end().0,

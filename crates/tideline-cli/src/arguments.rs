@@ -64,6 +64,15 @@ pub enum Request {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Show how much room each editor has used; or, as an admin, give someone more
+    Room {
+        dossier: String,
+        /// Whom to give more room
+        who: Option<String>,
+        /// How many MiB to add [default: 48]
+        #[arg(long, value_name = "MIB", requires = "who")]
+        more: Option<u32>,
+    },
     /// Remove someone; whatever of their work you have not received is excluded
     #[command(override_usage = "tideline revoke [OPTIONS] <DOSSIER> <WHO>\n       \
         tideline revoke [OPTIONS] --everywhere <WHO>")]

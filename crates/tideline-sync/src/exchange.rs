@@ -135,7 +135,8 @@ impl<D: Disk> Replica<D> {
             }
             (Content::Other(Message::Hello(_)), true) | (_, false) => Err(Violation::OutOfTurn),
             (Content::Pack { epoch, spare, pack }, true) => {
-                match self.take(&pack, self.origin(peer, spare), is_interrupted, now) {
+                let origin = Origin::Peer { sender: peer, needed: spare.is_none() };
+                match self.take(&pack, origin, is_interrupted, now) {
                     Err(NotTaken::Refused(Refusal::Interrupted)) => {
                         let content = Content::Pack { epoch, spare, pack };
                         return Ok(Handled::PutAside(Incoming { content }));
@@ -287,15 +288,6 @@ impl<D: Disk> Replica<D> {
                 self.events.push_back(Event::Presence(peer, bytes))
             }
             Message::Presence(_) | Message::Hello(_) | Message::Pack { .. } => {}
-        }
-    }
-
-    /// Who answers for a peer's pack.
-    fn origin(&self, peer: Key, spare: Option<Key>) -> Origin {
-        if self.is_copying_from(peer) && spare.is_none() {
-            Origin::Trusted
-        } else {
-            Origin::Peer { sender: peer, needed: spare.is_none() }
         }
     }
 

@@ -8,7 +8,14 @@ use std::time::Duration;
 
 use tideline_core::{Key, Op, Pack, graph::Graph};
 
-use crate::{Disk, Millis, Replica, limits};
+use crate::{Disk, Millis, Replica, bucket::Bucket, limits};
+
+/// What one peer has used. It outlasts their connections.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Share {
+    time: Bucket,
+    pub served: Bucket,
+}
 
 /// A pack of one keystroke needs this much besides, for its signature and the names of its links.
 const PACK_OVERHEAD_BYTES: u64 = 1024;

@@ -18,6 +18,7 @@
 mod access;
 mod admission;
 mod blocks;
+mod bucket;
 mod compression;
 mod damage;
 mod exchange;
@@ -32,7 +33,7 @@ mod session;
 mod sources;
 
 pub use access::{Access, credentials};
-pub use admission::Flood;
+pub use admission::RoomUse;
 pub use blocks::{Disk, Position};
 pub use damage::{Damage, Inventory};
 pub use exchange::{Handled, Violation};

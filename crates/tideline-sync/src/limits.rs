@@ -1,8 +1,10 @@
 //! Every budget and timer of the protocol. Unlike the format's limits, peers need not agree on these:
-//! they say when an operation is accepted, never whether it counts. Weights are
-//! [about bytes of memory](tideline_core::graph::Piece::size).
+//! they say when an operation is accepted, never whether it counts. Operations are measured
+//! by their [size](tideline_core::graph::Piece::size).
 
-use crate::{Millis, admission::Rate};
+use std::ops::RangeInclusive;
+
+use crate::{Millis, bucket::Rate};
 
 const MIB: u64 = 1 << 20;
 
@@ -40,28 +42,28 @@ pub(crate) const UNREAD_MESSAGES: usize = 256;
 /// Among those, so many names count as one more.
 pub(crate) const NAMES_A_MESSAGE: usize = 1024;
 
-/// The weight that a peer may bring in its own name, or on its own word that it is needed.
-pub(crate) const OWN_WEIGHT: Rate = Rate { burst: 24 * MIB, per_second: MIB / 4 };
-/// The weight that a member may relay for other members.
-pub(crate) const RELAYED_WEIGHT: Rate = Rate { burst: 1024 * MIB, per_second: 16 * MIB };
-/// The permission operations that an admin may bring in their own name.
-pub(crate) const OWN_PERMISSIONS: Rate = Rate { burst: 4096, per_second: 1 };
-/// A permission operation counts as one more for each so much weight.
-pub(crate) const PERMISSION_UNIT_WEIGHT: u64 = 64 << 10;
-/// What a new branch is charged, beyond its operations: every exchange of tips must name it.
-pub(crate) const BRANCH_WEIGHT: u64 = 4096;
-
-/// So many forks since an author's last appointment prove a flood. Each restored backup makes one.
-pub(crate) const FLOOD_FORKS: usize = 32;
-/// So does this much weight off their longest path.
-pub(crate) const FLOOD_WEIGHT: u64 = 8 * MIB;
-
-/// The excluded edits kept for someone who cannot edit, and their puppets: 300,000 keystrokes.
-pub(crate) const ALLOWANCE_WEIGHT: u64 = 16 * MIB;
-/// The branches likewise.
+/// What colleagues take of an editor's edits from that editor, unless an admin gives more. It holds a
+/// million keystrokes or a 20 MB import, and keeps one attacker under 64 MiB of disk.
+pub const ROOM_BYTES: u64 = 48 * MIB;
+/// A byte off an editor's heaviest path takes so many of their room. A removal keeps all the forks
+/// that the remover has seen, so a flood of them must stay small.
+pub(crate) const FORKED_BYTE_PRICE: u64 = 3;
+/// So many of one log's forks are cheap.
+pub(crate) const CHEAP_FORKS: usize = 128;
+/// What each of those takes of its author's room.
+pub(crate) const CHEAP_FORK_BYTES: u64 = 8 << 10;
+/// What each further fork takes, so that a room holds about 300.
+pub(crate) const DEAR_FORK_BYTES: u64 = 256 << 10;
+/// The excluded edits kept for someone who may not edit: what is left of their room, within this
+/// range. The most is about 350,000 keystrokes.
+pub const ALLOWANCE_BYTES: RangeInclusive<u64> = 4 * MIB..=16 * MIB;
+/// The branches with nothing but excluded work that are kept for one account, in each log.
 pub const ALLOWANCE_BRANCHES: usize = 128;
-/// The permission operations that do not pass, likewise.
-pub(crate) const ALLOWANCE_PERMISSIONS: usize = 256;
+/// The edits kept for all of one person's puppets together.
+pub(crate) const PUPPET_ALLOWANCE_BYTES: u64 = 8 * MIB;
+/// The permission operations kept for someone who is no admin, and as much for their puppets. The
+/// largest revocation fits.
+pub(crate) const PERMISSION_ALLOWANCE_BYTES: u64 = 3 * MIB;
 
 /// The microseconds of processor time that a peer may cause besides bringing new operations.
 pub(crate) const PROCESSOR_TIME: Rate = Rate { burst: 500_000, per_second: 100_000 };

@@ -63,15 +63,12 @@ pub struct Query {
 /// Why a pack was not accepted for now. It stays with its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Decline {
-    /// A budget that refills is spent.
-    #[error("too much was sent too fast")]
-    Rate,
     /// The receiver cannot store anything.
     #[error("the receiver's disk is full or failing")]
     Disk,
-    /// This author has provably flooded the dossier with forks.
-    #[error("{0:.8} has made too many forks")]
-    Flood(Key),
+    /// This author has used all their room, and an admin must give them more.
+    #[error("{0:.8} has no room left in this dossier")]
+    NoRoom(Key),
     /// This author cannot edit, and as much of their excluded work is kept as ever will be.
     #[error("no more of the excluded work of {0:.8} can be kept")]
     Allowance(Key),
@@ -263,23 +260,21 @@ impl Query {
 impl Decline {
     /// Whether time alone may cure it.
     pub(crate) fn is_brief(self) -> bool {
-        matches!(self, Self::Rate | Self::Disk)
+        self == Self::Disk
     }
 
     fn encode(self, out: &mut Vec<u8>) {
         match self {
-            Self::Rate => out.put_byte(0),
             Self::Disk => out.put_byte(1),
-            Self::Flood(author) => tagged(2, out).put(&author.0),
+            Self::NoRoom(author) => tagged(2, out).put(&author.0),
             Self::Allowance(author) => tagged(3, out).put(&author.0),
         }
     }
 
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         match from.byte()? {
-            0 => Ok(Self::Rate),
             1 => Ok(Self::Disk),
-            2 => Key::decode(from).map(Self::Flood),
+            2 => Key::decode(from).map(Self::NoRoom),
             3 => Key::decode(from).map(Self::Allowance),
             _ => Err(Malformed::Unknown("reason for declining")),
         }

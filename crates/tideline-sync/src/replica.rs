@@ -8,11 +8,12 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, Decline, Disk, Flood, Hello, Incoming, Loader, Message, Millis,
+    Access, Decline, Disk, Hello, Incoming, Loader, Message, Millis,
     access::{Lineage, credentials},
-    admission::{Account, Offer, flood_by},
+    admission::Offer,
     blocks::BlockIndex,
     damage::Loss,
+    fair_share::Share,
     incoming::Content,
     limits,
     notice::Outlook,
@@ -56,7 +57,7 @@ pub(crate) enum NotTaken<E> {
 /// Who answers for a pack.
 #[derive(Clone, Copy)]
 pub(crate) enum Origin {
-    /// The user, this peer's own disk, or the source of its first copy. No budget applies.
+    /// The user, or this peer's own disk. No budget applies.
     Trusted,
     Peer {
         sender: Key,
@@ -82,7 +83,7 @@ pub struct Replica<D> {
     pub(crate) sessions: BTreeMap<Key, Session>,
     /// See [`Replica::shared`].
     pub(crate) shared: Op,
-    pub(crate) accounts: BTreeMap<Option<Key>, Account>,
+    pub(crate) accounts: BTreeMap<Option<Key>, Share>,
     imported: Pen,
     pub(crate) events: VecDeque<Event>,
 }
@@ -174,15 +175,6 @@ impl<D: Disk> Replica<D> {
         self.lineage.people()
     }
 
-    /// The authors who have provably flooded the dossier with forks.
-    pub fn floods(&self) -> Vec<Flood> {
-        let (dossier, graph) = (&self.dossier, self.dossier.graph());
-        let flood = |author| {
-            flood_by(graph, dossier.roster(), |id| dossier.load_of(id), author, graph.end())
-        };
-        self.named().filter_map(flood).collect()
-    }
-
     /// What we say first to a member. An incomplete copy has no digest: a closed dossier that agreed
     /// with it would never open, and so never confirm that nothing is missing.
     pub fn hello(&self) -> Hello {
@@ -217,7 +209,7 @@ impl<D: Disk> Replica<D> {
     }
 
     /// Puppets share their sponsor's account, so that new keys buy no new budgets.
-    pub(crate) fn account(&mut self, peer: Key) -> &mut Account {
+    pub(crate) fn account(&mut self, peer: Key) -> &mut Share {
         self.accounts.entry(self.sponsor(peer)).or_default()
     }
 
@@ -334,32 +326,19 @@ impl<D: Disk> Replica<D> {
         is_interrupted: &dyn Fn() -> bool,
         now: Millis,
     ) -> Result<u32, NotTaken<D::Error>> {
-        let (mut account, was_member) = match origin {
-            Origin::Peer { sender, .. } => {
-                (*self.account(sender), self.access(sender) == Access::Member)
-            }
-            Origin::Trusted => (Account::default(), false),
-        };
+        let is_member = matches!(origin, Origin::Peer { sender, .. }
+            if self.access(sender) == Access::Member || self.is_copying_from(sender));
         let batch = self.dossier.stage_unless(pack, is_interrupted).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
         if count == 0 {
             return Ok(0);
         }
         if let Origin::Peer { sender, needed } = origin {
-            let roster = batch.roster();
-            let changed =
-                batch.has_permissions().then(|| Lineage::of(batch.graph().ledger(), &roster));
-            let lineage = changed.as_ref().unwrap_or(&self.lineage);
-            let is_member = was_member || roster.role(sender).is_some();
-            let offer =
-                Offer { batch: &batch, roster: &roster, lineage, sender, is_member, needed };
-            offer.admit(&mut account, now).map_err(NotTaken::Declined)?;
+            let offer = Offer { batch: &batch, sender, is_member, is_needed: needed };
+            offer.check_totals().map_err(NotTaken::Declined)?;
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
         let update = commit(batch, self.lists_changes);
-        if let Origin::Peer { sender, .. } = origin {
-            *self.account(sender) = account;
-        }
         self.updated(update, false, now);
         Ok(count)
     }

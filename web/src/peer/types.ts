@@ -672,6 +672,24 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/room": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The room of everyone who may edit, the fullest first. */
+        get: operations["room"];
+        put?: never;
+        /** Gives someone more room. Only an admin can. */
+        post: operations["give_room"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/search": {
         parameters: {
             query?: never;
@@ -1125,7 +1143,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "contestable" | "lapsed" | "can_still_revoke" | "vote_short" | "flood";
+        Concern: "removed" | "removal_expected" | "contestable" | "lapsed" | "can_still_revoke" | "vote_short" | "little_room";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: {
             /** @description The edits here that would no longer count. */
@@ -1822,6 +1840,31 @@ export interface components {
          * @enum {string}
          */
         Role: "reader" | "editor" | "admin";
+        /** @description How much of their room one editor or admin has used. */
+        Room: {
+            /** @description Who. */
+            person: components["schemas"]["Person"];
+            /**
+             * Format: int64
+             * @description What colleagues will take from them in all.
+             */
+            room_mib: number;
+            /**
+             * Format: int64
+             * @description What their edits take, as far as this peer holds them. For an admin, only forks count.
+             */
+            used_mib: number;
+        };
+        /** @description Gives someone more room. */
+        RoomRequest: {
+            /**
+             * Format: int32
+             * @description How much to add to what they have. By default, as much again as everyone starts with.
+             */
+            more_mib?: number | null;
+            /** @description Their key, the start of it, or their name. */
+            who: string;
+        };
         Run: {
             /** @description The key of whoever wrote it, unless it is the same in both. */
             author?: string | null;
@@ -2113,6 +2156,8 @@ export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Revoked = components['schemas']['Revoked'];
 export type Role = components['schemas']['Role'];
+export type Room = components['schemas']['Room'];
+export type RoomRequest = components['schemas']['RoomRequest'];
 export type Run = components['schemas']['Run'];
 export type Signed = components['schemas']['Signed'];
 export type Span = components['schemas']['Span'];
@@ -3479,6 +3524,70 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Revoked"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    room: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Room"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    give_room: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["RoomRequest"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -1,11 +1,13 @@
 // Who is in the dossier, and what needs an admin's attention.
 
 import type { ComponentChildren } from "preact";
-import { Done, openDialog } from "../parts/Dialog";
+import { closeDialog, Done, openDialog } from "../parts/Dialog";
 import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
+import { Form } from "../parts/Form";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
-import type { Alert, Concern, Profile, Role } from "../peer/types";
+import type { Dossier } from "../peer/dossier";
+import type { Alert, Concern, Person, Profile, Role } from "../peer/types";
 import { count, nameOf, STANDINGS } from "../words";
 import {
   ChangeRole,
@@ -31,7 +33,7 @@ const ADVICE: Record<Concern, [advice: string, action?: string] | null> = {
   lapsed: ["If they should still be out, adopt the removal as your own.", "Adopt…"],
   can_still_revoke: ["A more senior admin, or the trustees, can close it for good.", "Confirm…"],
   vote_short: ["Votes never expire. If that would do harm, move the work to a new dossier."],
-  flood: ["Their key may be in the wrong hands.", "Remove…"],
+  little_room: ["If it is real work, an admin can give them more.", "Give more room"],
 };
 
 export function People({ dossier }: Within) {
@@ -70,9 +72,25 @@ export function People({ dossier }: Within) {
   );
 }
 
+function giveRoom(dossier: Dossier, person: Person) {
+  openDialog(
+    `Give ${nameOf(person)} more room`,
+    <Form
+      action="Give more room"
+      submit={() => dossier.post("room", { who: person.key }).then(closeDialog)}
+      cancel={closeDialog}
+    >
+      <p>
+        Everyone starts with room for about a million keystrokes, or 20 MB of text, so that nobody
+        can fill their colleagues’ disks. This adds as much again.
+      </p>
+    </Form>,
+  );
+}
+
 function Attention({ dossier, alert: { concern, person, message } }: Within & { alert: Alert }) {
   const [advice, action] = ADVICE[concern] ?? [];
-  const act = concern === "flood" ? remove : confirmRemoval;
+  const act = concern === "little_room" ? giveRoom : confirmRemoval;
   return advice ? (
     <div class="note warning attention">
       <p>

@@ -40,8 +40,8 @@ pub enum Concern {
     CanStillRevoke,
     /// The votes of removed trustees could carry a motion.
     VoteShort,
-    /// Someone has flooded the dossier with forks.
-    Flood,
+    /// Someone has used most of their room, or all of it.
+    LittleRoom,
 }
 
 impl Concern {
@@ -81,9 +81,15 @@ impl Concern {
                 format!("Removed trustees could carry a motion about {person} with their votes."),
                 "a charter that leaves them out makes those votes lapse".into(),
             ),
-            Self::Flood => (
-                format!("{person} has flooded the dossier with forks, and is no longer heard."),
-                "an admin should remove them with `tideline revoke`".into(),
+            Self::LittleRoom => (
+                format!(
+                    "{person} has used most of their room. Work beyond it stays on their laptop."
+                ),
+                format!(
+                    "an admin can give more with `tideline room {:.8} {who:.8}`, or remove them \
+                     if it is junk",
+                    view.ledger().dossier()
+                ),
             ),
         };
         Alert { concern: self, person, message, hint }

@@ -6,3 +6,4 @@ pub(crate) mod consequences;
 pub(crate) mod dismissal;
 pub(crate) mod names;
 pub(crate) mod people;
+pub(crate) mod room;

@@ -14,12 +14,12 @@ mod up;
 mod verify;
 
 use clap::CommandFactory;
-use tideline_api::{Intention, Naming, Problem, Subject};
+use tideline_api::{Intention, Naming, Problem, RoomRequest, Subject};
 use tideline_store::Home;
 
 use crate::{
     arguments::{Arguments, Bundle, Command, Request},
-    client::Client,
+    client::{Client, within},
     console::Console,
     home,
 };
@@ -69,6 +69,10 @@ impl Context {
             Request::Members { dossier } => self.members(&dossier).await,
             Request::Name { dossier, who, name, consent } => {
                 self.name(&dossier, Naming { who, name }, consent).await
+            }
+            Request::Room { dossier, who: None, .. } => self.room(&dossier).await,
+            Request::Room { dossier, who: Some(who), more } => {
+                self.sign(&within(&dossier, "room"), &RoomRequest { who, more_mib: more }).await
             }
             Request::Revoke(revoke) => self.revoke(revoke).await,
             Request::Confirm { dossier, who, consent } => {

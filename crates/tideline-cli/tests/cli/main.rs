@@ -12,6 +12,7 @@ mod names;
 mod old_formats;
 mod permissions;
 mod review;
+mod room;
 mod sharing;
 mod terminal;
 

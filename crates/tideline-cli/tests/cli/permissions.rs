@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, refusal, write_a_fork};
+use crate::{colleague, founder, refusal};
 
 fn concerns(laptop: &Laptop) -> Result<Vec<Value>> {
     let status = laptop.json("status d")?;
@@ -185,22 +185,6 @@ fn one_command_dismisses_someone_from_every_dossier() -> Result<()> {
         assert_eq!(ann.json(&format!("members {dossier}"))?["removed"][&dee.key], "final");
     }
     assert!(refusal(&ann, "revoke --everywhere Dee --yes")?.contains("none of your dossiers"));
-    Ok(())
-}
-
-#[test]
-fn admins_are_alerted_to_a_flood_of_forks_until_its_author_is_removed() -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let ann = founder(&sandbox)?;
-    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
-    let unaware = colleague(&sandbox, &ann, "Ben", "reader")?;
-    write_a_fork(&dee, &unaware, &ann, 0)?;
-    write_a_fork(&dee, &unaware, &ann, 1)?;
-    assert!(concerns(&ann)?.is_empty(), "a restored backup is no flood");
-    (2..34).try_for_each(|nth| write_a_fork(&dee, &unaware, &ann, nth))?;
-    assert_eq!(concerns(&ann)?, ["flood"]);
-    ann.run("revoke d Dee --yes")?;
-    assert!(concerns(&ann)?.is_empty());
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 use super::{
-    Draft, Load,
+    Dossier, Draft,
     coverage::{Coverage, Windows},
 };
 use crate::{
@@ -65,9 +65,9 @@ impl<'a> Batch<'a> {
         self.draft.added()
     }
 
-    /// As [`Dossier::load_of`](super::Dossier::load_of), leaving out the batch.
-    pub fn load_of(&self, branch: BranchId) -> Load {
-        self.draft.dossier.load_of(branch)
+    /// The dossier. Only its graph holds the batch: all that is decided is as it was before.
+    pub fn dossier(&self) -> &Dossier {
+        self.draft.dossier
     }
 
     /// Whether it holds a permission operation.

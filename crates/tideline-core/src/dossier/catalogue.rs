@@ -16,6 +16,7 @@ pub(super) enum Subject {
     DocumentName(Op),
     DocumentDeleted(Op),
     Resolved(Op),
+    Room(Key),
 }
 
 impl Subject {
@@ -26,6 +27,7 @@ impl Subject {
             Setting::DocumentName(document, _) => Self::DocumentName(document),
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
+            Setting::Room(who, _) => Self::Room(who),
         }
     }
 }

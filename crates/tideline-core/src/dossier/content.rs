@@ -178,6 +178,14 @@ impl<'a> View<'a> {
         self.name(Subject::Title)
     }
 
+    /// The room that an admin has given someone, in MiB, with the edit that gave it.
+    pub fn room_given(&self, who: Key) -> Option<(Op, u32)> {
+        match self.in_force(Subject::Room(who))? {
+            (op, &Edit::Set { setting: Setting::Room(_, mib), .. }) => Some((op, mib)),
+            _ => None,
+        }
+    }
+
     /// The edit that gives a setting a new value in place of the one in force.
     pub fn set(&self, setting: Setting) -> Edit {
         Edit::Set { replaces: self.in_force(Subject::of(&setting)).map(|(op, _)| op), setting }

@@ -71,6 +71,9 @@ pub enum Setting {
     DocumentDeleted(Op, bool),
     /// Whether this comment is resolved.
     Resolved(Op, bool),
+    /// How many MiB of a person's edits colleagues take from them, which only an admin can give. It
+    /// is for admission, and has no say in what counts.
+    Room(Key, u32),
 }
 
 /// A change to content.
@@ -255,7 +258,7 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..))
+        matches!(self, Self::PersonName(..) | Self::Room(..))
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -284,6 +287,11 @@ impl Setting {
                 links.op(*comment, out);
                 out.put_byte((*is_resolved).into());
             }
+            Self::Room(who, mib) => {
+                out.put_byte(5);
+                out.put(&who.0);
+                out.put_number(*mib);
+            }
         }
     }
 
@@ -294,6 +302,7 @@ impl Setting {
             2 => Self::DocumentName(links.op(from)?, name(from)?),
             3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
             4 => Self::Resolved(links.op(from)?, from.flag()?),
+            5 => Self::Room(Key::decode(from)?, from.number()?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

@@ -6,7 +6,7 @@ use tideline_core::{
     Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, graph::Cut, rule::Roster,
 };
 use tideline_store::{Durability, Records};
-use tideline_sync::{Damage, Flood, Loader, Progress, Replica};
+use tideline_sync::{Damage, Loader, Progress, Replica};
 use tokio::sync::broadcast;
 
 use super::{damage::DamageRecords, disk::LogDisk};
@@ -46,8 +46,6 @@ pub struct Report {
     pub damage: Option<Damage>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
-    /// Who has provably flooded the dossier with forks.
-    pub floods: Vec<Flood>,
     /// Each connected peer.
     pub peers: Vec<Progress>,
 }
@@ -197,7 +195,6 @@ impl OpenDossier {
             held: replica.held(),
             damage: replica.damage(),
             disk_full: replica.disk().is_full,
-            floods: replica.floods(),
             peers: replica.peers().filter_map(|peer| replica.progress(peer)).collect(),
         }
     }

@@ -219,11 +219,10 @@ impl Peer {
                 has_moved.notify_one();
             }
             let declines = [progress.declined_by_us, progress.declined_by_them];
-            let is_done = progress.is_caught_up && !declines.contains(&Some(Decline::Rate));
             let outcome = if declines.contains(&Some(Decline::Disk)) {
                 Some(Err(Error::Stuck(Decline::Disk)))
             } else {
-                is_done.then(|| Ok(progress.clone()))
+                progress.is_caught_up.then(|| Ok(progress.clone()))
             };
             last = Some(progress);
             outcome

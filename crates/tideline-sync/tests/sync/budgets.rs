@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tideline_attacks::{Attack, Base, is_marked};
 use tideline_core::{Deed, Log, Op, Role};
 use tideline_sim::{Link, fleet::Fleet};
-use tideline_sync::{Decline, Millis, Opening};
+use tideline_sync::{Decline, Millis, Opening, RoomUse};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
@@ -108,31 +108,41 @@ fn a_removed_members_forks_and_puppets_stop_at_the_allowance() -> Result<()> {
 }
 
 #[test]
-fn a_members_forks_stop_once_they_prove_a_flood_and_the_proof_reaches_the_others() -> Result<()> {
+fn a_members_forks_stop_at_their_room_and_the_others_see_that() -> Result<()> {
     for attack in [fork(1, 1), fork(20_000, 1), fork(4, 50_000)] {
         let (office, grown) = withstand("mal", attack, 10_000)?;
         assert!(grown <= 20 * MIB, "{grown}");
-        let floods = office.peer("bob").replica.floods();
-        assert!(
-            matches!(&floods[..], [flood] if flood.author == key("mal") && flood.tips.len() < 100)
-        );
+        let bobs = office.peer("bob").dossier();
+        assert!(RoomUse::of(bobs, key("mal")).is_some_and(RoomUse::is_running_out));
+        assert!(bobs.graph().branches_of(key("mal"), Log::Edits).len() < 320);
     }
     Ok(())
 }
 
 #[test]
-fn a_members_plain_writing_is_slowed_but_never_stopped() -> Result<()> {
+fn a_million_keystrokes_of_ones_own_are_not_slowed() -> Result<()> {
     let mut office = besieged()?;
-    office.type_keys("mal", 'm', 800_000)?;
-    office.connect("mal", "ann")?;
-    office.fleet.run(2000)?;
-    assert!((24 * MIB..=30 * MIB).contains(&office.weight("ann")), "{}", office.weight("ann"));
-    let took = office.converge(&["ann", "mal"], 120_000)?;
-    println!("800,000 keystrokes of one's own took {took:?} ms more");
-    assert!(took.is_some());
+    office.type_keys("mal", 'm', 1_000_000)?;
+    let took = office.sync("mal", "ann")?;
+    assert!(office.agree(&["ann", "mal"]) && took.is_some_and(|took| took < 1000), "{took:?}");
     Ok(())
 }
 
+#[test]
+fn an_editor_has_one_room_however_many_peers_they_write_to_in_turn() -> Result<()> {
+    let mut office = besieged()?;
+    office.connect("bob", "ann")?;
+    office.connect("cy", "ann")?;
+    for target in ["ann", "bob", "cy", "ann", "bob", "cy"] {
+        office.write("mal", &"m".repeat(6_000_000))?;
+        office.connect("mal", target)?;
+        office.fleet.run(10_000)?;
+        office.fleet.isolate(key("mal"));
+    }
+    assert!(office.agree(&["ann", "bob", "cy"]));
+    assert!((36 * MIB..49 * MIB).contains(&office.weight("ann")), "{}", office.weight("ann"));
+    Ok(())
+}
 #[test]
 fn a_relay_is_not_slowed_by_how_much_one_author_wrote() -> Result<()> {
     let mut office = besieged()?;
@@ -266,7 +276,7 @@ fn demands_are_served_at_a_rate_and_a_removed_member_gets_only_its_past() -> Res
 }
 
 #[test]
-fn an_admins_forked_grants_are_a_flood_and_block_nobody_elses_revocation() -> Result<()> {
+fn an_admins_forked_grants_are_bounded_and_block_nobody_elses_revocation() -> Result<()> {
     let mut office = Office::with(&[("bob", Role::Admin), ("mal", Role::Admin)])?;
     office.attack(
         "mal",
@@ -281,13 +291,13 @@ fn an_admins_forked_grants_are_a_flood_and_block_nobody_elses_revocation() -> Re
     office.connect("ann", "bob")?;
     let took = office.converge(&["ann", "bob"], 10_000)?;
     println!("an admin's puppets: {entries} permission operations, undone in {took:?} ms");
-    assert!(entries < 256 && took.is_some());
+    assert!(entries < 2 * 320 && took.is_some(), "two operations on each fork that a room holds");
     assert_eq!(office.peer("bob").dossier().roster().members().count(), 2);
     Ok(())
 }
 
 #[test]
-fn an_admins_plain_grants_are_slowed_and_block_nobody_elses_revocation() -> Result<()> {
+fn an_admins_plain_grants_are_not_slowed_and_block_nobody_elses_revocation() -> Result<()> {
     let mut office = Office::with(&[("bob", Role::Editor), ("mal", Role::Admin)])?;
     office.connect("mal", "bob")?;
     for batch in 0..12 {
@@ -298,8 +308,7 @@ fn an_admins_plain_grants_are_slowed_and_block_nobody_elses_revocation() -> Resu
         })?;
         office.fleet.run(200)?;
     }
-    let entries = office.peer("bob").dossier().graph().ledger().len();
-    assert!((4096..5000).contains(&entries), "{entries}");
+    assert_eq!(office.peer("bob").dossier().roster().members().count(), 6003);
     office.remove("ann", "mal")?;
     office.connect("ann", "bob")?;
     assert!(office.converge(&["ann", "bob"], 3 * ROUND_TRIP)?.is_some());

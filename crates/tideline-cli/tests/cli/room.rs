@@ -1,0 +1,73 @@
+//! Honest people are never stopped: not by a restored backup, nor by a large import.
+
+use std::{fs, path::Path, process::Command};
+
+use anyhow::{Result, ensure};
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{colleague, founder};
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    _ = fs::remove_dir_all(to);
+    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
+    Ok(())
+}
+
+/// Imports a document of so many bytes.
+fn import(sandbox: &Sandbox, laptop: &Laptop, name: &str, bytes: usize) -> Result<()> {
+    let folder = sandbox.path().join(name);
+    fs::create_dir(&folder)?;
+    fs::write(folder.join(format!("{name}.md")), "The tide. ".repeat(bytes / 10))?;
+    laptop.run(&format!("import d {}", folder.display())).map(drop)
+}
+
+fn concerns(laptop: &Laptop) -> Result<String> {
+    Ok(laptop.json("status d")?["alerts"].to_string())
+}
+
+#[test]
+fn an_admin_who_restores_a_backup_a_hundred_times_loses_nothing_and_is_still_heard() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    bob.up()?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    for nth in 0..100 {
+        copy_folder(&backup, ann.home())?;
+        ann.run(&format!("edit d notes --at 0 --insert '<{nth}>'"))?;
+        ann.sync("d", &bob)?;
+    }
+    copy_folder(&backup, ann.home())?;
+    import(&sandbox, &ann, "archive", 900_000)?;
+    ann.run(&format!("revoke d {} --yes", mal.key))?;
+    assert_eq!(ann.sync("d", &bob)?, bob.field("status d", "digest")?);
+
+    let text = bob.run("cat d notes")?;
+    assert!((0..100).all(|nth| text.contains(&format!("<{nth}>"))), "{text}");
+    assert_eq!(bob.json("members d")?["removed"][&mal.key], "final");
+    assert!(!concerns(&ann)?.contains("little_room"));
+    Ok(())
+}
+
+#[test]
+fn work_beyond_an_editors_room_waits_on_their_laptop_until_an_admin_gives_more() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.up()?;
+    import(&sandbox, &dee, "first", 20_000_000)?;
+    assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
+    assert!(concerns(&ann)?.contains("little_room") && concerns(&dee)?.contains("little_room"));
+
+    import(&sandbox, &dee, "second", 5_000_000)?;
+    _ = dee.sync("d", &ann);
+    assert_ne!(dee.field("status d", "digest")?, ann.field("status d", "digest")?);
+    assert!(dee.run("room d Dee").is_err(), "an editor gave herself room");
+
+    ann.run("room d Dee")?;
+    assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
+    assert!(!concerns(&ann)?.contains("little_room"));
+    Ok(())
+}
