@@ -69,12 +69,13 @@ impl Dossier {
             .anchor_at(root, at)
             .filter(|_| fits)
             .ok_or(ActError::OutOfRange { at, delete, length })?;
-        let left = at.checked_sub(1).and_then(|before| self.char_at(root, before)).unwrap_or(root);
+        // Walking from the character before would cross any amount of hidden text.
+        let first = self.char_at(root, at).unwrap_or(root);
 
         let (mut deleted, mut wanted) = (Vec::<Range<Char>>::new(), delete);
         let view = self.now();
-        let mut shown = view.shown_chars(left);
-        let mut chars = 0..0;
+        let mut shown = view.shown_chars(first);
+        let mut chars = first..first + 1;
         while wanted > 0 {
             if chars.is_empty() {
                 chars = shown.next().ok_or(ActError::OutOfRange { at, delete, length })?;

@@ -8,6 +8,7 @@
 //! `c`, the subtree of `c` ends before the next character with `right ≤ right(c)`, and begins after
 //! the previous one with `left ≤ left(c)`; the order answers both in logarithmic time.
 
+mod counters;
 mod depth;
 mod order;
 mod visibility;

@@ -6,9 +6,10 @@ use std::ops::Range;
 
 use imbl::{OrdMap, ordmap};
 
+use super::counters::Counters;
 use crate::{
     Char, Edit,
-    bits::{Bits, masks, stretches},
+    bits::{Bits, masks},
     graph::Effect,
 };
 
@@ -17,8 +18,8 @@ pub(crate) struct Visibility {
     inserted: Bits,
     /// Characters deleted one by one, or at the ragged ends of a range.
     deleted: Bits,
-    /// How many more times than once each of those was.
-    deleted_again: OrdMap<Char, u32>,
+    /// How many more times than once each of those was, by word.
+    deleted_again: OrdMap<u32, Counters>,
     /// The middles of ranges, as counts on aligned blocks: `blocks[k][i]` is for the 2ᵏ words from
     /// word `i · 2ᵏ`. A range touches two blocks a level at most.
     blocks: Vec<OrdMap<u32, u32>>,
@@ -102,13 +103,23 @@ impl Visibility {
     }
 
     fn delete_bits(&mut self, word: u32, mask: u64, counts: bool) {
-        let mut flipping = mask;
-        for char in stretches(mask & self.deleted.word(word), word * 64).flatten() {
-            if counts || self.deleted_again.contains_key(&char) {
-                adjust(&mut self.deleted_again, char, counts);
-                flipping &= !(1 << (char % 64));
+        let again = if counts {
+            mask & self.deleted.word(word)
+        } else {
+            mask & self.deleted_again.get(&word).map_or(0, Counters::positive)
+        };
+        if again != 0 {
+            let counters = self.deleted_again.entry(word).or_default();
+            if counts {
+                counters.raise(again)
+            } else {
+                counters.lower(again)
+            }
+            if counters.positive() == 0 {
+                self.deleted_again.remove(&word);
             }
         }
+        let flipping = mask & !again;
         if flipping != 0 {
             *self.deleted.word_mut(word) ^= flipping;
             self.touch(word..word + 1);
