@@ -13,7 +13,7 @@
 //! | `server`, `guard`, `metrics` | The routes, who may use them, and how they are doing |
 //! | `dossiers`, `content`, `permissions`, `history`, `network`, `status`, `damage` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
-//! | `service`, `lookup`, `terms`, `fingerprint`, `problem` | What every handler works with |
+//! | `service`, `lookup`, `sharing`, `terms`, `fingerprint`, `problem` | What every handler works with |
 
 mod content;
 mod damage;
@@ -29,6 +29,7 @@ mod permissions;
 mod problem;
 mod server;
 mod service;
+mod sharing;
 mod status;
 mod terms;
 

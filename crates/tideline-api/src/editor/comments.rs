@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Role, Setting, View};
 use utoipa::ToSchema;
 
-use super::{claimed_at_s, find_document, position_after, view_after};
+use super::{claimed_times::ClaimedTimes, find_document, position_after, view_after};
 use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk};
 
 const QUOTE_CHARS: u32 = 160;
@@ -62,7 +62,10 @@ pub(super) async fn threads(
     Path(dossier): Path<String>,
 ) -> Result<Response, Problem> {
     let list = |dossier: &Dossier| {
-        Ok(Json(Vec::from_iter(dossier.now().threads().iter().map(|it| describe(dossier, it)))))
+        let times = ClaimedTimes::in_graph(dossier.graph());
+        Ok(Json(Vec::from_iter(
+            dossier.now().threads().iter().map(|it| describe(dossier, &times, it)),
+        )))
     };
     service.view(&dossier, list).await
 }
@@ -113,7 +116,7 @@ fn find_thread<'a>(view: &View<'a>, id: &str) -> Result<core::Thread<'a>, Proble
     thread.ok_or_else(|| Kind::NotFound.because("that comment is excluded", "start a new one"))
 }
 
-fn describe(dossier: &Dossier, thread: &core::Thread) -> Thread {
+fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> Thread {
     let (view, graph) = (dossier.now(), dossier.graph());
     let root = dossier.root_of(thread.first);
     let at = dossier.position_of(thread.first);
@@ -122,7 +125,7 @@ fn describe(dossier: &Dossier, thread: &core::Thread) -> Thread {
     let remark = |remark: &core::Remark| Remark {
         author: Person::of(&view, remark.author),
         text: remark.text.into(),
-        claimed_at_s: claimed_at_s(graph, remark.op),
+        claimed_at_s: times.of(remark.op),
     };
     Thread {
         id: graph.id(thread.op).to_string(),

@@ -85,7 +85,7 @@ impl Filing {
                 Setting::DocumentDeleted(find_document(&view, &document)?.op, true)
             }
             Self::Recover { document } => {
-                Setting::DocumentDeleted(lookup::operation(view.graph(), &document)?, false)
+                Setting::DocumentDeleted(find_document(&view, &document)?.op, false)
             }
         };
         let edit = view.set(setting);

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tideline_core::{Char, Difference, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
-use super::{chars_of, claimed_at_s, find_document, slice, view_after};
+use super::{chars_of, claimed_times::ClaimedTimes, find_document, slice, view_after};
 use crate::{Person, Problem, Service, bundle};
 
 const CONTEXT_CHARS: usize = 120;
@@ -68,7 +68,7 @@ pub(super) async fn version(
         Ok(Json(Version {
             text: view_after(dossier, version).text(root),
             author: Person::of(&dossier.now(), graph.author(last)),
-            claimed_at_s: claimed_at_s(graph, last),
+            claimed_at_s: ClaimedTimes::in_graph(graph).of(last),
         }))
     };
     service.view(&dossier, read).await

@@ -13,12 +13,14 @@ use axum::{
 use tideline_node::Event;
 use tokio::{
     sync::broadcast::{Receiver, error::RecvError},
+    task::JoinSet,
     time::{Instant, sleep_until},
 };
 
 use super::{
+    marks::{Marker, Marks, Scene},
     protocol::{Reply, Request},
-    session::{Session, Writers},
+    session::{Handled, Session, Writers},
 };
 use crate::{Problem, Service, service::Desk};
 
@@ -38,10 +40,15 @@ pub(super) async fn live(
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     let dossier = service.find(&dossier).await?.to_string();
-    let begin =
-        move |desk: &mut Desk| Ok((Session::new(desk, &document, writers)?, desk.open.watch()));
-    let (session, alarm) = service.with(&dossier, begin).await?;
-    let connection = move |socket| Connection { service, dossier, socket, alarm };
+    let begin = move |desk: &mut Desk| {
+        let session = Session::new(desk, &document, writers)?;
+        Ok((session, desk.open.watch(), desk.dossier().clone(), desk.open.records()))
+    };
+    let (session, alarm, copy, records) = service.with(&dossier, begin).await?;
+    let me = service.peer.key();
+    let marker = Some(service.aside(move || Marker::new(&copy, me, records)).await?);
+    let marking = JoinSet::new();
+    let connection = move |socket| Connection { service, dossier, socket, alarm, marker, marking };
     // A paste arrives as one frame, however long.
     let upgrade = upgrade.max_frame_size(usize::MAX).max_message_size(usize::MAX);
     Ok(upgrade.on_upgrade(async move |socket| _ = connection(socket).run(session).await))
@@ -53,6 +60,9 @@ struct Connection {
     socket: WebSocket,
     /// Says when there is news. The session reads the news itself, on the dossier's thread.
     alarm: Receiver<Event>,
+    /// Absent while it is at work in `marking`, during which edits go on being saved.
+    marker: Option<Marker>,
+    marking: JoinSet<Result<(Marker, Marks), Problem>>,
 }
 
 impl Connection {
@@ -67,9 +77,15 @@ impl Connection {
                 event = self.alarm.recv() => if matches!(event, Err(RecvError::Closed)) {
                     return None;
                 },
-                () = sleep_until(refresh_due) => {
+                () = sleep_until(refresh_due), if self.marker.is_some() => {
                     session = self.answer(session, None).await?;
                     refresh_due = Instant::now() + IDLE_PAUSE;
+                    continue;
+                }
+                Some(marked) = self.marking.join_next() => {
+                    let (marker, marks) = marked.ok()?.ok()?;
+                    self.marker = Some(marker);
+                    self.send(encode(session.tell_marks(marks))?).await?;
                     continue;
                 }
             }
@@ -77,18 +93,63 @@ impl Connection {
         }
     }
 
-    async fn answer(&mut self, mut session: Session, request: Option<Request>) -> Option<Session> {
-        let job = move |desk: &mut Desk| {
-            let replies = match request {
-                Some(request) => session.handle(desk, request),
-                None => session.refresh(desk),
-            };
-            Ok((session, replies))
-        };
-        let (session, replies) = self.service.with(&self.dossier, job).await.ok()?;
-        for reply in replies {
-            self.socket.send(Message::text(serde_json::to_string(&reply).ok()?)).await.ok()?;
+    async fn answer(
+        &mut self,
+        mut session: Session,
+        mut request: Option<Request>,
+    ) -> Option<Session> {
+        loop {
+            let job = move |desk: &mut Desk| Ok((session.handle(desk, request), session));
+            let handled;
+            (handled, session) = self.service.with(&self.dossier, job).await.ok()?;
+            match handled {
+                Handled::Done(replies, scene) => {
+                    self.send(encode(replies)?).await?;
+                    self.start_marking(scene);
+                    return Some(session);
+                }
+                Handled::Behind(copy, again) => {
+                    session = self.reply_aside(session, move |it| it.tell_news(&copy)).await?;
+                    request = again;
+                }
+                Handled::Opening(copy, version, edits) => {
+                    let open = move |it: &mut Session| Some(it.open(&copy, version, &edits));
+                    return self.reply_aside(session, open).await;
+                }
+            }
         }
-        Some(session)
     }
+
+    fn start_marking(&mut self, scene: Option<Box<Scene>>) {
+        let Some(scene) = scene else { return };
+        let Some(mut marker) = self.marker.take() else { return };
+        let service = self.service.clone();
+        let mark = move || {
+            let marks = marker.marks(*scene);
+            (marker, marks)
+        };
+        self.marking.spawn(async move { service.aside(mark).await });
+    }
+
+    /// Sends a reply that is slow to work out or to encode.
+    async fn reply_aside(
+        &mut self,
+        mut session: Session,
+        reply: impl FnOnce(&mut Session) -> Option<Reply> + Send + 'static,
+    ) -> Option<Session> {
+        let work = move || (encode(reply(&mut session)), session);
+        let (messages, session) = self.service.aside(work).await.ok()?;
+        self.send(messages?).await.map(|()| session)
+    }
+
+    async fn send(&mut self, messages: Vec<Message>) -> Option<()> {
+        for message in messages {
+            self.socket.send(message).await.ok()?;
+        }
+        Some(())
+    }
+}
+
+fn encode(replies: impl IntoIterator<Item = Reply>) -> Option<Vec<Message>> {
+    replies.into_iter().map(|reply| serde_json::to_string(&reply).ok().map(Message::text)).collect()
 }

@@ -1,20 +1,23 @@
 //! What is drawn over the text that is on screen: who wrote it, who holds it, comments and cursors.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tideline_core::{Char, Dossier, Key, Log, Op};
+use tideline_core::{Char, Dossier, Key, Log, Op, graph::Cut};
+use tideline_store::Records;
 use utoipa::ToSchema;
 
 use super::{
-    char_before, position_after,
-    presence::{Company, Cursor},
+    position_after,
+    presence::Cursor,
     receipts::{Reach, Receipts},
 };
-use crate::service::Desk;
+use crate::sharing::share_out;
 
 /// More than any screen shows.
 const WINDOW_CHARS: usize = 16_000;
+/// The marks are sent again after every change, so a flood of comments must not make them long.
+const MARKED_THREADS: usize = 2000;
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
 pub(super) struct Marks {
@@ -44,60 +47,59 @@ struct Commented {
     to: u32,
 }
 
-pub(super) struct Marker {
-    root: Char,
+/// All that marks are worked out from, so that it can be done away from the dossier's thread.
+pub(super) struct Scene {
+    pub dossier: Dossier,
+    pub root: Char,
     /// The character before what is on screen, and how many follow.
-    window: Option<(Char, usize)>,
+    pub window: (Char, usize),
+    pub has_new_comments: bool,
+    /// What each connected peer is known to hold.
+    pub holdings: Vec<(Key, Cut)>,
+    pub cursors: Vec<Cursor>,
+}
+
+/// What is remembered from one [`Scene`] to the next.
+pub(super) struct Marker {
+    me: Key,
     /// Each open comment, with its first and last characters.
-    threads: Option<Vec<(Op, Char, Char)>>,
+    threads: Vec<(Op, Char, Char)>,
     receipts: Receipts,
-    pub company: Company,
-    sent: Option<Marks>,
 }
 
 impl Marker {
-    pub fn new(desk: &Desk, root: Char) -> Self {
-        let (receipts, company) = (Receipts::load(desk), Company::default());
-        Self { root, window: None, threads: None, receipts, company, sent: None }
+    pub fn new(dossier: &Dossier, me: Key, records: Records) -> Self {
+        Self { me, threads: Vec::new(), receipts: Receipts::load(dossier.graph(), me, records) }
     }
 
-    pub fn look(&mut self, dossier: &Dossier, screen: Range<u32>, selection: [u32; 2]) {
-        let before = |position| char_before(dossier, self.root, position);
-        self.window = Some((before(screen.start), screen.len().min(WINDOW_CHARS)));
-        self.company.select(dossier.graph(), selection.map(before));
-    }
-
-    pub fn forget_threads(&mut self) {
-        self.threads = None;
-    }
-
-    pub fn forget_sent(&mut self) {
-        self.sent = None;
-    }
-
-    /// The marks, unless the editor has them already.
-    pub fn refresh(&mut self, desk: &mut Desk) -> Option<Marks> {
-        let (left, length) = self.window?;
-        self.company.share(desk);
-        self.receipts.update(desk);
-        let (dossier, graph) = (desk.dossier(), desk.dossier().graph());
-        let tips =
-            graph.branches_of(desk.me(), Log::Edits).iter().map(|&it| graph.branch(it).tip());
-        let (spans, authors) = self.spans(desk, left, length);
-        let marks = Marks {
-            from: position_after(dossier, left),
+    pub fn marks(&mut self, scene: Scene) -> Marks {
+        let Scene { dossier, root, window: (left, length), has_new_comments, holdings, cursors } =
+            scene;
+        self.receipts.update(&dossier, &holdings);
+        if has_new_comments {
+            self.threads = open_threads(&dossier, root);
+        }
+        let graph = dossier.graph();
+        let tips = graph.branches_of(self.me, Log::Edits).iter().map(|&it| graph.branch(it).tip());
+        let (spans, authors) = self.spans(&dossier, left, length.min(WINDOW_CHARS));
+        let place = |&(op, first, last): &(Op, Char, Char)| Commented {
+            id: graph.id(op).to_string(),
+            from: dossier.position_of(first),
+            to: position_after(&dossier, last),
+        };
+        Marks {
+            from: position_after(&dossier, left),
             spans,
             authors,
-            latest: tips.max().map(|op| self.receipts.reckoner(desk).reach(op)),
-            cursors: self.company.cursors(dossier, self.root),
-            threads: self.commented(dossier),
-        };
-        (self.sent.as_ref() != Some(&marks)).then(|| self.sent.insert(marks).clone())
+            latest: tips.max().map(|op| self.receipts.reckoner(&dossier).reach(op)),
+            cursors,
+            threads: self.threads.iter().map(place).collect(),
+        }
     }
 
-    fn spans(&self, desk: &Desk, left: Char, length: usize) -> (Vec<Span>, Vec<String>) {
-        let view = desk.dossier().now();
-        let mut reckoner = self.receipts.reckoner(desk);
+    fn spans(&self, dossier: &Dossier, left: Char, length: usize) -> (Vec<Span>, Vec<String>) {
+        let view = dossier.now();
+        let mut reckoner = self.receipts.reckoner(dossier);
         let (mut spans, mut authors) = (Vec::<Span>::new(), Vec::new());
         let mut indices = BTreeMap::<Key, usize>::new();
         for char in view.shown_chars(left).flatten().take(length) {
@@ -114,19 +116,11 @@ impl Marker {
         }
         (spans, authors)
     }
+}
 
-    fn commented(&mut self, dossier: &Dossier) -> Vec<Commented> {
-        let document = dossier.graph().origin(self.root).0;
-        let threads = self.threads.get_or_insert_with(|| {
-            let threads = dossier.now().threads().into_iter();
-            let open = threads.filter(|thread| thread.document == document && !thread.resolved);
-            open.map(|thread| (thread.op, thread.first, thread.last)).collect()
-        });
-        let place = |&(op, first, last): &(Op, Char, Char)| Commented {
-            id: dossier.graph().id(op).to_string(),
-            from: dossier.position_of(first),
-            to: position_after(dossier, last),
-        };
-        threads.iter().map(place).collect()
-    }
+fn open_threads(dossier: &Dossier, root: Char) -> Vec<(Op, Char, Char)> {
+    let (graph, mut threads) = (dossier.graph(), dossier.now().threads());
+    threads.retain(|thread| thread.document == graph.origin(root).0 && !thread.resolved);
+    let threads = share_out(threads, MARKED_THREADS, |thread| (graph.author(thread.op), thread.op));
+    threads.into_iter().map(|thread| (thread.op, thread.first, thread.last)).collect()
 }

@@ -4,12 +4,14 @@
 //! and [`protocol`] says how the two are kept in step with the peer.
 
 mod assets;
+mod claimed_times;
 mod comments;
 mod crossing;
 mod filing;
 mod history;
 mod live;
 mod marks;
+mod news;
 mod own_work;
 mod permissions;
 mod presence;
@@ -24,7 +26,7 @@ use std::ops::Range;
 
 pub(crate) use assets::pages;
 use axum::Extension;
-use tideline_core::{Char, Dossier, Op, View, graph::Graph};
+use tideline_core::{Char, Dossier, Op, View};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{Kind, Problem, Service};
@@ -59,11 +61,6 @@ fn view_after(dossier: &Dossier, operations: u32) -> View<'_> {
         return dossier.now();
     }
     dossier.at(graph.before(Op(operations.max(1))))
-}
-
-/// The time beside the first kept signature that covers `op`. It is for display only.
-fn claimed_at_s(graph: &Graph, op: Op) -> Option<u32> {
-    Some(graph.proof(graph.next_proven(op)?)?.claimed_at_s)
 }
 
 /// The shown character before a position in the present text, or the root at the very start.

@@ -11,7 +11,7 @@ use serde::Serialize;
 use tideline_core::{Action, Dossier, NameChange, Reason, View, rule::Entry};
 use utoipa::ToSchema;
 
-use super::claimed_at_s;
+use super::claimed_times::ClaimedTimes;
 use crate::{Person, Problem, Role, Service, history::why};
 
 /// An attacker can sign any number. The log has the rest.
@@ -58,17 +58,17 @@ pub(super) async fn permissions(
     Path(dossier): Path<String>,
 ) -> Result<Response, Problem> {
     let list = |dossier: &Dossier| {
-        let view = dossier.now();
+        let (view, times) = (dossier.now(), ClaimedTimes::in_graph(dossier.graph()));
         let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(LISTED));
-        let acts = entries.map(|entry| (view.graph().op_of(entry), describe(&view, entry)));
+        let acts = entries.map(|entry| (view.graph().op_of(entry), describe(&view, &times, entry)));
         let names = view.name_changes().rev().take(LISTED);
-        let names = names.map(|change| (change.op, describe_name(&view, change)));
+        let names = names.map(|change| (change.op, describe_name(&view, &times, change)));
         Ok(Json(Vec::from_iter(BTreeMap::from_iter(acts.chain(names)).into_values())))
     };
     service.view(&dossier, list).await
 }
 
-fn describe(view: &View, entry: Entry) -> Deed {
+fn describe(view: &View, times: &ClaimedTimes, entry: Entry) -> Deed {
     let (ledger, op) = (view.ledger(), view.graph().op_of(entry));
     let permission = ledger.get(entry);
     let subject = ledger.get(ledger.motion(entry).unwrap_or(entry));
@@ -94,11 +94,15 @@ fn describe(view: &View, entry: Entry) -> Deed {
         stands: !view.is_excluded(op),
         is_carried: matches!(view.reason(op), Reason::Carried),
         grounds: why::grounds(view, op),
-        claimed_at_s: claimed_at_s(view.graph(), op),
+        claimed_at_s: times.of(op),
     }
 }
 
-fn describe_name(view: &View, NameChange { op, who, name, former }: NameChange) -> Deed {
+fn describe_name(
+    view: &View,
+    times: &ClaimedTimes,
+    NameChange { op, who, name, former }: NameChange,
+) -> Deed {
     let graph = view.graph();
     let shown = |name| Person::new(who, name, None).name;
     Deed {
@@ -113,6 +117,6 @@ fn describe_name(view: &View, NameChange { op, who, name, former }: NameChange) 
         stands: view.takes_effect(op),
         is_carried: false,
         grounds: why::grounds(view, op),
-        claimed_at_s: claimed_at_s(graph, op),
+        claimed_at_s: times.of(op),
     }
 }

@@ -11,19 +11,17 @@ use std::{
 
 use serde::Serialize;
 use tideline_core::{
-    Key, Log, Op, Role,
+    Dossier, Key, Log, Op, Role,
     codec::{Put, Reader},
     graph::{BranchId, Cut, Graph, Name},
 };
 use tideline_store::{Durability, Records};
 use utoipa::ToSchema;
 
-use crate::service::Desk;
-
 /// What colleagues hold of this person's own edits, so that it is still known when they are away.
 const RECORD: &str = "receipts";
 const SAVE_PAUSE: Duration = Duration::from_secs(1);
-/// A first walk can be of the whole history, and saves wait behind it. The rest can come later.
+/// A first walk can be of the whole history, and the marks wait for it. The rest can come later.
 const WALK_TIME: Duration = Duration::from_millis(5);
 
 /// How far an edit has spread.
@@ -36,6 +34,7 @@ pub(super) struct Reach {
 }
 
 pub(super) struct Receipts {
+    me: Key,
     said: BTreeMap<Key, Cut>,
     built_on: BTreeMap<Key, Cut>,
     records: Records,
@@ -45,9 +44,7 @@ pub(super) struct Receipts {
 }
 
 impl Receipts {
-    pub fn load(desk: &Desk) -> Self {
-        let graph = desk.dossier().graph();
-        let records = desk.open.records();
+    pub fn load(graph: &Graph, me: Key, records: Records) -> Self {
         let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
         let (from, mut said) = (&mut Reader::new(&bytes), BTreeMap::<Key, Cut>::new());
         while let (Ok(key), Ok(name)) = (Key::decode(from), Name::decode(from)) {
@@ -55,17 +52,17 @@ impl Receipts {
                 said.entry(key).or_default().insert(graph, op);
             }
         }
-        Self { said, built_on: BTreeMap::new(), records, record: bytes, unsaved_since: None }
+        Self { me, said, built_on: BTreeMap::new(), records, record: bytes, unsaved_since: None }
     }
 
-    pub fn update(&mut self, desk: &Desk) {
-        for (key, held) in desk.open.holdings() {
-            self.said.entry(key).or_default().merge(held);
+    pub fn update(&mut self, dossier: &Dossier, holdings: &[(Key, Cut)]) {
+        for (key, held) in holdings {
+            self.said.entry(*key).or_default().merge(held);
         }
         let started = Instant::now();
-        let graph = desk.dossier().graph();
-        let members = desk.dossier().roster().members();
-        for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != desk.me()) {
+        let graph = dossier.graph();
+        let members = dossier.roster().members();
+        for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != self.me) {
             let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(admin, log));
             let tips = logs.into_iter().flatten().map(|&branch| graph.branch(branch).tip());
             graph.add_history(self.built_on.entry(admin).or_default(), tips);
@@ -73,16 +70,16 @@ impl Receipts {
                 break;
             }
         }
-        self.update_record(graph, desk.me());
+        self.update_record(graph);
         if self.unsaved_since.is_some_and(|since| since.elapsed() >= SAVE_PAUSE) {
             self.save();
         }
     }
 
-    fn update_record(&mut self, graph: &Graph, me: Key) {
+    fn update_record(&mut self, graph: &Graph) {
         let mut bytes = Vec::new();
         for (key, held) in &self.said {
-            let own = graph.branches_of(me, Log::Edits).iter();
+            let own = graph.branches_of(self.me, Log::Edits).iter();
             for last in own.filter_map(|&branch| held.last(graph, branch)) {
                 bytes.put(&key.0);
                 graph.name(last).encode(&mut bytes);
@@ -101,14 +98,14 @@ impl Receipts {
         }
     }
 
-    pub fn reckoner<'a>(&'a self, desk: &'a Desk) -> Reckoner<'a> {
-        let others = desk.dossier().roster().members().filter(|&(key, _)| key != desk.me());
+    pub fn reckoner<'a>(&'a self, dossier: &'a Dossier) -> Reckoner<'a> {
+        let others = dossier.roster().members().filter(|&(key, _)| key != self.me);
         let others = others.map(|(key, role)| Colleague {
             key,
             is_admin: role == Role::Admin,
             holds: [self.said.get(&key), self.built_on.get(&key)],
         });
-        Reckoner { graph: desk.dossier().graph(), others: others.collect(), ends: BTreeMap::new() }
+        Reckoner { graph: dossier.graph(), others: others.collect(), ends: BTreeMap::new() }
     }
 }
 

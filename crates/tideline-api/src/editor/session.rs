@@ -1,21 +1,26 @@
-//! One editor's connection to one document. It runs on the dossier's thread, so nothing can come
-//! between its reading the news and its signing an edit.
+//! One editor's connection to one document.
+//!
+//! Requests are handled on the dossier's thread, so that nothing can come between reading the news
+//! and signing an edit. Whatever would take long there is handed back, to be done on a copy.
 
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, PoisonError, Weak},
 };
 
-use tideline_core::{Char, Dossier, Op, OpId, Role};
+use tideline_core::{Char, Document, Dossier, Key, Op, Role};
 use tideline_node::Event;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
 use super::{
+    char_before,
     crossing::Sent,
     find_document,
-    marks::Marker,
+    marks::{Marks, Scene},
+    news::News,
+    presence::Company,
     protocol::{Moment, Reply, Request, Step, steps_between},
-    resume, view_after,
+    resume,
 };
 use crate::{Problem, service::Desk};
 
@@ -44,98 +49,106 @@ impl Turn {
     }
 }
 
-/// What has happened since the editor was last told.
-#[derive(Default)]
-struct News {
-    steps: Vec<Step>,
-    /// Or may have.
-    changes_permissions: bool,
+/// What came of a visit to the dossier's thread.
+pub(super) enum Handled {
+    /// The replies, and after a refresh what to work out the marks from.
+    Done(Vec<Reply>, Option<Box<Scene>>),
+    /// There is too much news. It is for [`Session::tell_news`], and the request must come again.
+    Behind(Box<Dossier>, Option<Request>),
+    /// The rest is for [`Session::open`].
+    Opening(Box<Dossier>, Option<Moment>, Vec<Vec<Step>>),
 }
 
 pub(super) struct Session {
-    document: OpId,
-    root: Char,
+    me: Key,
+    document: Document,
     writers: Writers,
     turn: Turn,
     events: Receiver<Event>,
-    /// The operations whose changes the editor has been sent.
-    told: Op,
+    news: News,
     sent: Sent,
-    marker: Marker,
+    /// The character before what is on screen, and how many follow.
+    window: Option<(Char, usize)>,
+    company: Company,
+    /// Whether the comments may have changed since the last [`Scene`].
+    has_new_comments: bool,
+    /// Whether the editor's text has changed since then, which would put its marks out of place.
+    has_new_text: bool,
+    sent_marks: Option<Marks>,
 }
 
 impl Session {
     pub fn new(desk: &mut Desk, document: &str, writers: Writers) -> Result<Self, Problem> {
-        let document = find_document(&desk.dossier().now(), document)?;
         Ok(Self {
-            document: document.id,
-            root: document.root,
+            me: desk.me(),
+            document: find_document(&desk.dossier().now(), document)?,
             writers,
             turn: Turn::default(),
             events: desk.open.watch(),
-            told: desk.dossier().graph().end(),
+            news: News::after(desk.dossier()),
             sent: Sent::default(),
-            marker: Marker::new(desk, document.root),
+            window: None,
+            company: Company::default(),
+            has_new_comments: true,
+            has_new_text: false,
+            sent_marks: None,
         })
     }
 
-    /// Tells of what others have done, and then carries out the request.
-    pub fn handle(&mut self, desk: &mut Desk, request: Request) -> Vec<Reply> {
-        let mut replies = Vec::from_iter(self.tell_news(desk));
-        match request {
-            Request::Open { writer, version, unconfirmed } => {
-                self.turn = self.writers.take_turn(writer);
-                replies.push(self.open(desk, version, &unconfirmed));
-            }
-            Request::Edit { .. } if !self.turn.is_current() => {}
-            Request::Edit { base, steps } => {
-                let saved = self.sent.carry_edit(base, steps).map(|steps| self.save(desk, &steps));
-                replies.push(match saved {
-                    Some(Ok(version)) => Reply::Saved { version },
-                    Some(Err(problem)) => Reply::Refused { problem },
-                    None => Reply::Stale,
-                });
-            }
-            Request::Look { base, from, to, anchor, head } => {
-                if let Some([from, to, ends @ ..]) = self.sent.carry(base, [from, to, anchor, head])
-                {
-                    self.marker.look(desk.dossier(), from..to, ends);
-                }
-            }
+    /// Tells of what others have done, and then carries out the request. No request is a refresh.
+    pub fn handle(&mut self, desk: &mut Desk, request: Option<Request>) -> Handled {
+        self.read_events();
+        if !self.news.is_brief() && !matches!(request, Some(Request::Open { .. })) {
+            return Handled::Behind(desk.dossier().clone().into(), request);
         }
-        replies
+        match request {
+            Some(Request::Open { writer, version, unconfirmed }) => {
+                self.turn = self.writers.take_turn(writer);
+                Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
+            }
+            Some(Request::Edit { base, steps }) => {
+                let news = self.tell_news(desk.dossier());
+                Handled::Done(news.into_iter().chain(self.edit(desk, base, steps)).collect(), None)
+            }
+            Some(Request::Look { base, from, to, anchor, head }) => {
+                let news = self.tell_news(desk.dossier());
+                self.look(desk.dossier(), base, [from, to, anchor, head]);
+                Handled::Done(Vec::from_iter(news), None)
+            }
+            None => Handled::Done(Vec::from_iter(self.tell_news(desk.dossier())), self.scene(desk)),
+        }
     }
 
-    /// The news, and then the marks if they have changed.
-    pub fn refresh(&mut self, desk: &mut Desk) -> Vec<Reply> {
-        let news = self.tell_news(desk);
-        news.into_iter().chain(self.marker.refresh(desk).map(Reply::Marks)).collect()
-    }
-
-    fn tell_news(&mut self, desk: &Desk) -> Option<Reply> {
-        let (dossier, since) = (desk.dossier(), self.told);
-        let News { steps, changes_permissions } = self.read_news(dossier);
+    /// The steps that the editor lacks, if there are any.
+    pub fn tell_news(&mut self, dossier: &Dossier) -> Option<Reply> {
+        let news = std::mem::replace(&mut self.news, News::after(dossier));
         if self.sent.is_nothing() {
             return None;
         }
-        if changes_permissions || resume::has_typed(dossier, (desk.me(), self.root), since) {
+        let (steps, own) = (news.steps(dossier, &self.document), (self.me, self.document.root));
+        if news.may_change_permissions() || resume::has_typed(dossier, own, news.since) {
             return Some(Reply::Steps { version: self.start_afresh(dossier), steps });
         }
         if steps.is_empty() {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
-        self.marker.forget_sent();
+        self.has_new_text = true;
         Some(Reply::Steps { version: Moment::now(dossier.graph()), steps })
     }
 
-    fn open(&mut self, desk: &Desk, from: Option<Moment>, unconfirmed: &[Vec<Step>]) -> Reply {
-        let (dossier, root) = (desk.dossier(), self.root);
-        let graph = dossier.graph();
+    /// The first reply, which holds the whole text.
+    pub fn open(
+        &mut self,
+        dossier: &Dossier,
+        from: Option<Moment>,
+        unconfirmed: &[Vec<Step>],
+    ) -> Reply {
+        let (graph, root) = (dossier.graph(), self.document.root);
         let (saved, then) = match from.filter(|version| version.is_in(graph)) {
             Some(Moment { operations, .. }) if operations < graph.end().0 => {
                 let (saved, version) =
-                    resume::recognize(dossier, (desk.me(), root), Op(operations), unconfirmed);
+                    resume::recognize(dossier, (self.me, root), Op(operations), unconfirmed);
                 (Some(saved), Some(dossier.at(version)))
             }
             present => (present.map(|_| 0), None),
@@ -149,53 +162,83 @@ impl Session {
         }
     }
 
+    /// The marks of the last [`Scene`], unless the editor has them already or they are out of date.
+    pub fn tell_marks(&mut self, marks: Marks) -> Option<Reply> {
+        let is_worth_sending = !self.has_new_text && self.sent_marks.as_ref() != Some(&marks);
+        is_worth_sending.then(|| Reply::Marks(self.sent_marks.insert(marks).clone()))
+    }
+
+    fn edit(&mut self, desk: &mut Desk, base: u32, steps: Vec<Step>) -> Option<Reply> {
+        if !self.turn.is_current() {
+            return None;
+        }
+        Some(match self.sent.carry_edit(base, steps).map(|steps| self.save(desk, &steps)) {
+            Some(Ok(version)) => Reply::Saved { version },
+            Some(Err(problem)) => Reply::Refused { problem },
+            None => Reply::Stale,
+        })
+    }
+
     fn save(&mut self, desk: &mut Desk, steps: &[Step]) -> Result<Moment, Problem> {
         desk.require(Role::Editor)?;
-        let splices = steps.iter().map(|it| desk.dossier().splice(self.root, it.at, it.delete));
+        let root = self.document.root;
+        let splices = steps.iter().map(|it| desk.dossier().splice(root, it.at, it.delete));
         let splices = splices.collect::<Result<Vec<_>, _>>()?;
         desk.sign(|author| {
             let mut edits = splices.iter().zip(steps);
             edits.try_for_each(|(splice, step)| author.replace(splice, &step.insert).map(drop))
         })?;
         // The only news is the edit itself, which the editor has.
-        self.read_news(desk.dossier());
+        self.read_events();
         Ok(self.start_afresh(desk.dossier()))
     }
 
+    /// The positions are the two ends of the screen, and those of the selection.
+    fn look(&mut self, dossier: &Dossier, base: u32, positions: [u32; 4]) {
+        let Some([from, to, selection @ ..]) = self.sent.carry(base, positions) else { return };
+        let before = |position| char_before(dossier, self.document.root, position);
+        self.window = Some((before(from), (from..to).len()));
+        self.company.select(dossier.graph(), selection.map(before));
+    }
+
+    fn scene(&mut self, desk: &mut Desk) -> Option<Box<Scene>> {
+        let window = self.window?;
+        self.company.share(desk);
+        if std::mem::take(&mut self.has_new_text) {
+            self.sent_marks = None;
+        }
+        Some(Box::new(Scene {
+            dossier: desk.dossier().clone(),
+            root: self.document.root,
+            window,
+            has_new_comments: std::mem::take(&mut self.has_new_comments),
+            holdings: desk.open.holdings().map(|(key, held)| (key, held.clone())).collect(),
+            cursors: self.company.cursors(desk.dossier(), self.document.root),
+        }))
+    }
+
     fn start_afresh(&mut self, dossier: &Dossier) -> Moment {
+        self.news = News::after(dossier);
         self.sent = Sent::at(dossier.graph().end().0);
-        self.marker.forget_sent();
+        self.has_new_text = true;
         Moment::now(dossier.graph())
     }
 
-    fn read_news(&mut self, dossier: &Dossier) -> News {
-        let told = std::mem::replace(&mut self.told, dossier.graph().end());
-        let (mut news, mut has_lagged) = (News::default(), false);
+    fn read_events(&mut self) {
         loop {
             match self.events.try_recv() {
                 Ok(Event::Updated(update)) => {
-                    let changes = update.text.iter().filter(|it| it.document == self.document);
-                    news.steps.extend(changes.map(|change| Step {
-                        at: change.at,
-                        delete: change.delete,
-                        insert: change.insert.clone(),
-                    }));
-                    news.changes_permissions |= update.permissions;
-                    if update.catalogue {
-                        self.marker.forget_threads();
-                    }
+                    self.has_new_comments |= update.catalogue;
+                    self.news.add(update);
                 }
-                Ok(Event::Presence { from, bytes }) => self.marker.company.hear(from, bytes),
+                Ok(Event::Presence { from, bytes }) => self.company.hear(from, bytes),
                 Ok(Event::Sync) => {}
-                Err(TryRecvError::Lagged(_)) => has_lagged = true,
-                Err(TryRecvError::Empty | TryRecvError::Closed) => break,
+                Err(TryRecvError::Lagged(_)) => {
+                    self.has_new_comments = true;
+                    self.news.note_missed_updates();
+                }
+                Err(TryRecvError::Empty | TryRecvError::Closed) => return,
             }
         }
-        if has_lagged {
-            self.marker.forget_threads();
-            let steps = steps_between(&view_after(dossier, told.0), &dossier.now(), self.root);
-            return News { steps, changes_permissions: true };
-        }
-        news
     }
 }

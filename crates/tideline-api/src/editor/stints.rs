@@ -13,7 +13,7 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use super::claimed_at_s;
+use super::claimed_times::ClaimedTimes;
 use crate::{Problem, Service, lookup};
 
 const LISTED: usize = 300;
@@ -86,11 +86,12 @@ fn latest(view: &View, who: Key) -> Vec<Stint> {
         }
     }
     stints.sort_unstable_by_key(|&(op, ..)| std::cmp::Reverse(op));
+    let times = ClaimedTimes::in_graph(graph);
     let describe = |(op, text, deleted)| Stint {
         op: graph.id(op).to_string(),
         text,
         deleted,
-        claimed_at_s: claimed_at_s(graph, op),
+        claimed_at_s: times.of(op),
     };
     stints.into_iter().take(LISTED).map(describe).collect()
 }

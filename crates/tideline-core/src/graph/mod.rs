@@ -201,6 +201,11 @@ impl Graph {
         self.proofs.get(&op)
     }
 
+    /// Every signature that is kept, in order of arrival.
+    pub fn proofs(&self) -> impl Iterator<Item = (Op, &Proof)> {
+        self.proofs.iter().map(|(&op, proof)| (op, proof))
+    }
+
     /// The lengths at which a [block](Graph::block) or a pack may end, in order.
     pub fn seams(&self) -> &[Op] {
         &self.seams

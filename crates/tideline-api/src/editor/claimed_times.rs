@@ -1,0 +1,28 @@
+//! When operations are said to have been signed. That is for display only.
+
+use std::collections::BTreeMap;
+
+use tideline_core::{
+    Op,
+    graph::{BranchId, Graph},
+};
+
+/// The times beside the signatures that are kept. A signature may be thousands of operations further
+/// along its branch, so a list cannot afford to walk to one from each of its items.
+pub(super) struct ClaimedTimes<'a> {
+    graph: &'a Graph,
+    by_position: BTreeMap<(BranchId, u32), u32>,
+}
+
+impl<'a> ClaimedTimes<'a> {
+    pub fn in_graph(graph: &'a Graph) -> Self {
+        let times = graph.proofs().map(|(op, proof)| (graph.position(op), proof.claimed_at_s));
+        Self { graph, by_position: times.collect() }
+    }
+
+    /// The time beside the first kept signature that covers `op`, in Unix seconds.
+    pub fn of(&self, op: Op) -> Option<u32> {
+        let (branch, seq) = self.graph.position(op);
+        self.by_position.range((branch, seq)..=(branch, u32::MAX)).next().map(|(_, &time)| time)
+    }
+}
