@@ -78,6 +78,8 @@ mod operation;
 pub mod pack;
 mod paged;
 mod ranges;
+#[doc(hidden)]
+pub mod reads;
 pub mod rule;
 mod text;
 

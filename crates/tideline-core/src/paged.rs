@@ -5,6 +5,8 @@ use std::{
     sync::Arc,
 };
 
+use crate::reads;
+
 /// About how much memory a page takes. A clone costs one pointer for each page, and the first write
 /// to a page that is shared copies that page.
 const PAGE_BYTES: usize = 32 << 10;
@@ -33,6 +35,7 @@ impl<T: Clone> Paged<T> {
     }
 
     pub fn get(&self, index: usize) -> Option<&T> {
+        reads::record();
         match self.full.get(index / Self::PAGE) {
             Some(page) => page.get(index % Self::PAGE),
             None => self.tail.get(index - self.full.len() * Self::PAGE),
@@ -55,11 +58,12 @@ impl<T: Clone> Paged<T> {
     /// The elements at these indexes, which must exist.
     pub fn range(&self, indexes: Range<usize>) -> impl DoubleEndedIterator<Item = &T> + Clone {
         let Range { start, end } = indexes;
-        (start / Self::PAGE..end.div_ceil(Self::PAGE)).flat_map(move |number| {
+        let elements = (start / Self::PAGE..end.div_ceil(Self::PAGE)).flat_map(move |number| {
             let page = self.full.get(number).map_or(&self.tail[..], |page| page);
             let first = number * Self::PAGE;
             &page[start.saturating_sub(first)..Self::PAGE.min(end - first)]
-        })
+        });
+        elements.inspect(|_| reads::record())
     }
 
     pub fn push(&mut self, element: T) {
@@ -91,6 +95,7 @@ impl<T: Clone> Paged<T> {
     }
 
     fn page_mut(&mut self, number: usize) -> &mut [T] {
+        reads::record();
         self.full.get_mut(number).map_or(&mut self.tail, Arc::make_mut)
     }
 
@@ -128,6 +133,7 @@ impl<T: Clone> Index<usize> for Paged<T> {
     type Output = T;
 
     fn index(&self, index: usize) -> &T {
+        reads::record();
         match self.full.get(index / Self::PAGE) {
             Some(page) => &page[index % Self::PAGE],
             None => &self.tail[index - self.full.len() * Self::PAGE],

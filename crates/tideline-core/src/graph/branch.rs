@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Graph;
-use crate::{Key, Log, Op, bits::Groups};
+use crate::{Key, Log, Op, bits::Groups, reads};
 
 /// A branch in one replica's graph. A branch's parent always has a lower number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,6 +68,7 @@ impl Branch {
 impl Graph {
     /// One branch.
     pub fn branch(&self, id: BranchId) -> &Branch {
+        reads::record();
         &self.branches[id.index()]
     }
 
@@ -75,7 +76,7 @@ impl Graph {
     pub fn branches(
         &self,
     ) -> impl DoubleEndedIterator<Item = (BranchId, &Branch)> + ExactSizeIterator {
-        self.branches.iter().enumerate().map(|(index, branch)| (BranchId(index as u32), &**branch))
+        (0..self.branches.len() as u32).map(|index| (BranchId(index), self.branch(BranchId(index))))
     }
 
     /// The branches of one log: one, unless its author forked or never wrote.

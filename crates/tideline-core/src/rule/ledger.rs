@@ -409,6 +409,7 @@ impl Ledger {
     }
 
     fn record(&self, entry: Entry) -> &Record {
+        crate::reads::record();
         &self.records[entry.index()]
     }
 }

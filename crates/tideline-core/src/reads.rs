@@ -1,0 +1,20 @@
+//! A count of reads of the engine's tables, by which tests bound work without reading a clock.
+//!
+//! It is kept only with the feature `count-reads`. Without that, this module compiles to nothing.
+
+#[cfg(feature = "count-reads")]
+thread_local! {
+    static READS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// How many reads the calling thread has made.
+#[cfg(feature = "count-reads")]
+pub fn count() -> u64 {
+    READS.get()
+}
+
+#[inline(always)]
+pub(crate) fn record() {
+    #[cfg(feature = "count-reads")]
+    READS.set(READS.get() + 1);
+}

@@ -1,0 +1,139 @@
+//! A request for every route in the API's description of itself. A route that reads is asked with
+//! no help. One that takes a body must be listed here, or the fuzzer and its test refuse to run.
+
+use anyhow::{Context, Result, bail};
+use serde_json::{Value, json};
+
+use crate::history::{History, Person, STORY};
+
+/// One request to measure.
+pub struct Request {
+    /// The method and the route, as the description gives them.
+    pub name: String,
+    pub uri: String,
+    pub kind: Kind,
+}
+
+pub enum Kind {
+    Get,
+    Post(Value),
+    /// A WebSocket: each message to send, if any, with what the reply that is awaited contains.
+    Socket(Vec<(Option<Value>, &'static str)>),
+}
+
+/// The routes with a body that are not asked, and why.
+const LEFT_OUT: &[(&str, &str)] = &[
+    (
+        "/api/dossiers/{dossier}/accept-loss",
+        "needs a damaged disk, which no member can bring about",
+    ),
+    ("/api/dossiers", "reads no dossier"),
+    ("/api/identity", "reads no dossier"),
+    ("/api/network", "reads no dossier"),
+    ("/api/join", "is the other end of serving"),
+    ("/api/dossiers/{dossier}/sync", "is the other end of serving"),
+    ("/api/dossiers/{dossier}/refresh", "is the other end of serving"),
+    ("/api/dossiers/{dossier}/bundle", "is how the history is taken in"),
+    ("/api/verify", "does part of what verifying a dossier does"),
+];
+
+/// The bodies, in an order in which each request still has something to do.
+fn bodies(history: &History) -> Vec<(&'static str, Value)> {
+    let [attacker, leaver, colleague] =
+        [Person::Attacker, Person::Leaver, Person::Colleague].map(|it| it.key().to_string());
+    let (story, operations) = (history.story.to_string(), history.dossier.graph().end().0);
+    let comment =
+        json!({"document": story, "operations": operations, "from": 0, "to": 1, "text": "Why?"});
+    vec![
+        ("focus", json!({})),
+        ("verify", json!({})),
+        ("missing", json!({"names": []})),
+        ("await", json!({"names": [], "timeout_ms": 0})),
+        ("edit", json!({"document": STORY, "at": 0, "insert": "x"})),
+        ("comments", json!({"comment": comment})),
+        ("filing", json!({"make": {"name": "New", "text": "x"}})),
+        ("import", json!({"documents": {"New": "y"}})),
+        ("preview-name", json!({"who": colleague, "name": "Cy"})),
+        ("name", json!({"who": colleague, "name": "Cy"})),
+        ("preview", json!({"revoke": {"who": attacker}})),
+        ("preview-dismissal", json!({"who": colleague})),
+        ("restore", json!({"by": attacker})),
+        ("contest", json!({})),
+        ("confirm", json!({"who": leaver})),
+        ("grant", json!({"who": leaver, "role": "reader"})),
+        ("revoke", json!({"who": attacker})),
+    ]
+}
+
+/// Every request, with those that change nothing first.
+pub fn requests(history: &History) -> Result<Vec<Request>> {
+    let description = serde_json::to_value(tideline_api::description())?;
+    let (bodies, mut requests) = (bodies(history), Vec::new());
+    for (route, methods) in description["paths"].as_object().context("no routes")? {
+        for (method, operation) in methods.as_object().context("no methods")? {
+            let (order, kind) = match method.as_str() {
+                "get" if operation["responses"]["101"].is_null() => (0, Kind::Get),
+                "get" => (1, Kind::Socket(conversation(route)?)),
+                _ if LEFT_OUT.iter().any(|(left_out, _)| left_out == route) => continue,
+                _ => {
+                    let is_its = |(end, _): &(&str, _)| route.rsplit('/').next() == Some(end);
+                    let index = bodies.iter().position(is_its);
+                    let index =
+                        index.with_context(|| format!("{route} needs a body in routes.rs"))?;
+                    (2 + index, Kind::Post(bodies[index].1.clone()))
+                }
+            };
+            let short = route.trim_start_matches("/api/dossiers/{dossier}");
+            let name = format!("{} {short}", method.to_uppercase());
+            requests.push((order, Request { name, uri: uri(route, operation, history)?, kind }));
+        }
+    }
+    requests.sort_by_key(|&(order, _)| order);
+    Ok(requests.into_iter().map(|(_, request)| request).collect())
+}
+
+fn conversation(route: &str) -> Result<Vec<(Option<Value>, &'static str)>> {
+    Ok(match route.trim_start_matches("/api/dossiers/{dossier}") {
+        "/changes" => vec![(None, "watching")],
+        "/live/{document}" => {
+            let open = json!({"type": "open", "writer": "w", "unconfirmed": []});
+            let look = json!({"type": "look", "from": 0, "to": 2000, "anchor": 0, "head": 0});
+            let edit = json!({"type": "edit", "steps": [{"at": 0, "delete": 0, "insert": "x"}]});
+            vec![(Some(open), "opened"), (Some(look), "marks"), (Some(edit), "saved")]
+        }
+        _ => bail!("{route} needs a conversation in routes.rs"),
+    })
+}
+
+/// The route with its parameters filled in, and the queries that it requires.
+fn uri(route: &str, operation: &Value, history: &History) -> Result<String> {
+    let mut uri = String::new();
+    for segment in route.split('/').skip(1) {
+        let parameter = segment.strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+        uri += "/";
+        uri += &parameter.map_or(Ok(segment.into()), |name| argument(name, history))?;
+    }
+    let parameters = operation["parameters"].as_array().into_iter().flatten();
+    for query in parameters.filter(|it| it["in"] == "query" && it["required"] == true) {
+        let name = query["name"].as_str().context("a query has no name")?;
+        let separator = if uri.contains('?') { '&' } else { '?' };
+        uri += &format!("{separator}{name}={}", argument(name, history)?);
+    }
+    Ok(uri)
+}
+
+fn argument(name: &str, history: &History) -> Result<String> {
+    let operations = history.dossier.graph().end().0;
+    Ok(match name {
+        "dossier" => history.dossier.id().to_string(),
+        "document" => history.story.to_string(),
+        "name" => STORY.into(),
+        "op" => history.last_attack.to_string(),
+        "who" | "key" => Person::Attacker.key().to_string(),
+        "from" => (operations / 2).to_string(),
+        // The present would need no version to be worked out.
+        "to" | "version" => (operations - 1).to_string(),
+        "words" => "nowhere".into(),
+        _ => bail!("the parameter {name} needs a value in routes.rs"),
+    })
+}
