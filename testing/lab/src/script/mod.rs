@@ -11,6 +11,9 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 pub use step::*;
 
+/// How much a bulk's paste inserts, unless it says otherwise: a paragraph.
+pub const PASTE_CHARS: usize = 400;
+
 /// A script in which every step is known, and every name is defined before it is used.
 #[derive(Clone, Debug)]
 pub struct Script {

@@ -2,6 +2,7 @@
 
 mod acts;
 mod marks;
+mod room;
 pub(super) mod token;
 mod traffic;
 pub(super) mod typists;
