@@ -41,6 +41,10 @@ enum Benchmark {
     Idle(peers::shelf::IdleArguments),
     /// A real peer is days behind on many dossiers
     Laptop(peers::shelf::LaptopArguments),
+    /// One person's large import, or their million keystrokes, reaches a colleague
+    Import(peers::import::Arguments),
+    /// An editor attacks many connected peers, and is removed: what that costs them
+    Siege(peers::siege::Arguments),
     /// Draws the results of catch-ups
     Plot(plot::Arguments),
     #[command(hide = true)]
@@ -60,6 +64,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Start(arguments) => peers::start::run(arguments),
         Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
+        Benchmark::Import(arguments) => peers::import::run(arguments),
+        Benchmark::Siege(arguments) => peers::siege::run(arguments),
         Benchmark::Plot(arguments) => plot::run(arguments),
         Benchmark::Replay(arguments) => engine::apply::replay(arguments),
     }

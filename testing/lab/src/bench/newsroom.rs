@@ -35,6 +35,16 @@ fn read_prose(path: &str) -> Result<&'static str> {
     Ok(text.leak())
 }
 
+/// What fills a room.
+#[derive(Clone, Copy, Debug, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Filling {
+    /// 20 MB of text
+    Pastes,
+    /// A million keystrokes
+    Keystrokes,
+}
+
 /// A dossier of which everyone holds everything.
 #[derive(Clone)]
 pub struct Newsroom {
@@ -105,6 +115,17 @@ impl Newsroom {
     /// Makes what is written from now on differ from what a clone of this newsroom would write.
     pub fn reseed(&mut self, seed: u64) {
         self.seed = seed;
+    }
+
+    /// Has one person write the most that the usual room is meant to hold.
+    pub fn fill_room(&mut self, author: Key, with: Filling) -> Result<()> {
+        let bulk = match with {
+            Filling::Pastes => {
+                Bulk { ops: 200, run: 1, paste_share: 1.0, paste_chars: 100_000, ..self.typing }
+            }
+            Filling::Keystrokes => Bulk { ops: 1_000_000, ..self.typing },
+        };
+        self.write(&[author], bulk)
     }
 
     /// A bulk, with a seed of its own.

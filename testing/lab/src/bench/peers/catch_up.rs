@@ -16,7 +16,7 @@ use tideline_store::Seed;
 use super::{
     difference::{Difference, Divergence},
     floor::{Payload, floor},
-    pair::{HERE, Pair, Route, THERE, on_both},
+    laptops::{HERE, Laptops, Route, THERE, on_both},
     race::Race,
 };
 use crate::{
@@ -83,7 +83,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut trials = Vec::new();
     while trials.len() < arguments.trials {
         let mut newsroom = original.clone();
-        let mut pair = Pair::new(newsroom.laptops, arguments.link, random.random())?;
+        let mut pair = Laptops::new(newsroom.laptops, arguments.link, random.random())?;
         for side in [HERE, THERE] {
             newsroom.world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
         }
@@ -121,7 +121,7 @@ fn enlist_flooder(newsroom: &mut Newsroom) -> Result<Seed> {
 impl Arguments {
     fn trial(
         &self,
-        pair: &mut Pair,
+        pair: &mut Laptops,
         newsroom: &mut Newsroom,
         difference: &Difference,
     ) -> Result<Trial> {
@@ -196,7 +196,12 @@ impl Arguments {
 }
 
 /// Gives one laptop its side of the difference, untimed, and leaves the dossier open on it.
-fn feed(pair: &Pair, side: usize, world: &mut World, difference: &Difference) -> Result<Payload> {
+fn feed(
+    pair: &Laptops,
+    side: usize,
+    world: &mut World,
+    difference: &Difference,
+) -> Result<Payload> {
     let (dossier, view) = (world.dossier().id(), &difference.views[side]);
     let packs = world.packs(&difference.common, view)?;
     let remote = pair.remote(side)?;
@@ -206,7 +211,7 @@ fn feed(pair: &Pair, side: usize, world: &mut World, difference: &Difference) ->
 }
 
 /// Lets the last keystrokes cross, and tells the world of them all.
-fn collect_typing(pair: &Pair, world: &mut World, keystrokes: usize) -> Result<()> {
+fn collect_typing(pair: &Laptops, world: &mut World, keystrokes: usize) -> Result<()> {
     let (dossier, known) = (world.dossier().id(), world.graph().whole());
     let [here, there] = pair.remotes()?;
     here.sync(dossier, &there)?;

@@ -5,7 +5,7 @@ use rand::Rng;
 use serde::Serialize;
 use tideline_core::{Key, Op, graph::Cut};
 
-use super::pair::{HERE, THERE};
+use super::laptops::{HERE, THERE};
 use crate::{
     bench::newsroom::Newsroom,
     world::{Bulk, Spot},

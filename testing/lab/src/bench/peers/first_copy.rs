@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tideline_core::graph::Cut;
 
-use super::pair::{HERE, Pair, Route, THERE};
+use super::laptops::{HERE, Laptops, Route, THERE};
 use crate::bench::{
     measure::{Spread, megabytes, memory, milliseconds, timed},
     newsroom::History,
@@ -33,7 +33,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     world.set_view(laptops[HERE], Cut::default());
     let (mut times, mut sent_bytes, mut peak_bytes) = (Vec::new(), 0, 0);
     for trial in 0..arguments.trials {
-        let mut pair = Pair::new(laptops, arguments.link, arguments.history.seed ^ trial)?;
+        let mut pair = Laptops::new(laptops, arguments.link, arguments.history.seed ^ trial)?;
         for side in [HERE, THERE] {
             world.write_home(laptops[side], &Cut::default(), &pair.home(side))?;
         }

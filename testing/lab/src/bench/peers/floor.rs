@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 
-use super::pair::{HERE, Route, THERE};
+use super::laptops::{HERE, Route, THERE};
 
 /// One for the handshake, and one to say what is lacking and get it.
 const ROUND_TRIPS: u32 = 2;

@@ -4,7 +4,10 @@ pub mod catch_up;
 mod difference;
 pub mod first_copy;
 mod floor;
-mod pair;
+pub mod import;
+mod laptops;
+
 mod race;
 pub mod shelf;
+pub mod siege;
 pub mod start;

@@ -11,7 +11,7 @@ use serde_json::json;
 use tideline_core::{OpId, graph::Name};
 use tideline_harness::remote::Remote;
 
-use super::pair::{HERE, Pair, THERE, on_both};
+use super::laptops::{HERE, Laptops, THERE, on_both};
 use crate::{
     bench::measure::joined,
     world::{DOCUMENT, Prose},
@@ -36,7 +36,7 @@ pub struct Finish {
 
 impl Race {
     /// Dials, and waits. If time runs out, the pair is killed and there is no finish.
-    pub fn run(&self, pair: &mut Pair) -> Result<Option<Finish>> {
+    pub fn run(&self, pair: &mut Laptops) -> Result<Option<Finish>> {
         let remotes = pair.remotes()?;
         thread::scope(|scope| {
             let syncing = scope.spawn(|| remotes[HERE].sync(self.dossier, &remotes[THERE]));

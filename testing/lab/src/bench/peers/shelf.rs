@@ -13,7 +13,7 @@ use tideline_core::{Digest, OpId, graph::Cut};
 
 use super::{
     difference::{Divergence, Shape},
-    pair::{HERE, Pair, Route, THERE, on_both},
+    laptops::{HERE, Laptops, Route, THERE, on_both},
 };
 use crate::bench::{
     measure::{joined, megabytes, memory, milliseconds, rounded},
@@ -69,8 +69,8 @@ struct Volume {
 
 impl Shelf {
     /// Writes both homes and starts both peers.
-    fn fill(&self, route: Route, divergence: Option<Divergence>) -> Result<(Pair, Vec<Volume>)> {
-        let mut pair = Pair::new(self.history.laptops(), route, self.history.seed)?;
+    fn fill(&self, route: Route, divergence: Option<Divergence>) -> Result<(Laptops, Vec<Volume>)> {
+        let mut pair = Laptops::new(self.history.laptops(), route, self.history.seed)?;
         let mut random = ChaCha8Rng::seed_from_u64(self.history.seed);
         let mut volumes = Vec::new();
         for number in 0..self.dossiers {
@@ -150,7 +150,7 @@ pub fn laptop(arguments: &LaptopArguments) -> Result<()> {
 }
 
 /// Watches the list of dossiers, which opens none, until the laptop holds all of these.
-fn await_volumes(pair: &Pair, volumes: &[Volume], start: Instant) -> Result<Duration> {
+fn await_volumes(pair: &Laptops, volumes: &[Volume], start: Instant) -> Result<Duration> {
     loop {
         let list: Vec<Summary> = pair.api(HERE)?.get("/dossiers")?;
         let is_whole = |volume: &Volume| {

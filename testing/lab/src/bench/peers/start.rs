@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tideline_core::graph::Cut;
 use tideline_harness::size_of_files;
 
-use super::pair::{HERE, Pair, Route};
+use super::laptops::{HERE, Laptops, Route};
 use crate::bench::{
     measure::{Spread, megabytes, memory, milliseconds},
     newsroom::History,
@@ -25,7 +25,7 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mut newsroom = arguments.history.newsroom()?;
-    let mut pair = Pair::new(newsroom.laptops, Route::Loopback, 0)?;
+    let mut pair = Laptops::new(newsroom.laptops, Route::Loopback, 0)?;
     let (world, owner) = (&mut newsroom.world, newsroom.laptops[HERE]);
     world.write_home(owner, &Cut::default(), &pair.home(HERE))?;
     let expected = world.text(world.view(owner));

@@ -1,4 +1,4 @@
-//! Two laptops and the link between them.
+//! Real laptops and the links between them. Most benchmarks have two, [`HERE`] and [`THERE`].
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -54,25 +54,28 @@ pub const HERE: usize = 0;
 /// The colleague that it dials.
 pub const THERE: usize = 1;
 
-/// Their processes dial nobody until they are told to, and end with the pair.
-pub struct Pair {
-    keys: [Key; 2],
-    processes: [Option<Process>; 2],
-    emulated: Option<(Network, [Host; 2])>,
+/// Their processes dial nobody until they are told to, and end when this is dropped.
+pub struct Laptops {
+    keys: Vec<Key>,
+    processes: Vec<Option<Process>>,
+    emulated: Option<(Network, Vec<Host>)>,
     sandbox: Sandbox,
 }
 
-impl Pair {
-    /// Two laptops that are switched off. The link is that of the one that dials: the colleague's
-    /// is never the worse.
-    pub fn new(keys: [Key; 2], route: Route, seed: u64) -> Result<Self> {
+impl Laptops {
+    /// Laptops that are switched off. The link is that of the first, which dials: the others' are
+    /// never the worse.
+    pub fn new(keys: impl Into<Vec<Key>>, route: Route, seed: u64) -> Result<Self> {
+        let keys = keys.into();
         let emulate = |link| -> Result<_> {
             let network = Network::start(seed)?;
-            let hosts = [network.add_host(link)?, network.add_host(Link::OFFICE)?];
+            let links = (0..keys.len()).map(|side| if side == HERE { link } else { Link::OFFICE });
+            let hosts = links.map(|link| network.add_host(link)).collect::<Result<_, _>>()?;
             Ok((network, hosts))
         };
         let emulated = route.link().map(emulate).transpose()?;
-        Ok(Self { keys, processes: [None, None], emulated, sandbox: Sandbox::new()? })
+        let processes = keys.iter().map(|_| None).collect();
+        Ok(Self { keys, processes, emulated, sandbox: Sandbox::new()? })
     }
 
     pub fn home(&self, side: usize) -> PathBuf {
@@ -86,7 +89,7 @@ impl Pair {
 
     /// Starts both at the same moment.
     pub fn start_both(&mut self) -> Result<()> {
-        self.processes = on_both(|side| self.launch(side))?.map(Some);
+        self.processes = on_both(|side| self.launch(side))?.map(Some).into();
         Ok(())
     }
 
@@ -94,9 +97,9 @@ impl Pair {
         self.processes.iter_mut().filter_map(Option::take).try_for_each(Process::shut_down)
     }
 
-    /// Ends both at once, and with them any request that still waits.
+    /// Ends all at once, and with them any request that still waits.
     pub fn kill(&mut self) {
-        self.processes = [None, None];
+        self.processes.fill_with(|| None);
     }
 
     pub fn process(&self, side: usize) -> Result<&Process> {
@@ -112,6 +115,14 @@ impl Pair {
         let remote = Remote::new(&format!("peer {side}"), self.keys[side], self.address(side)?);
         remote.reach_through(Some(self.api(side)?));
         Ok(remote)
+    }
+
+    /// Has the first `count` laptops, which are running, choose partners among each other.
+    pub fn roam(&self, count: usize) -> Result<Vec<Remote>> {
+        let remotes = (0..count).map(|side| self.remote(side)).collect::<Result<Vec<_>>>()?;
+        remotes.iter().try_for_each(|remote| remote.introduce(&remotes))?;
+        remotes.iter().try_for_each(Remote::roam)?;
+        Ok(remotes)
     }
 
     pub fn remotes(&self) -> Result<[Remote; 2]> {
@@ -136,16 +147,26 @@ impl Pair {
         Ok([HERE, THERE].into_iter().filter_map(to_other).map(|peer| peer.sent_bytes).sum())
     }
 
-    /// Has a member flood both laptops with orphans, over the office link if there is an emulator.
+    /// Has a member flood both laptops with orphans.
     pub fn flood(&self, world: &World, secret: Seed) -> Result<Siege> {
-        let plan =
-            Plan { attack: Attack::Orphans { chain: 1, parents: 1 }, count: u64::MAX, seed: 0 };
+        self.besiege(2, world, secret, Attack::Orphans { chain: 1, parents: 1 })
+    }
+
+    /// Has someone attack the first `count` laptops, over the office link if there is an emulator.
+    pub fn besiege(
+        &self,
+        count: usize,
+        world: &World,
+        secret: Seed,
+        attack: Attack,
+    ) -> Result<Siege> {
+        let plan = Plan { attack, count: u64::MAX, seed: 0 };
         let holds = world.view(world::key(secret)).clone();
         let attacker =
             Attacker::new(Signer::from_seed(secret), world.dossier().clone(), holds, plan)?;
         let target =
             |side: usize| Ok(Target { key: self.keys[side], addresses: vec![self.address(side)?] });
-        let targets = [HERE, THERE].into_iter().map(target).collect::<Result<_>>()?;
+        let targets = (0..count).map(target).collect::<Result<_>>()?;
         let mut config = Config::new(secret, (Ipv4Addr::LOCALHOST, 0).into());
         let Some((network, _)) = &self.emulated else {
             return Siege::start(attacker, config, targets);
