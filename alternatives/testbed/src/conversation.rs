@@ -117,7 +117,9 @@ impl Pair {
         loop {
             let mut time = Duration::ZERO;
             let said = worked(&mut time, || {
-                let message = self.laptops[side].poll_message(self.keys[1 - side], self.now)?;
+                let (laptop, peer) = (&mut self.laptops[side], self.keys[1 - side]);
+                let urgent = laptop.poll_lane(peer, self.now);
+                let message = urgent.or_else(|| laptop.poll_message(peer, self.now))?;
                 Some((message.encode(), message))
             });
             let is_pack = matches!(said, Some((_, Message::Pack { .. })));

@@ -10,6 +10,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{ActError, Malformed, Refusal, Unprovable};
 use tideline_net::BindError;
+use tideline_node::{Decline, Obstacle};
 use utoipa::ToSchema;
 
 /// Why a request failed. One that fails signs nothing.
@@ -213,8 +214,26 @@ impl From<tideline_node::Error> for Problem {
                  `tideline id` prints",
             ),
             Error::Interrupted => (Kind::Unreachable, "try again; it carries on where it stopped"),
-            Error::Stuck(_) => (Kind::Conflict, "`tideline status` on each side says more"),
+            Error::Stuck(obstacle) => (Kind::Conflict, way_round(obstacle)),
         };
         kind.because(with_sources(&error), hint)
+    }
+}
+
+/// What a person can do about a sync that could not finish.
+fn way_round(obstacle: Obstacle) -> &'static str {
+    match obstacle {
+        Obstacle::DeclinedByThem(Decline::Disk) => {
+            "make room on the other side's disk, and sync again"
+        }
+        Obstacle::DeclinedByUs(Decline::Disk) => "make room on this disk, and sync again",
+        Obstacle::DeclinedByThem(_) | Obstacle::DeclinedByUs(_) => {
+            "nothing is lost; `tideline status` on each side says what an admin can do"
+        }
+        Obstacle::TheirDamage => "they should sync with other members, who may hold what they lost",
+        Obstacle::OurDamage => "sync with other members, who may hold what was lost here",
+        Obstacle::DigestsDiffer => {
+            "run `tideline verify` on each side, and sync with a third member"
+        }
     }
 }

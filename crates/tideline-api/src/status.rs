@@ -119,8 +119,7 @@ pub(crate) async fn status(
     let (me, online) = (service.peer.key(), service.activity.is_online());
     let records = service.records(&dossier).await?;
     let observe = move |desk: &mut Desk| {
-        let is_removal_expected =
-            desk.dossier().roster().role(me).is_some() && desk.open.outlook().role(me).is_none();
+        let is_removal_expected = desk.open.is_removal_expected();
         let report = desk.open.report();
         Ok((
             desk.dossier().clone(),

@@ -39,6 +39,12 @@ impl FrameSender {
         self.stream.set_priority(priority).ok();
     }
 
+    /// Ends the stream at once. What has not yet been sent never is.
+    pub fn abort(mut self) {
+        // This fails only on a stream that has ended already.
+        self.stream.reset(0_u32.into()).ok();
+    }
+
     /// Ends the stream, and waits until the peer's transport holds all of it.
     pub async fn finish(mut self) -> Result<(), StreamError> {
         self.stream.finish().map_err(|_| StreamError::Abandoned)?;
@@ -63,17 +69,39 @@ impl FrameReceiver {
     /// Memory grows with the bytes that arrive, not with the length that the peer claims.
     /// Cancel-safe: a partial frame is kept for the next call.
     pub async fn receive(&mut self, limit_bytes: usize) -> Result<Option<Vec<u8>>, StreamError> {
-        match fill(&mut self.stream, &mut self.prefix, PREFIX_BYTES).await {
-            Err(StreamError::Truncated) if self.prefix.is_empty() => return Ok(None),
-            outcome => outcome?,
-        }
-        let length_bytes = self.prefix.iter().rfold(0, |sum, &byte| sum << 8 | usize::from(byte));
+        let Some(length_bytes) = self.next_length().await? else { return Ok(None) };
         if length_bytes > limit_bytes {
             return Err(StreamError::TooLarge { length_bytes, limit_bytes });
         }
         fill(&mut self.stream, &mut self.frame, length_bytes).await?;
         self.prefix.clear();
         Ok(Some(std::mem::take(&mut self.frame)))
+    }
+
+    /// If the next frame is longer than `count_bytes`: that much of its beginning, by which to judge
+    /// whether to [receive](FrameReceiver::receive) all of it.
+    pub async fn peek_if_longer(
+        &mut self,
+        count_bytes: usize,
+    ) -> Result<Option<&[u8]>, StreamError> {
+        if self.next_length().await?.is_none_or(|length_bytes| length_bytes <= count_bytes) {
+            return Ok(None);
+        }
+        fill(&mut self.stream, &mut self.frame, count_bytes).await?;
+        Ok(Some(&self.frame))
+    }
+
+    /// The stream's number within its connection, which is the same at both ends.
+    pub fn stream_number(&self) -> u64 {
+        self.stream.id().into()
+    }
+
+    async fn next_length(&mut self) -> Result<Option<usize>, StreamError> {
+        match fill(&mut self.stream, &mut self.prefix, PREFIX_BYTES).await {
+            Err(StreamError::Truncated) if self.prefix.is_empty() => return Ok(None),
+            outcome => outcome?,
+        }
+        Ok(Some(self.prefix.iter().rfold(0, |sum, &byte| sum << 8 | usize::from(byte))))
     }
 }
 

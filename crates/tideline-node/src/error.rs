@@ -1,7 +1,7 @@
 //! What can go wrong for a caller of [`Peer`](crate::Peer).
 
 use tideline_core::{OpId, Refusal};
-use tideline_sync::{Decline, SaveError};
+use tideline_sync::{Obstacle, SaveError};
 
 /// Why a call failed. Nothing that was saved before it is lost.
 #[derive(Debug, thiserror::Error)]
@@ -33,9 +33,9 @@ pub enum Error {
     /// The connection failed, or went silent, in the middle.
     #[error("the sync was interrupted")]
     Interrupted,
-    /// One side cannot take what the other has.
-    #[error("the sync is stuck: {0}")]
-    Stuck(Decline),
+    /// One side is left without counted work that the other has.
+    #[error("the sync could not finish: {0}")]
+    Stuck(Obstacle),
     /// The peer is shutting down.
     #[error("the peer is shutting down")]
     ShuttingDown,

@@ -98,4 +98,6 @@ pub use network::{
 pub use peer::Peer;
 pub use tideline_net::Traffic;
 pub use tideline_store::{Home, LockedHome};
-pub use tideline_sync::{Access, Damage, Decline, Progress, RoomUse, limits::ROOM_BYTES};
+pub use tideline_sync::{
+    Access, Damage, Decline, Obstacle, Outcome, Progress, RoomUse, limits::ROOM_BYTES,
+};

@@ -24,6 +24,10 @@ pub const HEAVY_FRAME_BYTES: usize = 2048;
 /// How often the reading of such a frame's pack is abandoned for the user's sake. Right after one
 /// keystroke there is time for it before the next, so it seldom takes more than once.
 pub const COURTESIES: u32 = 2;
+/// A longer chain of grants than this is checked off the network's threads.
+pub const LIGHT_CHAIN: usize = 16;
+/// After each frame, a lane rests for this many times as long as the dossier's thread spent on it.
+pub const LANE_REST: u32 = 4;
 /// How long a new stream has to say hello.
 pub const HELLO_PATIENCE: Duration = Duration::from_secs(30);
 /// Every refusal takes this long, so that its timing does not say whether the dossier is here.
@@ -61,7 +65,7 @@ pub const DIAL_HOPE: Duration = Duration::from_millis(400);
 pub const RETRY_SHORTEST: Duration = Duration::from_millis(250);
 /// The most that it grows to, for a member who was seen lately.
 pub const RETRY_LONGEST: Duration = Duration::from_secs(4);
-/// The most for a former member, or one who is long absent.
+/// The most for someone whose removal is contestable, or a member who is long absent.
 pub const RETRY_ABSENT: Duration = Duration::from_secs(60);
 /// A peer is long absent after this many failures in a row.
 pub const ABSENT_FAILURES: u32 = 16;

@@ -184,7 +184,7 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn release_stranded(&mut self, now: Millis) {
         for stranded in std::mem::take(&mut self.index.stranded) {
             let is_applied = match &stranded.pack {
-                Some(pack) => self.take(pack, Origin::Trusted, &|| false, now).is_ok(),
+                Some(pack) => self.take(pack, Origin::Trusted.into(), &|| false, now).is_ok(),
                 None => self.has_replaced(&stranded),
             };
             if is_applied {

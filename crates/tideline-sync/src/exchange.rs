@@ -1,16 +1,18 @@
 //! A replica's side of its streams. Inputs are `handle_*`, outputs are `poll_*`, time is an argument.
 
+use std::collections::BTreeMap;
+
 use tideline_core::{Key, Op, Refusal, VerifiedPack};
 
 use crate::{
-    Access, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening, Progress,
-    Replica,
-    access::introducer,
+    Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening,
+    Progress, Replica,
+    access::{chain_leads_to, introducer},
     fair_share::is_mostly_new,
     incoming::Content,
     limits,
-    replica::{NotTaken, Origin},
-    session::{Outgoing, Session},
+    replica::{Delivery, NotTaken, Origin},
+    session::{Local, Request, Session, Timing},
 };
 
 /// Why a stream must be closed, with nothing more said on it.
@@ -19,7 +21,7 @@ pub enum Violation {
     /// No chain of grants names the peer.
     #[error("the peer is a stranger to this dossier")]
     Stranger,
-    /// It said something out of turn, or goes on asking without reading the answers.
+    /// It sent a message out of phase, or goes on asking without reading the answers.
     #[error("the peer does not follow the protocol")]
     OutOfTurn,
     /// It sent what no honest peer would have accepted.
@@ -46,29 +48,31 @@ struct Arrival {
     pack: VerifiedPack,
 }
 
+/// Beginning and ending sessions.
 impl<D: Disk> Replica<D> {
     /// Begins a session, in place of any other with this peer.
     pub fn attach(&mut self, peer: Key, opening: Opening, round_trip: Millis, now: Millis) {
-        let needs_source = !self.is_complete || self.stranded() > 0;
-        let is_source = needs_source && matches!(opening, Opening::Requested | Opening::Chosen);
         let mut session = Session::new(peer, self.access(peer), opening, round_trip, now);
-        session.is_source = is_source;
         self.shared = self.shared();
         self.sessions.remove(&peer);
-        let graph = self.dossier.graph();
         match opening {
             Opening::Accepted => {}
-            Opening::Woken => session.restart(graph, false, now),
+            Opening::Woken => session.restart(self.local(now), Request::Everything),
             Opening::Requested | Opening::Chosen => {
-                let is_needless =
-                    |other: &Session| other.opening == Opening::Chosen && other.is_catching_up();
-                let pull =
-                    opening == Opening::Requested || !self.sessions.values().any(is_needless);
-                session.say(self.hello_to(session.access));
-                session.open_epoch(graph, pull, now);
-                if pull {
-                    session.send_early(graph, &self.essentials, self.shared);
-                }
+                session.is_source = self.copy_state() != CopyState::Complete;
+                let request = match (opening, session.access()) {
+                    (Opening::Requested, _) => Request::Everything,
+                    (_, Access::Member) if self.sessions.values().any(Session::may_bring_all) => {
+                        Request::Offers
+                    }
+                    _ => self.request_for(peer),
+                };
+                session.call(
+                    self.local(now),
+                    self.hello_to(session.access()),
+                    request,
+                    self.shared,
+                );
             }
         }
         self.sessions.insert(peer, session);
@@ -81,10 +85,15 @@ impl<D: Disk> Replica<D> {
         self.pull_news(now);
     }
 
+    /// Compares tips with a peer afresh, so that [`Progress::outcome`] speaks of the present.
+    pub fn resync(&mut self, peer: Key, now: Millis) {
+        self.with_session(peer, now, |session, local| session.restart(local, Request::Everything));
+    }
+
     /// Every operation before this one has been seen held by another member. It is only a hint, of
     /// what to send first, which a host may keep for [`Replica::recall_shared`].
     pub fn shared(&self) -> Op {
-        let members = self.sessions.values().filter(|session| session.access == Access::Member);
+        let members = self.sessions.values().filter(|session| session.access() == Access::Member);
         members
             .map(|session| session.first_lacking(self.dossier.graph()))
             .fold(self.shared, Op::max)
@@ -95,18 +104,66 @@ impl<D: Disk> Replica<D> {
         self.shared = shared.min(self.dossier.graph().end());
     }
 
-    /// Compares tips with a peer afresh, so that [`Progress::is_caught_up`] speaks of the present.
-    pub fn resync(&mut self, peer: Key, now: Millis) {
-        if let Some(session) = self
-            .sessions
-            .get_mut(&peer)
-            .filter(|session| session.has_hello || session.opening != Opening::Accepted)
-        {
-            session.restart(self.dossier.graph(), false, now);
+    /// How the session with a peer is going.
+    pub fn progress(&self, peer: Key) -> Option<Progress> {
+        Some(self.sessions.get(&peer)?.progress(self.local(0)))
+    }
+
+    /// The peers that have sessions.
+    pub fn peers(&self) -> impl Iterator<Item = Key> {
+        self.sessions.keys().copied()
+    }
+
+    /// Whether any session is with an outsider. The host keeps the dossier open meanwhile.
+    pub fn has_outsiders(&self) -> bool {
+        self.sessions.values().any(|session| session.access() == Access::Outsider)
+    }
+
+    fn hello_to(&self, access: Access) -> Hello {
+        let hello = self.hello();
+        Hello { digest: hello.digest.filter(|_| access == Access::Member), ..hello }
+    }
+
+    fn local(&self, now: Millis) -> Local<'_> {
+        Local {
+            me: self.me,
+            graph: self.dossier.graph(),
+            essentials: &self.essentials,
+            permissions: self.outlook.enforced(&self.dossier),
+            lineage: &self.lineage,
+            copy: self.copy_state(),
+            no_room_for: &self.no_room_for,
+            partners: self.sessions.len(),
+            now,
         }
     }
 
-    /// Takes the next frame from a peer.
+    /// Lends the sessions, together with all that they may read.
+    pub(crate) fn with_sessions<T>(
+        &mut self,
+        now: Millis,
+        act: impl FnOnce(&mut BTreeMap<Key, Session>, Local) -> T,
+    ) -> T {
+        let mut sessions = std::mem::take(&mut self.sessions);
+        let local = Local { partners: sessions.len(), ..self.local(now) };
+        let outcome = act(&mut sessions, local);
+        self.sessions = sessions;
+        outcome
+    }
+
+    pub(crate) fn with_session<T>(
+        &mut self,
+        peer: Key,
+        now: Millis,
+        act: impl FnOnce(&mut Session, Local) -> T,
+    ) -> Option<T> {
+        self.with_sessions(now, |sessions, local| Some(act(sessions.get_mut(&peer)?, local)))
+    }
+}
+
+/// Hearing.
+impl<D: Disk> Replica<D> {
+    /// Takes the next frame from a peer, by either of its streams.
     pub fn handle_frame(
         &mut self,
         peer: Key,
@@ -124,32 +181,22 @@ impl<D: Disk> Replica<D> {
         is_interrupted: &dyn Fn() -> bool,
         now: Millis,
     ) -> Result<Handled, Violation> {
-        let session = self
-            .sessions
-            .get(&peer)
-            .filter(|session| !session.is_clogged())
-            .ok_or(Violation::OutOfTurn)?;
-        let handled = match (frame.content, session.has_hello) {
-            (Content::Other(Message::Hello(hello)), false) => {
-                self.handle_hello(peer, &hello, now).map(|()| Handled::NoNews)
+        let session = self.sessions.get_mut(&peer).ok_or(Violation::OutOfTurn)?;
+        session.on_frame(now);
+        let timing = match &frame.content {
+            _ if session.is_clogged() => Timing::OutOfPhase,
+            Content::Pack { epoch, .. } => session.timing_of_pack(*epoch),
+            Content::Other(message) => session.timing(message),
+        };
+        let handled = match (frame.content, timing) {
+            (_, Timing::OutOfPhase) => Err(Violation::OutOfTurn),
+            // A stale pack's operations are as good as any.
+            (Content::Pack { epoch, spare, pack }, _) => {
+                self.handle_pack(Arrival { peer, epoch, spare, pack }, is_interrupted, now)
             }
-            (Content::Other(Message::Hello(_)), true) | (_, false) => Err(Violation::OutOfTurn),
-            (Content::Pack { epoch, spare, pack }, true) => {
-                let origin = Origin::Peer { sender: peer, needed: spare.is_none() };
-                match self.take(&pack, origin, is_interrupted, now) {
-                    Err(NotTaken::Refused(Refusal::Interrupted)) => {
-                        let content = Content::Pack { epoch, spare, pack };
-                        return Ok(Handled::PutAside(Incoming { content }));
-                    }
-                    outcome => {
-                        let arrival = Arrival { peer, epoch, spare, pack };
-                        self.follow_up(arrival, outcome, now)
-                    }
-                }
-            }
-            (Content::Other(message), true) => {
-                self.handle_message(peer, message, now);
-                Ok(Handled::NoNews)
+            (Content::Other(_), Timing::Stale) => Ok(Handled::NoNews),
+            (Content::Other(message), Timing::InPhase) => {
+                self.handle_message(peer, message, now).map(|()| Handled::NoNews)
             }
         };
         if handled.as_ref().is_err_and(|violation| *violation != Violation::Stranger) {
@@ -159,26 +206,189 @@ impl<D: Disk> Replica<D> {
         handled
     }
 
-    /// The next message for a peer. Call this only when its stream can take one.
+    fn handle_message(
+        &mut self,
+        peer: Key,
+        message: Message,
+        now: Millis,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Hello(hello) => return self.handle_hello(peer, &hello, now),
+            Message::Notices(notices) => self.handle_notices(peer, notices, now),
+            Message::Tips(tips) => {
+                let request = self.request_for(peer);
+                self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
+            }
+            Message::Flushed(end) => {
+                let has_sent_all =
+                    self.with_session(peer, now, |it, local| it.on_flushed(local, end));
+                let is_whole = end.status.is_some_and(|status| status.copy == CopyState::Complete);
+                if has_sent_all == Some(true) && is_whole && self.access(peer) == Access::Member {
+                    self.complete();
+                }
+            }
+            Message::Stored(end) => {
+                self.with_session(peer, now, |it, local| it.on_stored(local, end));
+            }
+            Message::Declined { spare, why, .. } => {
+                self.with_session(peer, now, |it, local| it.on_declined(local, spare, why));
+            }
+            Message::Presence(bytes) if self.access(peer) == Access::Member => {
+                self.events.push_back(Event::Presence(peer, bytes));
+            }
+            other => drop(self.with_session(peer, now, |it, local| it.on_message(local, other))),
+        }
+        Ok(())
+    }
+
+    fn handle_hello(&mut self, peer: Key, hello: &Hello, now: Millis) -> Result<(), Violation> {
+        let id = self.dossier.id();
+        let session = self.sessions.get(&peer).ok_or(Violation::OutOfTurn)?;
+        let knows_nobody = self.dossier.graph().ledger().is_empty();
+        let is_chained = chain_leads_to(id, &hello.credentials, peer);
+        let is_heard =
+            (if knows_nobody { session.is_source } else { session.access() == Access::Member })
+                || self.lineage.names(peer)
+                || is_chained;
+        let introducer =
+            is_chained.then(|| introducer(self.dossier.roster(), &hello.credentials, peer));
+        let is_caller = session.opening == Opening::Accepted;
+        if hello.dossier != id
+            || !is_heard
+            || (is_caller && self.is_one_guest_too_many(peer, introducer))
+        {
+            return Err(Violation::Stranger);
+        }
+        let reply = is_caller.then(|| self.hello_to(session.access()));
+        self.with_session(peer, now, |session, local| {
+            session.introducer = introducer;
+            session.on_hello(local, hello, reply);
+        });
+        Ok(())
+    }
+
+    /// Whoever was ever an admin can make any number of keys that are heard.
+    fn is_one_guest_too_many(&self, peer: Key, introducer: Option<Key>) -> bool {
+        let is_guest = |who| self.dossier.roster().standing(who).is_none();
+        let sponsor = self.sponsor(peer).or(introducer);
+        let heard = self.sessions.values().filter(|other| other.is_heard() && is_guest(other.peer));
+        is_guest(peer)
+            && heard.filter(|other| self.sponsor(other.peer) == sponsor).count() >= limits::GUESTS
+    }
+
+    /// Holds permission operations that came ahead of their content, and enforces them at once.
+    fn handle_notices(&mut self, peer: Key, notices: Vec<Notice>, now: Millis) {
+        let notices = self.with_session(peer, now, |it, local| it.on_notices(local, notices));
+        if self.outlook.hold(&self.dossier, self.sponsor(peer), notices.unwrap_or_default()) {
+            self.review_access(now);
+        }
+    }
+
+    fn handle_pack(
+        &mut self,
+        arrival: Arrival,
+        is_interrupted: &dyn Fn() -> bool,
+        now: Millis,
+    ) -> Result<Handled, Violation> {
+        let Arrival { peer, epoch, spare, ref pack } = arrival;
+        let origin = Origin::Peer { sender: peer, needed: spare.is_none() };
+        let view = self.with_session(peer, now, Session::view).flatten();
+        let delivery = Delivery { from: Some(peer), origin, view: view.as_ref() };
+        let why = match self.take(pack, delivery, is_interrupted, now) {
+            Ok(new) => return Ok(self.follow_up(peer, pack, new, now)),
+            Err(NotTaken::Refused(Refusal::Interrupted)) => {
+                let content = Content::Pack { epoch, spare, pack: arrival.pack };
+                return Ok(Handled::PutAside(Incoming { content }));
+            }
+            // An outsider must not learn whether a link was missing, a guess wrong or a proof bad.
+            Err(NotTaken::Refused(refusal))
+                if refusal == Refusal::MissingAncestor || view.is_some() =>
+            {
+                self.handle_orphan(arrival, now);
+                return Ok(Handled::NoNews);
+            }
+            Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
+            Err(NotTaken::Declined(why)) => why,
+            Err(NotTaken::Disk(_)) => Decline::Disk,
+        };
+        self.note_decline(why);
+        let session = self.sessions.get_mut(&peer);
+        if let Some(session) = session.filter(|it| it.timing_of_pack(epoch) == Timing::InPhase) {
+            session.decline(spare, why);
+        }
+        Ok(Handled::NoNews)
+    }
+
+    /// Tells a session that its pack was taken, and applies whatever was waiting for it.
+    fn follow_up(&mut self, peer: Key, pack: &VerifiedPack, new: u32, now: Millis) -> Handled {
+        let graph = self.dossier.graph();
+        let Some(session) = self.sessions.get_mut(&peer) else { return Handled::NoNews };
+        session.on_taken(graph, pack, new, now);
+        let is_news = is_mostly_new(graph, pack, new);
+        if new > 0 {
+            let mut pen = session.pen.take();
+            self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
+            let session = self.sessions.get_mut(&peer);
+            if let Some(session) = session.filter(|it| it.access() == Access::Member) {
+                session.pen = pen;
+            }
+            self.release_held(now);
+        }
+        if is_news { Handled::News } else { Handled::NoNews }
+    }
+
+    /// Holds a member's pack until its ancestors come, and unless it was a guess or is stale,
+    /// compares tips afresh.
+    fn handle_orphan(&mut self, Arrival { peer, epoch, pack, .. }: Arrival, now: Millis) {
+        let penned: usize = self.sessions.values().map(|session| session.pen.size_bytes()).sum();
+        self.with_session(peer, now, |session, local| {
+            if session.access() == Access::Member
+                && penned + pack.size_bytes() <= limits::PENS_BYTES
+            {
+                session.pen.hold(pack);
+            }
+            if epoch != Message::EARLY && session.timing_of_pack(epoch) == Timing::InPhase {
+                session.on_orphan(local);
+            }
+        });
+    }
+
+    /// Remembers whose excluded work found no room, so that later tips can say so beforehand.
+    fn note_decline(&mut self, why: Decline) {
+        if let Decline::Allowance(sponsor) = why
+            && !self.no_room_for.contains(&sponsor)
+            && self.no_room_for.len() < limits::SPONSORS_WITHOUT_ROOM
+        {
+            self.no_room_for.push(sponsor);
+        }
+    }
+}
+
+/// Speaking, and the clock.
+impl<D: Disk> Replica<D> {
+    /// The next message for a peer's lane: a stream of its own, which the host sends, reads and
+    /// hands over ahead of the main one. Call this only when the lane can take a message.
+    pub fn poll_lane(&mut self, peer: Key, now: Millis) -> Option<Message> {
+        self.with_session(peer, now, Session::poll_lane)?
+    }
+
+    /// The next message for a peer's main stream. Call this only when the stream can take one.
     pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
         let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
-        let dossier = &self.dossier;
-        let essentials = &self.essentials;
-        let digest = self.digest;
-        let is_complete = self.is_complete;
-        let partners = self.sessions.len();
-        let outgoing =
-            Outgoing { dossier, essentials, digest, is_complete, may_serve, partners, now };
-        let session = self.sessions.get_mut(&peer)?;
-        let (message, operations) = session.next_message(&outgoing)?;
-        let whole = u64::from(dossier.graph().end().0).max(limits::SERVED_LEAST_OPERATIONS);
-        self.account(peer).served.spend(limits::SERVED, operations as u64 * 1_000_000 / whole, now);
+        let (message, operations) =
+            self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
+        // An outsider's budget must not tell them how much the dossier has grown.
+        let is_member = self.sessions[&peer].access() == Access::Member;
+        let whole = if is_member { self.dossier.graph().end().0.into() } else { 0 };
+        let share = operations as u64 * 1_000_000 / limits::SERVED_LEAST_OPERATIONS.max(whole);
+        self.account(peer).served.spend(limits::SERVED, share, now);
         Some(message)
     }
 
     /// When to call [`Replica::handle_timeout`], and then poll every session.
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
-        let ticks = self.sessions.values().filter_map(|session| session.next_tick(self.digest));
+        let end = self.dossier.graph().end();
+        let ticks = self.sessions.values().filter_map(|session| session.next_tick(end));
         let refills = self
             .accounts
             .values()
@@ -188,142 +398,19 @@ impl<D: Disk> Replica<D> {
 
     /// Does whatever has fallen due.
     pub fn handle_timeout(&mut self, now: Millis) {
-        self.sessions
-            .values_mut()
-            .for_each(|session| session.tick(self.dossier.graph(), self.digest, now));
+        let is_over = |_: &Key, session: &mut Session| session.expiry().is_some_and(|at| at <= now);
+        self.events
+            .extend(self.sessions.extract_if(.., is_over).map(|(it, _)| Event::Dismissed(it)));
+        self.with_sessions(now, |sessions, local| {
+            sessions.values_mut().for_each(|session| session.tick(local));
+        });
         self.pull_news(now);
     }
 
     /// Tells the connected members where the user's cursor is.
     pub fn share_presence(&mut self, bytes: &[u8]) {
-        let members = self.sessions.values_mut().filter(|session| session.access == Access::Member);
-        for session in
-            members.filter(|session| session.is_idle() && bytes.len() <= limits::PRESENCE_BYTES)
-        {
-            session.say(Message::Presence(bytes.into()));
+        if bytes.len() <= limits::PRESENCE_BYTES {
+            self.sessions.values_mut().for_each(|session| session.share_presence(bytes));
         }
-    }
-
-    /// How the session with a peer is going.
-    pub fn progress(&self, peer: Key) -> Option<Progress> {
-        Some(self.sessions.get(&peer)?.progress(self.dossier.graph(), self.digest))
-    }
-
-    /// The peers that have sessions.
-    pub fn peers(&self) -> impl Iterator<Item = Key> {
-        self.sessions.keys().copied()
-    }
-
-    fn hello_to(&self, access: Access) -> Message {
-        let hello = self.hello();
-        Message::Hello(Hello { digest: hello.digest.filter(|_| access == Access::Member), ..hello })
-    }
-
-    fn handle_hello(&mut self, peer: Key, hello: &Hello, now: Millis) -> Result<(), Violation> {
-        let id = self.dossier.id();
-        let session = self.sessions.get(&peer).ok_or(Violation::OutOfTurn)?;
-        let knows_nobody = self.dossier.graph().ledger().is_empty();
-        let is_heard =
-            (if knows_nobody { session.is_source } else { session.access == Access::Member })
-                || self.lineage.names(peer)
-                || Notice::chain_names(id, &hello.credentials, peer);
-        if hello.dossier != id || !is_heard {
-            return Err(Violation::Stranger);
-        }
-        let introducer = introducer(self.dossier.roster(), &hello.credentials, peer);
-        if session.opening == Opening::Accepted && self.is_one_guest_too_many(peer, introducer) {
-            return Err(Violation::Stranger);
-        }
-        let reply = (session.opening == Opening::Accepted).then(|| self.hello_to(session.access));
-        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(()) };
-        session.has_hello = true;
-        session.introducer = introducer;
-        // A dormant peer that answers has compared the digests. One that asks leaves that to us.
-        let agrees = match &reply {
-            Some(Message::Hello(ours)) => ours.digest.is_some() && ours.digest == hello.digest,
-            _ => session.access == Access::Member,
-        };
-        session.say_all(reply);
-        match (hello.dormant, agrees) {
-            (true, true) => session.agree(hello, self.dossier.graph(), self.digest),
-            (true, false) => session.restart(self.dossier.graph(), false, now),
-            (false, _) => {}
-        }
-        Ok(())
-    }
-
-    /// Whoever was ever an admin can make any number of keys that are heard.
-    fn is_one_guest_too_many(&self, peer: Key, introducer: Option<Key>) -> bool {
-        let is_guest = |who| self.dossier.roster().standing(who).is_none();
-        let sponsor = self.sponsor(peer).or(introducer);
-        let heard = self.sessions.values().filter(|other| other.has_hello && is_guest(other.peer));
-        is_guest(peer)
-            && heard.filter(|other| self.sponsor(other.peer) == sponsor).count() >= limits::GUESTS
-    }
-
-    fn handle_message(&mut self, peer: Key, message: Message, now: Millis) {
-        let graph = self.dossier.graph();
-        let pull = self.bulk_source().is_none_or(|source| source == peer);
-        let Some(session) = self.sessions.get_mut(&peer) else { return };
-        match message {
-            Message::Tips(tips) => session.on_tips(graph, tips, pull, now),
-            Message::Declined { spare, why } => session.on_declined(graph, spare, why, now),
-            Message::Notices(notices) => {
-                self.outlook.hold(self.sponsor(peer), notices);
-                self.review_access(now);
-            }
-            Message::Flushed { epoch, in_full } => {
-                let is_member = session.access == Access::Member;
-                if session.on_flushed(epoch) && in_full && is_member && session.has_brought_all() {
-                    self.complete();
-                }
-            }
-            Message::Probe(query) => session.on_probe(graph, query),
-            Message::Holds(number, bits) => session.on_holds(graph, number, &bits),
-            Message::Got(names) => session.on_got(graph, &names),
-            Message::Pull(names) => session.on_pull(graph, &names),
-            Message::Stored(epoch) => session.on_stored(epoch),
-            Message::Digest(digest) => session.on_digest(digest, now),
-            Message::Presence(bytes) if session.access == Access::Member => {
-                self.events.push_back(Event::Presence(peer, bytes))
-            }
-            Message::Presence(_) | Message::Hello(_) | Message::Pack { .. } => {}
-        }
-    }
-
-    /// Tells a session what became of its pack.
-    fn follow_up(
-        &mut self,
-        Arrival { peer, epoch, spare, pack }: Arrival,
-        outcome: Result<u32, NotTaken<D::Error>>,
-        now: Millis,
-    ) -> Result<Handled, Violation> {
-        let penned: usize = self.sessions.values().map(|session| session.pen.size_bytes()).sum();
-        let graph = self.dossier.graph();
-        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(Handled::NoNews) };
-        match outcome {
-            Ok(new) => {
-                let duplicates = pack.operations() as u64 - u64::from(new);
-                session.on_taken(graph, &pack, new.into(), duplicates, now);
-                let is_news = is_mostly_new(graph, &pack, new);
-                if new > 0 {
-                    let mut pen = session.pen.take();
-                    self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
-                    self.sessions.entry(peer).and_modify(|session| session.pen = pen);
-                    self.release_held(now);
-                }
-                return Ok(if is_news { Handled::News } else { Handled::NoNews });
-            }
-            Err(NotTaken::Refused(Refusal::MissingAncestor)) => {
-                if penned + pack.size_bytes() <= limits::PENS_BYTES {
-                    session.pen.hold(pack);
-                }
-                session.on_orphan(graph, epoch, now);
-            }
-            Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
-            Err(NotTaken::Declined(why)) => session.decline(spare, why),
-            Err(NotTaken::Disk(_)) => session.decline(spare, Decline::Disk),
-        }
-        Ok(Handled::NoNews)
     }
 }

@@ -2,7 +2,7 @@
 
 use tideline_core::{Key, OpId, Pack, Refusal, VerifiedPack};
 
-use crate::{Message, Notice};
+use crate::{Hello, Message, Notice};
 
 /// A frame that has been decoded, and whose signatures are good. Making one is most of the work of
 /// receiving, so a host does it before taking any lock.
@@ -26,7 +26,9 @@ impl Incoming {
                 drop(bytes);
                 Content::Pack { epoch, spare, pack: pack.verify()? }
             }
-            Message::Notices(notices) if !Notice::verify_all(dossier, &notices) => {
+            Message::Notices(notices) | Message::Hello(Hello { credentials: notices, .. })
+                if !Notice::verify_all(dossier, &notices) =>
+            {
                 return Err(Refusal::BadSignature);
             }
             other => Content::Other(other),

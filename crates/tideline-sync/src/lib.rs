@@ -1,7 +1,7 @@
 //! Tideline's protocol and admission, as state machines: frames and time go in, frames come out.
 //!
-//! A [`Replica`] is one dossier on one peer. The host gives it a [`Disk`], one ordered stream to each
-//! connected peer, and the time, and drives it like this:
+//! A [`Replica`] is one dossier on one peer. The host gives it a [`Disk`], an ordered stream and a
+//! lane to each connected peer, and the time, and drives it like this:
 //!
 //! | When | The host |
 //! |---|---|
@@ -9,11 +9,12 @@
 //! | a frame arrives | waits out [`Replica::deaf_until`], then [`Incoming::check`] and [`Replica::handle_frame`] |
 //! | it has spent time on a frame that was [no news](Handled::NoNews) | calls [`Replica::charge_time`] |
 //! | a stream can take a frame | sends [`Replica::poll_message`] |
+//! | a lane can take a frame | sends [`Replica::poll_lane`] |
 //! | [`Replica::poll_timeout`] has passed | calls [`Replica::handle_timeout`] |
 //! | the user acts | calls [`Replica::sign`] |
 //!
-//! After any of these, every stream may have something to send, and [`Replica::poll_event`] something
-//! to show. `docs/PROTOCOL.md` describes the conversation, and `docs/THREAT_MODEL.md` its bounds.
+//! After any of these, every stream may have something to send, once the host has acted on
+//! [`Replica::poll_event`]. `docs/PROTOCOL.md` describes the conversation, and `docs/THREAT_MODEL.md` its bounds.
 
 mod access;
 mod admission;
@@ -21,6 +22,7 @@ mod blocks;
 mod bucket;
 mod compression;
 mod damage;
+mod enforcement;
 mod exchange;
 mod fair_share;
 mod incoming;
@@ -28,21 +30,23 @@ pub mod limits;
 mod loader;
 mod message;
 mod notice;
+mod progress;
 mod replica;
 mod session;
 mod sources;
 
-pub use access::{Access, credentials};
+pub use access::{Access, credentials, is_genuine_chain};
 pub use admission::RoomUse;
 pub use blocks::{Disk, Position};
 pub use damage::{Damage, Inventory};
 pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
 pub use loader::Loader;
-pub use message::{Decline, Hello, Message, Query, Tips};
+pub use message::{CopyState, Decline, End, Hello, Message, Query, Status, TipSummary, Tips};
 pub use notice::Notice;
+pub use progress::{Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
-pub use session::{Opening, Progress};
+pub use session::Opening;
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.
 pub type Millis = u64;

@@ -8,14 +8,24 @@ use crate::{Millis, bucket::Rate};
 
 const MIB: u64 = 1 << 20;
 
-/// The longest first frame, which is all that a stranger can have us read.
+/// How much of a first frame a stranger can have us read.
 pub const HELLO_BYTES: usize = 80 << 10;
+/// The longest first frame whose beginning is a genuine chain of grants. It holds some 20,000.
+pub const LONG_HELLO_BYTES: usize = 4 << 20;
+/// The longest frame on a lane.
+pub const LANE_FRAME_BYTES: usize = 2 * NOTICES_BYTES;
 /// The longest frame after that.
 pub const FRAME_BYTES: usize = tideline_core::limits::PACK_BYTES + 1024;
-/// The most grants in a chain of credentials.
-pub const CREDENTIALS: usize = 16;
 /// The most names in a message, and the most of a peer's that are remembered while they are unknown.
 pub const NAMES: usize = 32_768;
+/// The tips of a log with more branches than this are summarised, and not named.
+pub(crate) const LISTED_BRANCHES: usize = 16;
+/// A summary has a digest for each so many tips.
+pub(crate) const TIPS_A_DIGEST: usize = 256;
+/// It has no more digests than this for the essential tips, or for the others.
+pub(crate) const SUMMARY_DIGESTS: usize = 32;
+/// The most sponsors whose excluded work a peer's tips can turn down beforehand.
+pub(crate) const SPONSORS_WITHOUT_ROOM: usize = 1024;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 
@@ -29,12 +39,16 @@ pub(crate) const PENS_BYTES: usize = 8 * MIB as usize;
 pub(crate) const IMPORT_PEN_PACKS: usize = 1024;
 /// Their bytes.
 pub(crate) const IMPORT_PEN_BYTES: usize = 64 * MIB as usize;
-/// The permission operations that are held from one peer ahead of their content.
+/// The most notices in a frame.
 pub(crate) const NOTICES: usize = 4096;
-/// Their bytes.
+/// A frame of notices ends with the one that takes it past this many bytes.
 pub(crate) const NOTICES_BYTES: usize = MIB as usize;
-/// How many sponsors' notices are held at once.
-pub(crate) const NOTICE_SENDERS: usize = 8;
+/// The bytes of all the notices that a replica holds.
+pub(crate) const HELD_NOTICES_BYTES: usize = 2 * NOTICES_BYTES;
+/// That room is dealt out in helpings of this many bytes, to each admin and each sender in turn.
+pub(crate) const NOTICES_HELPING_BYTES: usize = 16 << 10;
+/// The bytes of notices that no admin vouches for, for each sender's sponsor.
+pub(crate) const UNVOUCHED_NOTICES_BYTES: usize = 64 << 10;
 /// How many peers with no seat that passed are heard at once on one sponsor's word.
 pub(crate) const GUESTS: usize = 8;
 /// The messages that may wait for a peer that does not read.
@@ -72,7 +86,7 @@ pub(crate) const SERVED: Rate = Rate { burst: 2_500_000, per_second: 10_000 };
 /// For that purpose, no dossier has fewer operations than this.
 pub(crate) const SERVED_LEAST_OPERATIONS: u64 = 1_000_000;
 /// After this many authors' excluded work is declined, a session offers no more of anyone's.
-pub(crate) const DECLINED_AUTHORS: usize = 4;
+pub(crate) const DECLINED_AUTHORS: usize = 8;
 
 /// The most operations that are sent on the guess that the receiver lacks them.
 pub(crate) const EARLY_OPERATIONS: u32 = 65_536;
@@ -85,6 +99,12 @@ pub(crate) const RETRY_LATER: Millis = 30_000;
 pub(crate) const PULL_PATIENCE: Millis = 150;
 /// An author pushes an edit only if at most this many older operations would have to go with it.
 pub(crate) const PUSHED_PAST: usize = 3;
+/// The most live operations that wait to go ahead of a long transfer.
+pub(crate) const LIVE_OPERATIONS: usize = 256;
+/// The most size of one of those, with what it reaches by `prev` that the peer lacks.
+pub(crate) const LIVE_SIZE: u64 = 64 << 10;
+/// An outsider's session ends after it has been silent for this long.
+pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
 /// How many partners are pulled from at once. With one, every hop waits; with all, edits come twice.
 pub(crate) const PULLS_AT_ONCE: usize = 2;
 /// The longest that other partners' offers wait for the answer to a pull.

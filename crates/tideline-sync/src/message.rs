@@ -6,7 +6,7 @@ use tideline_core::{
     graph::Name,
 };
 
-use crate::{Notice, compression, limits};
+use crate::{Millis, Notice, compression, limits};
 
 /// The first byte of a frame.
 mod tag {
@@ -39,7 +39,7 @@ pub struct Hello {
 }
 
 /// Begins an epoch: the sender forgets what it believed the receiver to hold, and asks again.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tips {
     /// A higher epoch than the receiver's is answered with the receiver's own tips.
     pub epoch: u32,
@@ -47,8 +47,54 @@ pub struct Tips {
     pub careful: bool,
     /// Send all that the sender lacks.
     pub pull: bool,
-    /// The end of each branch, also to be answered as a [`Message::Probe`]. Only members are told.
+    /// The end of each branch that is not summarised, also to be answered as a [`Message::Probe`].
+    /// Only members are told.
     pub names: Option<Query>,
+    /// The ends of the other branches.
+    pub summary: TipSummary,
+    /// The sponsors for whose excluded work the sender has no room, unless it is needed.
+    pub no_room_for: Vec<Key>,
+}
+
+/// The tips of logs that are crowded, or have nothing essential. Each list deals its tips out by the
+/// first byte of their ids, modulo its own length, and has the digest of each share.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TipSummary {
+    /// The tips of the essentials in those logs.
+    pub essential: Vec<Digest>,
+    /// Their tips that are not essential.
+    pub excluded: Vec<Digest>,
+}
+
+/// Ends one direction of an epoch's catch-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct End {
+    /// Which epoch.
+    pub epoch: u32,
+    /// Only members are told.
+    pub status: Option<Status>,
+}
+
+/// What a peer holds at the end of a catch-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The digest of its essentials.
+    pub digest: Digest,
+    /// Whether it could send all that it has.
+    pub copy: CopyState,
+    /// Whether it has gained operations from elsewhere since its tips, so that digests may differ.
+    pub has_other_news: bool,
+}
+
+/// How sound a peer's copy is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyState {
+    /// Nothing is amiss.
+    Complete = 0,
+    /// Its first copy is still arriving.
+    Incomplete = 1,
+    /// Some of its operations follow a damaged block, and can be neither applied nor sent.
+    Damaged = 2,
 }
 
 /// Asks which of some operations the receiver holds.
@@ -100,6 +146,8 @@ pub enum Message {
     },
     /// A pack was not accepted.
     Declined {
+        /// The epoch that the pack was of.
+        epoch: u32,
         /// As in the pack.
         spare: Option<Key>,
         /// Why.
@@ -108,14 +156,9 @@ pub enum Message {
     /// Permission operations, ahead of their content.
     Notices(Vec<Notice>),
     /// The sender has sent all that it will for the tips of this epoch.
-    Flushed {
-        /// Which.
-        epoch: u32,
-        /// Whether the sender has a complete copy, and holds the receiver to be a member.
-        in_full: bool,
-    },
+    Flushed(End),
     /// Everything before the receiver's `Flushed` of this epoch is durable and decided.
-    Stored(u32),
+    Stored(End),
     /// The digest of the sender's essentials.
     Digest(Digest),
     /// Where the sender's cursor is, in whatever form editors like.
@@ -142,6 +185,10 @@ impl Message {
                 out.put(&[tag::TIPS, tips.careful.into(), tips.pull.into()]);
                 out.put_number(tips.epoch);
                 out.put_option(tips.names.as_ref(), Query::encode);
+                for digests in [&tips.summary.essential, &tips.summary.excluded] {
+                    out.put_list(digests, |digest, out| out.put(&digest.0));
+                }
+                out.put_list(&tips.no_room_for, |key, out| out.put(&key.0));
             }
             Self::Probe(query) => query.encode(tagged(tag::PROBE, out)),
             Self::Holds(number, bits) => {
@@ -155,16 +202,14 @@ impl Message {
                 out.put_option(*spare, |key, out| out.put(&key.0));
                 compression::put_pack(bytes, out);
             }
-            Self::Declined { spare, why } => {
-                tagged(tag::DECLINED, out).put_option(*spare, |key, out| out.put(&key.0));
+            Self::Declined { epoch, spare, why } => {
+                tagged(tag::DECLINED, out).put_number(*epoch);
+                out.put_option(*spare, |key, out| out.put(&key.0));
                 why.encode(out);
             }
             Self::Notices(notices) => tagged(tag::NOTICES, out).put_list(notices, Notice::encode),
-            Self::Flushed { epoch, in_full } => {
-                tagged(tag::FLUSHED, out).put_number(*epoch);
-                out.put_byte((*in_full).into());
-            }
-            Self::Stored(epoch) => tagged(tag::STORED, out).put_number(*epoch),
+            Self::Flushed(end) => end.encode(tagged(tag::FLUSHED, out)),
+            Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
             Self::Presence(bytes) => tagged(tag::PRESENCE, out).put_bytes(bytes),
         }
@@ -181,6 +226,11 @@ impl Message {
             )
     }
 
+    /// Whether a frame is of a kind that may come by a lane.
+    pub fn is_for_lane(frame: &[u8]) -> bool {
+        frame.first() == Some(&tag::NOTICES)
+    }
+
     /// Reads a frame. A stranger's must go to [`Hello::decode`] instead, which never decompresses.
     pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(frame);
@@ -192,6 +242,12 @@ impl Message {
                 pull: from.flag()?,
                 epoch: from.number()?,
                 names: from.option(Query::decode)?,
+                summary: TipSummary { essential: digests(from)?, excluded: digests(from)? },
+                no_room_for: from.list(
+                    limits::SPONSORS_WITHOUT_ROOM,
+                    "a list of sponsors",
+                    Key::decode,
+                )?,
             }),
             tag::PROBE => Self::Probe(Query::decode(from)?),
             tag::HOLDS => {
@@ -204,17 +260,19 @@ impl Message {
                 spare: from.option(Key::decode)?,
                 bytes: compression::read_pack(from)?,
             },
-            tag::DECLINED => {
-                Self::Declined { spare: from.option(Key::decode)?, why: Decline::decode(from)? }
-            }
-            tag::NOTICES if frame.len() > 2 * limits::NOTICES_BYTES => {
+            tag::DECLINED => Self::Declined {
+                epoch: from.number()?,
+                spare: from.option(Key::decode)?,
+                why: Decline::decode(from)?,
+            },
+            tag::NOTICES if frame.len() > limits::LANE_FRAME_BYTES => {
                 return Err(Malformed::TooLarge("a list of notices"));
             }
             tag::NOTICES => {
                 Self::Notices(from.list(limits::NOTICES, "a list of notices", Notice::decode)?)
             }
-            tag::FLUSHED => Self::Flushed { epoch: from.number()?, in_full: from.flag()? },
-            tag::STORED => Self::Stored(from.number()?),
+            tag::FLUSHED => Self::Flushed(End::decode(from)?),
+            tag::STORED => Self::Stored(End::decode(from)?),
             tag::DIGEST => Self::Digest(Digest::decode(from)?),
             tag::PRESENCE => {
                 Self::Presence(from.bytes(limits::PRESENCE_BYTES, "a message of presence")?.into())
@@ -229,20 +287,71 @@ impl Message {
 impl Hello {
     /// Reads the first frame of a stream.
     pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
-        let mut from = Reader::new(frame);
-        if frame.len() > limits::HELLO_BYTES {
+        if frame.len() > limits::LONG_HELLO_BYTES {
             return Err(Malformed::TooLarge("a hello"));
-        } else if from.byte()? != tag::HELLO {
-            return Err(Malformed::Invalid("a stream must begin with a hello"));
         }
-        let hello = Self {
-            dossier: OpId::decode(&mut from)?,
-            digest: from.option(Digest::decode)?,
-            dormant: from.flag()?,
-            credentials: from.list(limits::CREDENTIALS, "a chain of grants", Notice::decode)?,
-        };
+        let mut from = Reader::new(frame);
+        let mut hello = Self::decode_head(&mut from)?;
+        hello.credentials = from.list(usize::MAX, "a chain of grants", Notice::decode)?;
         from.finish()?;
         Ok(hello)
+    }
+
+    /// Reads the beginning of a long first frame, with as many of its credentials as are whole.
+    pub fn decode_beginning(bytes: &[u8]) -> Result<Self, Malformed> {
+        let from = &mut Reader::new(bytes);
+        let mut hello = Self::decode_head(from)?;
+        for _ in 0..from.number()? {
+            match Notice::decode(from) {
+                Err(Malformed::Truncated) => break,
+                notice => hello.credentials.push(notice?),
+            }
+        }
+        Ok(hello)
+    }
+
+    fn decode_head(from: &mut Reader) -> Result<Self, Malformed> {
+        if from.byte()? != tag::HELLO {
+            return Err(Malformed::Invalid("a stream must begin with a hello"));
+        }
+        Ok(Self {
+            dossier: OpId::decode(from)?,
+            digest: from.option(Digest::decode)?,
+            dormant: from.flag()?,
+            credentials: Vec::new(),
+        })
+    }
+}
+
+impl TipSummary {
+    /// Whether every tip was named.
+    pub fn is_empty(&self) -> bool {
+        self.essential.is_empty() && self.excluded.is_empty()
+    }
+}
+
+impl End {
+    fn encode(self, out: &mut Vec<u8>) {
+        out.put_number(self.epoch);
+        out.put_option(self.status, |status, out| {
+            out.put(&status.digest.0);
+            out.put(&[status.copy as u8, status.has_other_news.into()]);
+        });
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        const STATES: [CopyState; 3] =
+            [CopyState::Complete, CopyState::Incomplete, CopyState::Damaged];
+        let status = |from: &mut Reader| {
+            Ok::<_, Malformed>(Status {
+                digest: Digest::decode(from)?,
+                copy: *STATES
+                    .get(usize::from(from.byte()?))
+                    .ok_or(Malformed::Unknown("state of a copy"))?,
+                has_other_news: from.flag()?,
+            })
+        };
+        Ok(Self { epoch: from.number()?, status: from.option(status)? })
     }
 }
 
@@ -258,6 +367,16 @@ impl Query {
 }
 
 impl Decline {
+    /// How long the sender waits before it tries again.
+    pub(crate) fn retry_after(self) -> Millis {
+        if self.is_brief() { limits::RETRY_SOON } else { limits::RETRY_LATER }
+    }
+
+    /// Whether a user who is waiting for a sync should be told, and not kept waiting.
+    pub(crate) fn needs_a_person(self) -> bool {
+        matches!(self, Self::Disk | Self::NoRoom(_) | Self::Allowance(_))
+    }
+
     /// Whether time alone may cure it.
     pub(crate) fn is_brief(self) -> bool {
         self == Self::Disk
@@ -279,6 +398,10 @@ impl Decline {
             _ => Err(Malformed::Unknown("reason for declining")),
         }
     }
+}
+
+fn digests(from: &mut Reader) -> Result<Vec<Digest>, Malformed> {
+    from.list(limits::SUMMARY_DIGESTS, "a summary of tips", Digest::decode)
 }
 
 fn tagged(tag: u8, out: &mut Vec<u8>) -> &mut Vec<u8> {

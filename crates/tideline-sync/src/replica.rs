@@ -1,23 +1,22 @@
 //! One dossier on one peer: the path that every operation takes, and the sessions that bring them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Act, Author, Batch, Digest, Dossier, Fate, Key, Log, Op, Pack, Pen, Preview, Refusal, Signer,
-    Update, VerifiedPack, graph::Cut, rule::Roster,
+    Act, Author, Batch, Digest, Dossier, Fate, Key, Op, Pack, Pen, Preview, Refusal, Signer,
+    Update, VerifiedPack, graph::Cut,
 };
 
 use crate::{
-    Access, Decline, Disk, Hello, Incoming, Loader, Message, Millis,
+    Access, CopyState, Decline, Disk, Hello, Loader, Millis,
     access::{Lineage, credentials},
     admission::Offer,
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
-    incoming::Content,
     limits,
     notice::Outlook,
-    session::Session,
+    session::{Essentials, Growth, Session, Source},
 };
 
 /// Something that the host should act on.
@@ -27,8 +26,13 @@ pub enum Event {
     Updated(Update),
     /// The first copy is complete.
     Completed,
-    /// There is a [warning](Replica::warning) to keep. It may be the same as the last.
-    Warned,
+    /// The [notices to keep](Replica::notices_to_keep) may have changed, and with them who is served.
+    NoticesChanged,
+    /// A connected peer is no longer a member. The host must drop all that it has queued for them but
+    /// a hello, before it polls again.
+    CutOff(Key),
+    /// An outsider's session has ended. The host must close its stream.
+    Dismissed(Key),
     /// A member says where their cursor is.
     Presence(Key, Vec<u8>),
 }
@@ -65,6 +69,22 @@ pub(crate) enum Origin {
     },
 }
 
+/// How a pack came.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery<'a> {
+    /// The peer whose stream has just brought it.
+    pub from: Option<Key>,
+    pub origin: Origin,
+    /// If that is an outsider: all that the pack may refer to.
+    pub view: Option<&'a Cut>,
+}
+
+impl From<Origin> for Delivery<'_> {
+    fn from(origin: Origin) -> Self {
+        Self { from: None, origin, view: None }
+    }
+}
+
 /// A dossier, its disk, and a session with each connected peer.
 pub struct Replica<D> {
     pub(crate) me: Key,
@@ -75,14 +95,15 @@ pub struct Replica<D> {
     pub(crate) is_complete: bool,
     lists_changes: bool,
 
-    pub(crate) essentials: Cut,
-    pub(crate) digest: Digest,
+    pub(crate) essentials: Essentials,
     pub(crate) lineage: Lineage,
     pub(crate) outlook: Outlook,
 
     pub(crate) sessions: BTreeMap<Key, Session>,
     /// See [`Replica::shared`].
     pub(crate) shared: Op,
+    /// The sponsors for whose excluded work there is no room. Our tips tell every member.
+    pub(crate) no_room_for: Vec<Key>,
     pub(crate) accounts: BTreeMap<Option<Key>, Share>,
     imported: Pen,
     pub(crate) events: VecDeque<Event>,
@@ -98,8 +119,7 @@ impl<D: Disk> Replica<D> {
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
             shared: dossier.graph().end(),
-            essentials: dossier.now().essentials(),
-            digest: dossier.now().essentials_digest(),
+            essentials: Essentials::new(dossier.now().essentials()),
             lineage: Lineage::of(dossier.graph().ledger(), dossier.roster()),
             dossier,
             disk,
@@ -107,6 +127,7 @@ impl<D: Disk> Replica<D> {
             loss,
             outlook: Outlook::default(),
             sessions: BTreeMap::new(),
+            no_room_for: Vec::new(),
             accounts: BTreeMap::new(),
             imported: Pen::new(limits::IMPORT_PEN_PACKS, limits::IMPORT_PEN_BYTES),
             events: VecDeque::new(),
@@ -143,30 +164,14 @@ impl<D: Disk> Replica<D> {
     /// How many operations are held, and not applied, for want of an ancestor.
     pub fn held(&self) -> usize {
         let penned: usize = self.sessions.values().map(|session| session.pen.operations()).sum();
-        penned + self.imported.operations() + self.stranded() + self.outlook.count()
+        penned + self.imported.operations() + self.stranded() + self.outlook.notices().len()
     }
 
-    /// The roster as it will be if the permission operations that are held are applied.
-    pub fn outlook(&self) -> &Roster {
-        self.outlook.expected.as_ref().unwrap_or(self.dossier.roster())
-    }
-
-    /// If the notices that are held would remove the user: those, as a frame. They may never be
-    /// applied, so a host keeps this for [`Replica::recall_warning`], or the user would not be told.
-    pub fn warning(&self) -> Option<Vec<u8>> {
-        self.is_removal_foretold().then(|| Message::Notices(self.outlook.notices()).encode())
-    }
-
-    fn is_removal_foretold(&self) -> bool {
-        self.dossier.roster().role(self.me).is_some() && self.outlook().role(self.me).is_none()
-    }
-
-    /// Holds the notices of a warning again, if their signatures are good.
-    pub fn recall_warning(&mut self, warning: &[u8], now: Millis) {
-        let checked = Incoming::check(self.dossier.id(), warning).map(|frame| frame.content);
-        if let Ok(Content::Other(Message::Notices(notices))) = checked {
-            self.outlook.hold(Some(self.me), notices);
-            self.review_access(now);
+    pub(crate) fn copy_state(&self) -> CopyState {
+        match self.is_complete {
+            _ if self.stranded() > 0 => CopyState::Damaged,
+            true => CopyState::Complete,
+            false => CopyState::Incomplete,
         }
     }
 
@@ -175,12 +180,12 @@ impl<D: Disk> Replica<D> {
         self.lineage.people()
     }
 
-    /// What we say first to a member. An incomplete copy has no digest: a closed dossier that agreed
-    /// with it would never open, and so never confirm that nothing is missing.
+    /// What we say first to a member. An incomplete or damaged copy has no digest: a closed dossier
+    /// that agreed with it would never open, and so never confirm that nothing is missing.
     pub fn hello(&self) -> Hello {
         let graph = self.dossier.graph();
         let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
-        let digest = self.is_complete.then_some(digest);
+        let digest = (self.copy_state() == CopyState::Complete).then_some(digest);
         let credentials = credentials(&self.dossier, self.me);
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }
@@ -193,19 +198,6 @@ impl<D: Disk> Replica<D> {
     /// The next thing for the host to act on.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
-    }
-
-    pub(crate) fn access(&self, peer: Key) -> Access {
-        let roster = self.dossier.roster();
-        let is_vouched =
-            self.outlook.vouched.as_ref().is_some_and(|roster| roster.role(peer).is_some());
-        // With no roster there is nothing to give away. Any later, and damage would open the door.
-        let is_believed = self.dossier.graph().ledger().is_empty();
-        if (roster.role(peer).is_some() || is_vouched || is_believed) && !self.is_barred(peer) {
-            Access::Member
-        } else {
-            Access::Former
-        }
     }
 
     /// Puppets share their sponsor's account, so that new keys buy no new budgets.
@@ -238,7 +230,7 @@ impl<D: Disk> Replica<D> {
         let batch = author.seal()?;
         self.index.store(&mut self.disk, &batch).map_err(SaveError::Disk)?;
         let update = commit(batch, self.lists_changes);
-        self.updated(update, true, now);
+        self.updated(update, Source::User, now);
         Ok(written)
     }
 
@@ -276,7 +268,7 @@ impl<D: Disk> Replica<D> {
     /// than held for want of an ancestor.
     pub fn import(&mut self, pack: &[u8], now: Millis) -> Result<bool, SaveError<D::Error>> {
         let pack = Pack::decode(pack).map_err(Refusal::from)?.verify()?;
-        match self.take(&pack, Origin::Trusted, &|| false, now) {
+        match self.take(&pack, Origin::Trusted.into(), &|| false, now) {
             Ok(_) => self.release_held(now),
             Err(NotTaken::Refused(Refusal::MissingAncestor)) if self.imported.hold(pack) => {
                 return Ok(false);
@@ -322,13 +314,14 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn take(
         &mut self,
         pack: &VerifiedPack,
-        origin: Origin,
+        Delivery { from, origin, view }: Delivery,
         is_interrupted: &dyn Fn() -> bool,
         now: Millis,
     ) -> Result<u32, NotTaken<D::Error>> {
         let is_member = matches!(origin, Origin::Peer { sender, .. }
             if self.access(sender) == Access::Member || self.is_copying_from(sender));
-        let batch = self.dossier.stage_unless(pack, is_interrupted).map_err(NotTaken::Refused)?;
+        let batch =
+            self.dossier.stage_within(pack, view, is_interrupted).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
         if count == 0 {
             return Ok(0);
@@ -339,7 +332,7 @@ impl<D: Disk> Replica<D> {
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
         let update = commit(batch, self.lists_changes);
-        self.updated(update, false, now);
+        self.updated(update, from.map_or(Source::Elsewhere, Source::Peer), now);
         Ok(count)
     }
 
@@ -352,49 +345,31 @@ impl<D: Disk> Replica<D> {
     }
 
     pub(crate) fn release(&mut self, pen: &mut Pen, origin: Origin, now: Millis) {
-        pen.release(|pack| match self.take(pack, origin, &|| false, now) {
+        pen.release(|pack| match self.take(pack, origin.into(), &|| false, now) {
             Ok(_) => Fate::Applied,
             Err(NotTaken::Refused(Refusal::MissingAncestor) | NotTaken::Disk(_)) => Fate::Held,
             Err(NotTaken::Refused(_) | NotTaken::Declined(_)) => Fate::Dropped,
         });
     }
 
-    fn updated(&mut self, update: Update, is_own: bool, now: Millis) {
-        let graph = self.dossier.graph();
-        self.loss.review(graph);
-        self.essentials = self.dossier.now().essentials();
-        self.digest =
-            Digest::of_set(self.essentials.tips(graph).into_iter().map(|tip| graph.id(tip)));
-        let count = (update.added.end.0 - update.added.start.0) as usize;
-        for (_, branch) in graph.branches().filter(|(_, branch)| branch.tip() >= update.added.start)
-        {
-            // Only the author pushes an edit, so nobody gets it twice. Everyone pushes a revocation.
-            let is_urgent =
-                branch.log == Log::Permissions && self.essentials.contains(graph, branch.tip());
-            for session in self.sessions.values_mut() {
-                session.grew(graph, branch, branch.end_before(update.added.start), now);
-                if is_urgent || (is_own && session.lacks_little_but(graph, count)) {
-                    session.push(graph, branch.tip());
-                }
-            }
-        }
+    fn updated(&mut self, update: Update, source: Source, now: Millis) {
+        self.loss.review(self.dossier.graph());
+        self.essentials = Essentials::new(self.dossier.now().essentials());
+        // First, so that nobody hears of operations that came along with their own removal.
         if update.permissions {
-            self.lineage = Lineage::of(graph.ledger(), self.dossier.roster());
+            self.lineage = Lineage::of(self.dossier.graph().ledger(), self.dossier.roster());
+            self.no_room_for.clear();
             self.review_access(now);
         }
+        let pieces = self.dossier.graph().pieces(update.added.clone());
+        let branches = Vec::from_iter(BTreeSet::from_iter(pieces.map(|piece| piece.branch())));
+        let may_give_room = update.permissions || update.catalogue;
+        let growth =
+            Growth { first: update.added.start, branches: &branches, source, may_give_room };
+        self.with_sessions(now, |sessions, local| {
+            sessions.values_mut().for_each(|session| session.on_growth(local, &growth));
+        });
         self.events.push_back(Event::Updated(update));
-    }
-
-    pub(crate) fn review_access(&mut self, now: Millis) {
-        self.outlook.review(self.dossier.graph().ledger(), self.dossier.roster());
-        if self.is_removal_foretold() {
-            self.events.push_back(Event::Warned);
-        }
-        let accesses =
-            Vec::from_iter(self.sessions.values().map(|session| self.access(session.peer)));
-        for (session, access) in self.sessions.values_mut().zip(accesses) {
-            session.permissions_changed(self.dossier.graph(), access, now);
-        }
     }
 
     /// What each connected peer is known to hold.

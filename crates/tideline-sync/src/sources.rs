@@ -2,22 +2,25 @@
 
 use tideline_core::{Key, graph::Name};
 
-use crate::{Access, Disk, Millis, Replica, limits, session::Session};
+use crate::{
+    Access, Disk, Millis, Replica, limits,
+    session::{Request, Session},
+};
 
 impl<D: Disk> Replica<D> {
     /// Asks for whatever is on offer and is not already on its way from elsewhere.
     pub(crate) fn pull_news(&mut self, now: Millis) {
+        // Only asking for everything can complete a copy. An outsider offers nothing unasked.
+        let must_be_asked = |session: &&Session| {
+            session.is_in_reserve() && (!self.is_complete || session.access() == Access::Outsider)
+        };
         if self.bulk_source().is_some() {
             return;
-        } else if !self.is_complete
-            && let Some(next) = self.sessions.values_mut().find(|session| session.is_in_reserve())
-        {
-            // Only asking for everything can complete a copy.
-            return next.restart(self.dossier.graph(), false, now);
+        } else if let Some(next) = self.sessions.values().find(must_be_asked) {
+            return self.resync(next.peer, now);
         }
         while let Some((peer, names)) = self.next_pull() {
-            let graph = self.dossier.graph();
-            self.sessions.entry(peer).and_modify(|session| session.pull(graph, names, now));
+            self.with_session(peer, now, |session, local| session.pull(local, names));
         }
     }
 
@@ -27,8 +30,8 @@ impl<D: Disk> Replica<D> {
         let sessions = || self.sessions.values();
         let offering = sessions().filter(|session| session.on_offer().next().is_some());
         let ready = offering.filter(|session| {
-            let ahead = sessions().filter(|other| session.must_wait_for(other));
-            !session.must_wait_for(session) && ahead.count() < limits::PULLS_AT_ONCE
+            let ahead = sessions().filter(|other| session.fetch.must_wait_for(&other.fetch));
+            !session.fetch.must_wait_for(&session.fetch) && ahead.count() < limits::PULLS_AT_ONCE
         });
         // On a return, any newer edit would bring all that was missed again. Once in step, we must
         // not stand still for each new partner: it may never answer.
@@ -41,13 +44,19 @@ impl<D: Disk> Replica<D> {
             (session, Vec::from_iter(session.on_offer().filter(|name| !is_coming(name)).copied()))
         });
         let offers = offers.filter(|(_, names)| !names.is_empty());
-        let (session, names) = offers.min_by_key(|(session, _)| session.place_in_line())?;
+        let (session, names) = offers.min_by_key(|(session, _)| session.fetch.place_in_line())?;
         Some((session.peer, names))
+    }
+
+    /// What our tips should ask of a peer.
+    pub(crate) fn request_for(&self, peer: Key) -> Request {
+        let is_covered = self.bulk_source().is_some_and(|source| source != peer);
+        if is_covered { Request::Offers } else { Request::Everything }
     }
 
     /// Who is bringing a first copy, or all that follows a damaged block. Any operation asked of
     /// another meanwhile would bring its whole past a second time.
-    pub(crate) fn bulk_source(&self) -> Option<Key> {
+    fn bulk_source(&self) -> Option<Key> {
         let is_bulk =
             |session: &&Session| !self.is_complete || (session.is_source && self.stranded() > 0);
         self.sessions
@@ -60,7 +69,7 @@ impl<D: Disk> Replica<D> {
     /// Whether a peer is bringing our first copy, and is not known to be a former member.
     pub(crate) fn is_copying_from(&self, peer: Key) -> bool {
         let is_fit =
-            |session: &Session| session.access == Access::Member || !self.lineage.names(peer);
+            |session: &Session| session.access() == Access::Member || !self.lineage.names(peer);
         !self.is_complete
             && self.sessions.get(&peer).is_some_and(|session| session.is_source && is_fit(session))
     }

@@ -1,7 +1,7 @@
 //! What an attacker shows at the door.
 
 use tideline_core::{Action, Dossier, Founding, OpId, Permission, Role, Signer};
-use tideline_sync::{Hello, Notice, limits};
+use tideline_sync::{Hello, Notice};
 
 /// The hellos to try in turn. Whoever has a seat shows a true chain of grants. A stranger shows
 /// nothing, a chain of their own making, another's chain, or that chain with a forged last link.
@@ -27,7 +27,7 @@ pub(super) fn hellos(signer: &Signer, id: OpId, dossier: &Dossier) -> Vec<Hello>
     };
     let founder = borrowed.first().map_or(signer.key(), |create| create.permission.author);
     let extended = |author| {
-        let chain = borrowed.iter().take(limits::CREDENTIALS - 1).cloned();
+        let chain = borrowed.iter().cloned();
         Vec::from_iter(chain.chain([signed(grant(author), id)]))
     };
     [

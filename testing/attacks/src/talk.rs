@@ -94,7 +94,13 @@ impl Talk {
             number: FIRST_QUERY,
             names: self.asked.iter().map(|&op| graph.name(op)).collect(),
         });
-        self.say(Message::Tips(Tips { epoch: 0, careful: false, pull: false, names }));
+        self.say(Message::Tips(Tips {
+            epoch: 0,
+            careful: false,
+            pull: false,
+            names,
+            ..Tips::default()
+        }));
         // A stranger is never answered, so it does not wait to be.
         let is_stranger = armoury.hellos.len() > 1;
         self.stage = if is_stranger { Stage::Sending } else { Stage::Asking };
@@ -283,7 +289,13 @@ impl Talk {
     fn new_epoch(&mut self, pull: bool) {
         self.epoch = self.epoch.saturating_add(1);
         let names = Some(Query { number: 0, names: Vec::new() });
-        self.say(Message::Tips(Tips { epoch: self.epoch, careful: true, pull, names }));
+        self.say(Message::Tips(Tips {
+            epoch: self.epoch,
+            careful: true,
+            pull,
+            names,
+            ..Tips::default()
+        }));
     }
 
     fn say(&mut self, message: Message) {

@@ -15,7 +15,7 @@ use crate::{
     Link,
     disk::MemoryDisk,
     laptop::{Home, Laptop},
-    pipe::Pipe,
+    pipe::{Pipe, Pipes, Route},
 };
 
 /// So many events in one instant mean that the protocol is spinning.
@@ -29,7 +29,7 @@ pub type Tap = Box<dyn FnMut(&Replica<MemoryDisk>, Key, &Message) -> Result<()>>
 /// What the clock brings next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Happening {
-    Frame { from: Key, to: Key },
+    Frame { route: Route, from: Key, to: Key },
     Timeout(Key),
     Redial { attacker: Key, target: Key },
 }
@@ -42,12 +42,12 @@ pub struct Fleet {
     pub tap: Tap,
     /// The bytes of all frames, by sender and receiver.
     pub sent_bytes: BTreeMap<(Key, Key), usize>,
-    /// What each laptop's host has been told, other than updates.
+    /// What each laptop's host has been told, other than of updates, notices and streams.
     pub events: Vec<(Key, Event)>,
     dossier: OpId,
     laptops: BTreeMap<Key, Laptop>,
     attackers: BTreeMap<Key, (Attacker, Link)>,
-    pipes: BTreeMap<(Key, Key), Pipe>,
+    pipes: BTreeMap<(Key, Key), Pipes>,
     timeouts: BTreeMap<Key, Millis>,
     redials: BTreeMap<(Key, Key), Millis>,
     /// Those who may have something new to send.
@@ -156,7 +156,7 @@ impl Fleet {
 
     fn lay_pipes(&mut self, one: Key, other: Key, link: Link) {
         self.disconnect(one, other);
-        self.pipes.extend([(one, other), (other, one)].map(|ends| (ends, Pipe::new(link))));
+        self.pipes.extend([(one, other), (other, one)].map(|ends| (ends, Pipes::new(link))));
     }
 }
 
@@ -193,10 +193,9 @@ impl Fleet {
     }
 
     fn next(&self) -> Option<(Millis, Happening)> {
-        let frames = self
-            .pipes
-            .iter()
-            .filter_map(|(&(from, to), pipe)| Some((pipe.due()?, Happening::Frame { from, to })));
+        let frames = self.pipes.iter().filter_map(|(&(from, to), pipes)| {
+            pipes.next().map(|(due, route)| (due, Happening::Frame { route, from, to }))
+        });
         let timeouts = self.timeouts.iter().map(|(&who, &due)| (due, Happening::Timeout(who)));
         let redials = self
             .redials
@@ -207,7 +206,7 @@ impl Fleet {
 
     fn happen(&mut self, happening: Happening) -> Result<()> {
         match happening {
-            Happening::Frame { from, to } => return self.deliver(from, to),
+            Happening::Frame { route, from, to } => return self.deliver(route, from, to),
             Happening::Redial { attacker, target } => self.redial(attacker, target),
             Happening::Timeout(who) => {
                 self.stirred.insert(who);
@@ -237,9 +236,10 @@ impl Fleet {
         }
     }
 
-    fn deliver(&mut self, from: Key, to: Key) -> Result<()> {
-        let pipe = self.pipes.get_mut(&(from, to)).context("a frame has no pipe")?;
+    fn deliver(&mut self, route: Route, from: Key, to: Key) -> Result<()> {
+        let pipe = self.pipes.get_mut(&(from, to)).context("a frame has no pipe")?.of(route);
         let deaf_until = match self.laptops.get_mut(&to) {
+            _ if route == Route::Lane => None,
             Some(laptop) => laptop.replica.deaf_until(from, self.now),
             None => self
                 .attackers
@@ -285,36 +285,48 @@ impl Fleet {
 
     /// Fills a peer's pipes, and sets its alarm.
     fn flush(&mut self, who: Key) -> Result<()> {
-        for partner in self.partners(who) {
-            while self.pipes[&(who, partner)].has_room()
-                && let Some(frame) = self.next_frame(who, partner)?
-            {
-                *self.sent_bytes.entry((who, partner)).or_default() += frame.len();
-                self.pipes.entry((who, partner)).and_modify(|pipe| pipe.push(frame, self.now));
+        while let Some(event) = self.laptops.get_mut(&who).and_then(|it| it.replica.poll_event()) {
+            match event {
+                // What is in a pipe is on the wire, so there is nothing to take back from anyone.
+                Event::Updated(_) | Event::NoticesChanged | Event::CutOff(_) => {}
+                Event::Dismissed(peer) => self.disconnect(who, peer),
+                event => self.events.push((who, event)),
             }
         }
-        let mut timeout =
-            self.attackers.get(&who).and_then(|(attacker, _)| attacker.poll_timeout(self.now));
-        if let Some(Laptop { replica, .. }) = self.laptops.get_mut(&who) {
-            let events = std::iter::from_fn(|| replica.poll_event());
-            self.events.extend(
-                events
-                    .filter(|event| !matches!(event, Event::Updated(_)))
-                    .map(|event| (who, event)),
-            );
-            timeout = replica.poll_timeout(self.now);
+        for partner in self.partners(who) {
+            for route in [Route::Lane, Route::Main] {
+                while self.pipe(route, who, partner)?.has_room()
+                    && let Some(frame) = self.next_frame(route, who, partner)?
+                {
+                    *self.sent_bytes.entry((who, partner)).or_default() += frame.len();
+                    let now = self.now;
+                    self.pipe(route, who, partner)?.push(frame, now);
+                }
+            }
         }
+        let timeout = match self.laptops.get(&who) {
+            Some(laptop) => laptop.replica.poll_timeout(self.now),
+            None => self.attackers.get(&who).and_then(|(it, _)| it.poll_timeout(self.now)),
+        };
         self.timeouts.remove(&who);
         self.timeouts.extend(timeout.map(|due| (who, due)));
         Ok(())
     }
 
-    fn next_frame(&mut self, from: Key, to: Key) -> Result<Option<Vec<u8>>> {
+    fn pipe(&mut self, route: Route, from: Key, to: Key) -> Result<&mut Pipe> {
+        Ok(self.pipes.get_mut(&(from, to)).context("there is no such pipe")?.of(route))
+    }
+
+    fn next_frame(&mut self, route: Route, from: Key, to: Key) -> Result<Option<Vec<u8>>> {
         if let Some((attacker, _)) = self.attackers.get_mut(&from) {
-            return attacker.poll_frame(to, self.now);
+            return if route == Route::Main { attacker.poll_frame(to, self.now) } else { Ok(None) };
         }
         let replica = &mut self.laptops.get_mut(&from).context("a pipe has no sender")?.replica;
-        let Some(message) = replica.poll_message(to, self.now) else { return Ok(None) };
+        let message = match route {
+            Route::Lane => replica.poll_lane(to, self.now),
+            Route::Main => replica.poll_message(to, self.now),
+        };
+        let Some(message) = message else { return Ok(None) };
         (self.tap)(replica, to, &message)?;
         Ok(Some(message.encode()))
     }

@@ -27,6 +27,39 @@ impl Link {
     pub const FIELD: Self = Self { delay: 300, bytes_per_ms: 62 };
 }
 
+/// One of the two streams from a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Route {
+    Lane,
+    Main,
+}
+
+/// Both streams from one peer to another. The lane has priority, so it never waits for the other.
+#[derive(Debug)]
+pub(crate) struct Pipes {
+    lane: Pipe,
+    main: Pipe,
+}
+
+impl Pipes {
+    pub fn new(link: Link) -> Self {
+        Self { lane: Pipe::new(link), main: Pipe::new(link) }
+    }
+
+    pub fn of(&mut self, route: Route) -> &mut Pipe {
+        match route {
+            Route::Lane => &mut self.lane,
+            Route::Main => &mut self.main,
+        }
+    }
+
+    /// When the next frame can be read, and from which.
+    pub fn next(&self) -> Option<(Millis, Route)> {
+        let dues = [(self.lane.due(), Route::Lane), (self.main.due(), Route::Main)];
+        dues.into_iter().filter_map(|(due, route)| Some((due?, route))).min()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Pipe {
     link: Link,
@@ -39,7 +72,7 @@ pub(crate) struct Pipe {
 }
 
 impl Pipe {
-    pub fn new(link: Link) -> Self {
+    fn new(link: Link) -> Self {
         Self { link, frames: VecDeque::new(), unread_bytes: 0, free_at: 0, deaf_until: 0 }
     }
 
@@ -55,7 +88,7 @@ impl Pipe {
     }
 
     /// When the next frame can be read.
-    pub fn due(&self) -> Option<Millis> {
+    fn due(&self) -> Option<Millis> {
         self.frames.front().map(|(arrival, _)| self.deaf_until.max(*arrival))
     }
 

@@ -259,27 +259,9 @@ impl View<'_> {
         }
     }
 
-    /// The revocations that close a seat, with those that made its grant fall, however far up the
-    /// chain. There are none for a seat whose grant no admin ever stood behind.
+    /// See [`Roster::behind_closure`](crate::rule::Roster::behind_closure).
     pub fn behind_closure(&self, seat: &Seat) -> Vec<Entry> {
-        let (ledger, roster) = (self.ledger(), self.roster());
-        let mut revocations = Vec::new();
-        let mut grant = seat.grant;
-        while !roster.stands(grant) {
-            let seats = ledger.seats_of(ledger.get(grant).author).iter();
-            let held =
-                seats.filter(|held| held.role == Role::Admin && ledger.in_past(held.grant, grant));
-            // A seat that stood, if there is one: a grantor can mint any number that do not.
-            let Some(held) = held.max_by_key(|held| (roster.stands(held.grant), held.rank)) else {
-                return Vec::new();
-            };
-            revocations.extend(
-                roster.closers(ledger, held).filter(|&closer| !roster.keeps(ledger, closer, grant)),
-            );
-            grant = held.grant;
-        }
-        revocations.extend(roster.closers(ledger, seat));
-        revocations
+        self.roster().behind_closure(self.ledger(), seat)
     }
 
     /// Revocations of `who` that are worth confirming, the likeliest first: those that close a seat

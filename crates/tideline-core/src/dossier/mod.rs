@@ -172,7 +172,19 @@ impl Dossier {
         pack: &VerifiedPack,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'_>, Refusal> {
-        pack.read_into(self.draft(), Ids::Computed, is_interrupted)
+        self.stage_within(pack, None, is_interrupted)
+    }
+
+    /// As [`Dossier::stage_unless`], but if there is a `view`, the pack is taken only if it would be
+    /// by a graph that held nothing else. Why it is refused still depends on the whole graph, so
+    /// the sender must not be told.
+    pub fn stage_within(
+        &mut self,
+        pack: &VerifiedPack,
+        view: Option<&Cut>,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<Batch<'_>, Refusal> {
+        pack.read_into(self.draft(), Ids::Computed, view, is_interrupted)
     }
 
     /// Decodes, verifies, stages and commits a pack, for a host with nothing to do in between.
@@ -209,7 +221,7 @@ impl Dossier {
         if ids.len() != pack.operations() || !ragged.is_empty() {
             return Err(Malformed::Invalid("a block must hold an id for each operation").into());
         }
-        pack.read_into(self.draft(), Ids::Stored(ids), &|| false)
+        pack.read_into(self.draft(), Ids::Stored(ids), None, &|| false)
     }
 
     /// Joins the blocks from one seam to another, and forgets the signatures that the one block does

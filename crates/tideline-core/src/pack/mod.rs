@@ -18,6 +18,7 @@
 //!
 //! So a sender can always end a pack at its next seam, whatever the receiver holds.
 
+mod confinement;
 mod pen;
 mod read;
 mod scout;

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{LaneStart, Pack, scout::scout, tag, work};
+use super::{LaneStart, Pack, confinement::Confinement, scout::scout, tag, work};
 use crate::{
     Anchor, Batch, Char, Draft, Edit, Key, LinkSet, Links, Malformed, Op, OpId, Permission,
     Refusal,
     codec::Reader,
     error::require,
-    graph::{BranchId, Graph},
+    graph::{BranchId, Cut, Graph},
     limits,
     operation::LinkReader,
 };
@@ -36,10 +36,12 @@ impl Pack {
         &self,
         mut draft: Draft<'a>,
         ids: Ids,
+        view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'a>, Refusal> {
         let signed = BTreeSet::from_iter(self.witnesses.iter().map(|it| (it.author, it.id)));
-        self.read_records(&mut draft, ids, Some(&signed), is_interrupted)?;
+        let mut confinement = view.map(Confinement::to);
+        self.read_records(&mut draft, ids, Some(&signed), confinement.as_mut(), is_interrupted)?;
         let graph = draft.graph();
         let mut proofs = BTreeMap::new();
         for witness in &self.witnesses {
@@ -49,6 +51,7 @@ impl Pack {
             }
             proofs.insert(op, witness.proof);
         }
+        confinement.map_or(Ok(()), |it| it.check(graph, &self.lanes, &proofs))?;
         draft.seal(|_, op| proofs.get(&op).copied())
     }
 
@@ -57,6 +60,7 @@ impl Pack {
         draft: &mut Draft,
         ids: Ids,
         signed: Option<&BTreeSet<(Key, OpId)>>,
+        mut confinement: Option<&mut Confinement>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<(), Refusal> {
         let mut reading = Reading {
@@ -79,7 +83,10 @@ impl Pack {
                 unscouted_bytes = scout(reading.draft.graph(), &reading.lanes.heads, from.rest());
             }
             let branches = reading.draft.graph().branches().len();
-            reading.record(from)?;
+            let (prev, last) = reading.record(from)?;
+            if let Some(confinement) = &mut confinement {
+                confinement.note_record(reading.draft.graph(), prev, last)?;
+            }
             let new_branches = reading.draft.graph().branches().len() - branches;
             reading.spend(new_branches as u64 * work::BRANCH)?;
         }
@@ -92,7 +99,7 @@ impl Draft<'_> {
     /// Adds a pack's operations and ignores its signatures, so whoever seals the draft must supply
     /// them. After a refusal, some of the operations may have been added.
     pub fn add_unproven(&mut self, pack: &Pack) -> Result<(), Refusal> {
-        pack.read_records(self, Ids::Computed, None, &|| false)
+        pack.read_records(self, Ids::Computed, None, None, &|| false)
     }
 }
 
@@ -194,10 +201,11 @@ struct Reading<'a, 'b> {
 }
 
 impl<'a> Reading<'a, '_> {
-    fn record(&mut self, from: &mut Reader) -> Result<(), Refusal> {
+    /// Returns the `prev` of the record's first operation, and its last operation.
+    fn record(&mut self, from: &mut Reader) -> Result<(Option<Op>, Op), Refusal> {
         let tag = from.byte()?;
         if tag == tag::PERMISSION {
-            return self.permission(from);
+            return self.permission(from).map(|op| (self.draft.graph().prev(op), op));
         } else if tag & !(tag::HAS_AFTER | tag::HAS_CLAIMS) >= tag::PERMISSION {
             return Err(Malformed::Unknown("kind of record").into());
         }
@@ -219,10 +227,10 @@ impl<'a> Reading<'a, '_> {
             }
         };
         self.lanes.advance(self.draft.graph(), lane, last);
-        Ok(())
+        Ok((prev, last))
     }
 
-    fn permission(&mut self, from: &mut Reader) -> Result<(), Refusal> {
+    fn permission(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
         let permission = Permission::decode(from)?;
         let after = self.resolver().ops(from)?;
         let kept_edits = self.resolver().ops(from)?;
@@ -235,7 +243,8 @@ impl<'a> Reading<'a, '_> {
             return Err(Refusal::Unproven);
         }
         let op = self.draft.permission(permission, &after, &kept_edits)?;
-        Ok(self.spend(self.draft.graph().piece(op).work())?)
+        self.spend(self.draft.graph().piece(op).work())?;
+        Ok(op)
     }
 
     fn typing(

@@ -11,9 +11,11 @@
 //! | `sweep` | The two sweeps |
 //! | `succession` | Loose trustees |
 //! | `roster` | Members, and final and contestable removals |
+//! | `closure` | Which revocations are behind a removal |
 //! | `essentials` | What peers must compare |
 //! | `incremental` | None: it reaches the same roster sooner |
 
+mod closure;
 mod essentials;
 mod incremental;
 mod ledger;

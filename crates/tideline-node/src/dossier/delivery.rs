@@ -4,49 +4,90 @@ use std::time::Duration;
 
 use cpu_time::ThreadTime;
 use tideline_core::{Key, OpId, Refusal};
-use tideline_sync::{Handled, Incoming, Millis};
-use tokio::sync::oneshot;
+use tideline_sync::{Access, Handled, Incoming, Millis};
+use tokio::{sync::oneshot, time::sleep};
 
-use super::worker::Worker;
-use crate::{OpenDossier, network::outlet::Outlet};
+use super::worker::{Urgency, Worker};
+use crate::{OpenDossier, Peer, limits, network::outlet::Outlet};
 
-/// The outcome of the checks that need no replica, and the processor time that they took.
-pub(crate) struct Checked {
-    frame: Result<Incoming, Refusal>,
-    spent: Duration,
+/// Which of a peer's two streams a frame came by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Main,
+    Lane,
 }
 
-impl Checked {
-    pub fn new(dossier: OpId, frame: &[u8]) -> Self {
-        let start = ThreadTime::now();
-        Self { frame: Incoming::check(dossier, frame), spent: start.elapsed() }
-    }
-}
-
-/// All that goes with one frame.
+/// Where a stream's frames come from.
+#[derive(Clone)]
 pub(crate) struct Delivery {
     pub remote: Key,
     pub outlet: Outlet,
+    pub route: Route,
+}
+
+/// Passes one stream's frames to the dossier's thread, in order. Each is checked while the thread is
+/// still busy with the one before.
+pub(crate) struct Relay {
+    peer: Peer,
+    dossier: OpId,
+    worker: Worker,
+    delivery: Delivery,
+    /// Says when to pass on the next frame, once the last has been handled.
+    handled: Option<oneshot::Receiver<Option<Millis>>>,
+}
+
+impl Relay {
+    pub fn new(peer: Peer, dossier: OpId, worker: Worker, delivery: Delivery) -> Self {
+        Self { peer, dossier, worker, delivery, handled: None }
+    }
+
+    /// Returns `None` if the stream is to end.
+    pub async fn pass(&mut self, frame: Vec<u8>) -> Option<()> {
+        let (dossier, is_heavy) = (self.dossier, frame.len() >= limits::HEAVY_FRAME_BYTES);
+        let check = move || {
+            let start = ThreadTime::now();
+            (Incoming::check(dossier, &frame), start.elapsed())
+        };
+        let (frame, spent) =
+            if is_heavy { tokio::task::spawn_blocking(check).await.ok()? } else { check() };
+        let (done, is_done) = oneshot::channel();
+        if let Some(earlier) = self.handled.replace(is_done)
+            && let Some(until) = earlier.await.ok()?
+        {
+            sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
+        }
+        let courtesies = if is_heavy { limits::COURTESIES } else { 0 };
+        self.delivery.clone().post(&self.worker, Checked { frame, spent, courtesies, done });
+        Some(())
+    }
+}
+
+/// The outcome of the checks that need no replica.
+struct Checked {
+    frame: Result<Incoming, Refusal>,
+    /// The processor time that they took.
+    spent: Duration,
     /// How many more times its pack may be put aside for the user, and begun again.
-    pub courtesies: u32,
+    courtesies: u32,
     /// Told when to read the next frame, if not at once. Dropping it ends the stream.
-    pub done: oneshot::Sender<Option<Millis>>,
+    done: oneshot::Sender<Option<Millis>>,
 }
 
 impl Delivery {
-    /// Queues the frame behind the network's other jobs.
-    pub fn post(self, worker: &Worker, checked: Checked) {
+    fn post(self, worker: &Worker, checked: Checked) {
         let own_worker = worker.clone();
-        worker.post(move |open| self.hand_over(open, &own_worker, checked));
+        let urgency = if self.route == Route::Lane { Urgency::Lane } else { Urgency::Network };
+        worker.post_as(urgency, move |open| self.hand_over(open, &own_worker, checked));
     }
 
     fn hand_over(self, open: &mut OpenDossier, worker: &Worker, checked: Checked) {
         if !open.is_current(self.remote, &self.outlet) {
             return;
         }
+        let Checked { frame, spent, courtesies, done } = checked;
         let (now, start) = (open.peer.now(), ThreadTime::now());
-        let is_interrupted = || self.courtesies > 0 && worker.is_user_waiting();
-        let outcome = match checked.frame {
+        let is_interrupted = || courtesies > 0 && worker.is_user_waiting();
+        let outcome = match frame {
             Ok(frame) => open.replica.handle_frame_unless(self.remote, frame, &is_interrupted, now),
             Err(refusal) => {
                 open.replica.handle_bad_frame(self.remote, now);
@@ -54,20 +95,32 @@ impl Delivery {
             }
         };
         if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_))) {
-            open.replica.charge_time(self.remote, checked.spent + start.elapsed(), now);
+            open.replica.charge_time(self.remote, spent + start.elapsed(), now);
         }
         match outcome {
             Ok(Handled::News | Handled::NoNews) => {
-                _ = self.done.send(open.replica.deaf_until(self.remote, now))
+                _ = done.send(self.next_read(open, start.elapsed()))
             }
             Ok(Handled::PutAside(frame)) => {
-                let again = Self { courtesies: self.courtesies - 1, ..self };
-                again.post(worker, Checked { frame: Ok(frame), spent: checked.spent })
+                self.post(
+                    worker,
+                    Checked { frame: Ok(frame), spent, courtesies: courtesies - 1, done },
+                );
             }
             Err(violation) => {
                 tracing::info!(peer = ?self.remote, %violation, "a stream was closed");
                 open.hang_up(self.remote, &self.outlet);
             }
+        }
+    }
+
+    /// When to read the next frame. A member's lane does not wait for what their content has cost.
+    fn next_read(&self, open: &mut OpenDossier, spent: Duration) -> Option<Millis> {
+        let now = open.peer.now();
+        if self.route == Route::Lane && open.replica.access(self.remote) == Access::Member {
+            Some(now + (spent * limits::LANE_REST).as_millis() as Millis)
+        } else {
+            open.replica.deaf_until(self.remote, now)
         }
     }
 }

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tideline_core::{
-    Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, graph::Cut, rule::Roster,
-};
+use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
 use tideline_sync::{Damage, Loader, Progress, Replica};
 use tokio::sync::broadcast;
@@ -17,7 +15,7 @@ const INCOMPLETE: &str = "incomplete";
 
 const SNAPSHOT: &str = "snapshot";
 const SHARED: &str = "shared";
-const WARNING: &str = "warning";
+const NOTICES: &str = "notices";
 
 /// Something that happened to a dossier.
 #[derive(Clone, Debug)]
@@ -63,6 +61,8 @@ pub struct OpenDossier {
     was_damaged: bool,
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
     may_owe_endorsement: bool,
+    /// Whether the notices that are held have changed since they were last saved.
+    has_unsaved_notices: bool,
 }
 
 impl OpenDossier {
@@ -90,9 +90,8 @@ impl OpenDossier {
             // After a crash it would be stale, and no hint is better than one that resends days.
             _ = records.put(SHARED, &[], Durability::Cache);
         }
-        if let Ok(Some(warning)) = records.get(WARNING) {
-            replica.recall_warning(&warning, peer.now());
-        }
+        replica
+            .recall_notices(&records.get(NOTICES).ok().flatten().unwrap_or_default(), peer.now());
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &[], Durability::Durable)?;
         }
@@ -107,6 +106,7 @@ impl OpenDossier {
             outlets: BTreeMap::new(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
+            has_unsaved_notices: false,
             damage_records,
             may_owe_endorsement: true,
         };
@@ -119,10 +119,9 @@ impl OpenDossier {
         self.replica.dossier()
     }
 
-    /// The roster as it will be if the permission operations that are held are applied. It may warn
-    /// the user, and decides nothing.
-    pub fn outlook(&self) -> &Roster {
-        self.replica.outlook()
+    /// Whether the user is a member, whom permission operations that are held would remove.
+    pub fn is_removal_expected(&self) -> bool {
+        self.replica.is_removal_expected()
     }
 
     /// Signs operations as the user. When this returns they are durable, decided and on their way.
@@ -236,8 +235,16 @@ impl OpenDossier {
                     Event::Updated(Arc::new(update))
                 }
                 tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
-                tideline_sync::Event::Warned => {
-                    self.keep_warning();
+                tideline_sync::Event::NoticesChanged => {
+                    (is_outdated, self.has_unsaved_notices) = (true, true);
+                    Event::Sync
+                }
+                tideline_sync::Event::CutOff(peer) => {
+                    self.outlets.get(&peer).inspect(|outlet| outlet.withdraw());
+                    Event::Sync
+                }
+                tideline_sync::Event::Dismissed(peer) => {
+                    self.outlets.remove(&peer).inspect(Outlet::close);
                     Event::Sync
                 }
                 tideline_sync::Event::Completed => {
@@ -287,15 +294,20 @@ impl OpenDossier {
         }
     }
 
-    /// Makes sure that a user who has been warned of their removal is still warned after a crash.
-    /// The record need never be removed: once its notices have been applied, it says nothing.
-    fn keep_warning(&self) {
-        let Some(warning) = self.replica.warning() else { return };
-        let records = self.records();
-        if records.get(WARNING).ok().flatten().is_none_or(|kept| kept != warning)
-            && let Err(error) = records.put(WARNING, &warning, Durability::Durable)
+    /// Makes sure that a notice still cuts its subject off, or warns the user, after a crash. The record
+    /// need never be removed: once its notices have been applied, it says nothing.
+    pub(crate) fn keep_notices(&mut self) {
+        if !std::mem::take(&mut self.has_unsaved_notices) {
+            return;
+        }
+        let (records, Some(notices)) = (self.records(), self.replica.notices_to_keep()) else {
+            return;
+        };
+        if records.get(NOTICES).ok().flatten().is_none_or(|kept| kept != notices)
+            && let Err(error) = Summary::forget(&records)
+                .and_then(|()| records.put(NOTICES, &notices, Durability::Durable))
         {
-            tracing::warn!(%error, "a warning of the user's removal could not be saved");
+            tracing::warn!(%error, "the notice of a removal could not be saved");
         }
     }
 
@@ -303,8 +315,9 @@ impl OpenDossier {
     pub(crate) fn save_caches(&mut self) {
         _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
         self.damage_records.save_inventory(&mut self.replica);
-        // The disk may have been full when it came.
-        self.keep_warning();
+        // The disk may have been full when they came.
+        self.has_unsaved_notices = true;
+        self.keep_notices();
         if self.needs_snapshot() {
             let save = self.take_snapshot();
             save();

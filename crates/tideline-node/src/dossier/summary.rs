@@ -7,8 +7,8 @@ use tideline_core::{
     Key, Malformed, OpId, Role,
     codec::{Put, Reader},
 };
-use tideline_store::{Durability, Home};
-use tideline_sync::{Disk, Hello, Message, Replica};
+use tideline_store::{Durability, Home, Records};
+use tideline_sync::{Access, Disk, Hello, Message, Replica};
 
 const RECORD: &str = "summary";
 
@@ -27,10 +27,12 @@ pub struct Summary {
     pub complete: bool,
     /// Whether the disk has lost something.
     pub damaged: bool,
-    /// The members, by key.
+    /// The members who are served, by key. A notice or a lost revocation may leave some out.
     pub members: Vec<Key>,
     /// Everyone whom a chain of admin grants has ever named, by key.
     pub(crate) named: Vec<Key>,
+    /// Those of them who are worth dialling.
+    pub(crate) dialled: Vec<Key>,
     pub(crate) hello: Hello,
 }
 
@@ -45,8 +47,9 @@ impl Summary {
             operations: dossier.graph().end().0,
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),
-            members: members.filter(|&key| !replica.is_barred(key)).collect(),
+            members: members.filter(|&key| replica.access(key) == Access::Member).collect(),
             named: replica.named().collect(),
+            dialled: replica.named().filter(|&key| replica.is_worth_dialling(key)).collect(),
             hello: Hello { dormant: true, ..replica.hello() },
         }
     }
@@ -70,10 +73,15 @@ impl Summary {
         out.put_number(self.operations);
         out.put_byte(self.complete.into());
         out.put_byte(self.damaged.into());
-        for keys in [&self.members, &self.named] {
+        for keys in [&self.members, &self.named, &self.dialled] {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
         home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
+    }
+
+    /// Removes the saved one, which has gone stale although the log has not been touched.
+    pub(crate) fn forget(records: &Records) -> Result<(), tideline_store::Error> {
+        records.remove(RECORD)
     }
 
     /// Reads it back, unless the log has been touched since: a stale digest could pass for being in
@@ -97,6 +105,7 @@ impl Summary {
             damaged: from.flag()?,
             members: from.list(usize::MAX, WHAT, Key::decode)?,
             named: from.list(usize::MAX, WHAT, Key::decode)?,
+            dialled: from.list(usize::MAX, WHAT, Key::decode)?,
         })
     }
 }

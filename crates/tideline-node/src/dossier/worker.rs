@@ -9,6 +9,7 @@ use std::{
 
 use cpu_time::ThreadTime;
 use tideline_core::OpId;
+use tideline_sync::Access;
 use tokio::sync::watch;
 
 use crate::{Error, Event, OpenDossier, Peer, limits};
@@ -21,13 +22,18 @@ pub(crate) type Job = Box<dyn FnMut(Result<&mut OpenDossier, Error>) -> bool + S
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     User,
+    /// A frame from a lane.
+    Lane,
     Network,
 }
 
 #[derive(Default)]
 struct Queue {
     user: VecDeque<Job>,
+    lane: VecDeque<Job>,
     network: VecDeque<Job>,
+    /// Whether the last job was a lane's. The next is then not, so that lanes cannot starve content.
+    has_served_lane: bool,
     is_stopping: bool,
 }
 
@@ -71,6 +77,7 @@ impl Worker {
         match urgency {
             _ if queue.is_stopping => return Err(job),
             Urgency::User => queue.user.push_back(job),
+            Urgency::Lane => queue.lane.push_back(job),
             Urgency::Network => queue.network.push_back(job),
         }
         self.queue.1.notify_one();
@@ -79,6 +86,10 @@ impl Worker {
 
     /// Runs `work` on the network's behalf, unless the dossier closes first.
     pub fn post(&self, work: impl FnOnce(&mut OpenDossier) + Send + 'static) {
+        self.post_as(Urgency::Network, work);
+    }
+
+    pub fn post_as(&self, urgency: Urgency, work: impl FnOnce(&mut OpenDossier) + Send + 'static) {
         let mut work = Some(work);
         let job = move |open: Result<&mut OpenDossier, Error>| {
             if let (Ok(open), Some(work)) = (open, work.take()) {
@@ -86,7 +97,7 @@ impl Worker {
             }
             true
         };
-        _ = self.submit(Urgency::Network, Box::new(job));
+        _ = self.submit(urgency, Box::new(job));
     }
 
     /// Has the thread finish the jobs that it has, and close the dossier.
@@ -101,6 +112,10 @@ impl Worker {
 
     pub fn is_user_waiting(&self) -> bool {
         !self.queue().user.is_empty()
+    }
+
+    fn is_urgent_job_waiting(&self) -> bool {
+        self.is_user_waiting() || !self.queue().lane.is_empty()
     }
 
     pub async fn stopped(mut self) {
@@ -135,7 +150,7 @@ impl Worker {
                     if urgency == Urgency::User || open.dossier().graph().end() != operations {
                         last_used = Instant::now();
                     }
-                    if urgency == Urgency::Network {
+                    if urgency != Urgency::User {
                         _ = open.events.send(Event::Sync);
                     }
                 }
@@ -146,22 +161,32 @@ impl Worker {
             }
             open.keep_time();
             waiting.retain_mut(|job| !job(Ok(&mut open)));
-            // A keystroke that has come meanwhile goes ahead of making packs.
-            open.pump(|| !self.is_user_waiting());
+            // A keystroke or a revocation that has come meanwhile goes ahead of making packs.
+            open.pump(|| !self.is_urgent_job_waiting());
+            open.keep_notices();
         }
     }
 
     fn next_job(&self, patience: Duration) -> Option<(Urgency, Job)> {
         let is_idle = |queue: &mut Queue| {
-            queue.user.is_empty() && queue.network.is_empty() && !queue.is_stopping
+            [&queue.user, &queue.lane, &queue.network].iter().all(|jobs| jobs.is_empty())
+                && !queue.is_stopping
         };
         let (mut queue, _) = self
             .queue
             .1
             .wait_timeout_while(self.queue(), patience, is_idle)
             .unwrap_or_else(PoisonError::into_inner);
-        let users = queue.user.pop_front().map(|job| (Urgency::User, job));
-        users.or_else(|| Some((Urgency::Network, queue.network.pop_front()?)))
+        if let Some(job) = queue.user.pop_front() {
+            return Some((Urgency::User, job));
+        }
+        queue.has_served_lane =
+            !queue.lane.is_empty() && (!queue.has_served_lane || queue.network.is_empty());
+        if queue.has_served_lane {
+            Some((Urgency::Lane, queue.lane.pop_front()?))
+        } else {
+            Some((Urgency::Network, queue.network.pop_front()?))
+        }
     }
 }
 
@@ -216,18 +241,25 @@ impl OpenDossier {
     /// only while `may_go_on`.
     fn pump(&mut self, may_go_on: impl Fn() -> bool) {
         loop {
+            for (&key, outlet) in &self.outlets {
+                while outlet.lane.has_room()
+                    && let Some(message) = self.replica.poll_lane(key, self.peer.now())
+                {
+                    outlet.lane.send(message);
+                }
+            }
             let mut has_sent = false;
-            for (&key, outlet) in self.outlets.iter().filter(|(_, outlet)| outlet.has_room()) {
+            for (&key, outlet) in self.outlets.iter().filter(|(_, outlet)| outlet.main.has_room()) {
                 let now = self.peer.now();
                 // A member's messages are for the common good. Anyone else's are at their own cost.
-                let is_member = self.replica.dossier().roster().role(key).is_some();
+                let is_member = self.replica.access(key) == Access::Member;
                 let start = (!is_member).then(ThreadTime::now);
                 let message = self.replica.poll_message(key, now);
                 if let Some(start) = start {
                     self.replica.charge_time(key, start.elapsed(), now);
                 }
                 if let Some(message) = message {
-                    outlet.send(message);
+                    outlet.main.send(message);
                     has_sent = true;
                 }
             }
@@ -253,7 +285,9 @@ impl OpenDossier {
     }
 
     fn is_wanted(&self) -> bool {
-        self.events.receiver_count() > 0 || self.peer.state().focus == Some(self.dossier().id())
+        self.events.receiver_count() > 0
+            || self.replica.has_outsiders()
+            || self.peer.state().focus == Some(self.dossier().id())
     }
 
     fn close(mut self) {

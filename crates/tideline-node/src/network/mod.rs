@@ -3,6 +3,8 @@
 pub(crate) mod addresses;
 pub(crate) mod connections;
 mod gossip;
+mod greeting;
+mod lane;
 pub(crate) mod outlet;
 pub(crate) mod partners;
 mod request;

@@ -1,8 +1,8 @@
-//! The queue between a dossier's thread and the task that writes one of its streams.
+//! The queues between a dossier's thread and the task that writes to one peer.
 
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering},
+    atomic::{AtomicU64, AtomicUsize, Ordering},
 };
 
 use tideline_net::FrameSender;
@@ -27,60 +27,63 @@ impl Item {
             Self::Message(_) => limits::QUEUED_BYTES / 64,
         }
     }
+
+    async fn encode(self) -> Option<Vec<u8>> {
+        let is_heavy = self.size_bytes() >= limits::HEAVY_FRAME_BYTES;
+        match self {
+            Self::Frame(frame) => Some(frame),
+            Self::Message(message @ Message::Pack { .. }) if is_heavy => {
+                tokio::task::spawn_blocking(move || message.encode()).await.ok()
+            }
+            Self::Message(message) => Some(message.encode()),
+        }
+    }
 }
 
 #[derive(Default)]
 struct Shared {
-    queued_bytes: AtomicUsize,
+    /// How many times all that was queued has been withdrawn.
+    withdrawals: AtomicU64,
+    is_withdrawn: Notify,
     has_room_again: Notify,
     is_closed: Notify,
 }
 
-/// The near end of the queue. Clones are the same outlet.
+/// The near end of the queue for one stream.
 #[derive(Clone)]
-pub(crate) struct Outlet {
-    items: mpsc::UnboundedSender<Item>,
+pub(crate) struct Queue {
+    /// Each item, with the number of withdrawals before it.
+    items: mpsc::UnboundedSender<(u64, Item)>,
+    queued_bytes: Arc<AtomicUsize>,
     shared: Arc<Shared>,
 }
 
-impl Outlet {
-    /// Returns it with the task that writes to `stream`, which ends when the stream does.
-    pub fn new(mut stream: FrameSender) -> (Self, impl Future<Output = ()>) {
-        let (items, mut queue) = mpsc::unbounded_channel::<Item>();
-        let outlet = Self { items, shared: Arc::default() };
-        let shared = outlet.shared.clone();
-        (outlet, async move {
-            while let Some(item) = queue.recv().await {
-                let size = item.size_bytes();
-                let frame = match item {
-                    Item::Frame(frame) => frame,
-                    Item::Message(message @ Message::Pack { .. })
-                        if size >= limits::HEAVY_FRAME_BYTES =>
-                    {
-                        let Ok(frame) = tokio::task::spawn_blocking(move || message.encode()).await
-                        else {
-                            return;
-                        };
-                        frame
-                    }
-                    Item::Message(message) => message.encode(),
-                };
-                if stream.send(frame).await.is_err() {
-                    return;
-                }
-                if shared.queued_bytes.fetch_sub(size, Ordering::AcqRel) >= limits::QUEUED_BYTES {
+impl Queue {
+    /// Returns it with the task that writes it, which ends when the stream does. The stream is not
+    /// asked for until there is something to write.
+    fn new(
+        shared: Arc<Shared>,
+        stream: impl Future<Output = Option<FrameSender>>,
+    ) -> (Self, impl Future<Output = Option<()>>) {
+        let (items, mut waiting) = mpsc::unbounded_channel();
+        let queue = Self { items, queued_bytes: Arc::default(), shared: shared.clone() };
+        let queued_bytes = queue.queued_bytes.clone();
+        (queue, async move {
+            let mut next = waiting.recv().await?;
+            let mut stream = stream.await?;
+            loop {
+                let size = next.1.size_bytes();
+                stream = shared.write(stream, next).await?;
+                if queued_bytes.fetch_sub(size, Ordering::AcqRel) >= limits::QUEUED_BYTES {
                     shared.has_room_again.notify_one();
                 }
+                next = waiting.recv().await?;
             }
         })
     }
 
     pub fn has_room(&self) -> bool {
-        self.shared.queued_bytes.load(Ordering::Acquire) < limits::QUEUED_BYTES
-    }
-
-    pub async fn room_again(&self) {
-        self.shared.has_room_again.notified().await;
+        self.queued_bytes.load(Ordering::Acquire) < limits::QUEUED_BYTES
     }
 
     pub fn send(&self, message: Message) {
@@ -92,26 +95,88 @@ impl Outlet {
     }
 
     fn push(&self, item: Item) {
-        self.shared.queued_bytes.fetch_add(item.size_bytes(), Ordering::AcqRel);
+        self.queued_bytes.fetch_add(item.size_bytes(), Ordering::AcqRel);
         // If the writer has gone, the stream's task is about to detach it.
-        _ = self.items.send(item);
+        _ = self.items.send((self.shared.withdrawals.load(Ordering::Acquire), item));
+    }
+}
+
+impl Shared {
+    /// Writes an item unless it has been withdrawn. Half a frame cannot be taken back, so if that
+    /// happens while the peer is keeping it waiting, the stream is broken off.
+    async fn write(
+        &self,
+        mut stream: FrameSender,
+        (before, item): (u64, Item),
+    ) -> Option<FrameSender> {
+        let is_hello = matches!(item, Item::Message(Message::Hello(_)));
+        let frame = item.encode().await?;
+        let withdrawal = self.is_withdrawn.notified();
+        if is_hello || self.withdrawals.load(Ordering::Acquire) == before {
+            tokio::select! {
+                biased;
+                sent = stream.send(frame) => sent.ok()?,
+                () = withdrawal, if !is_hello => {
+                    stream.abort();
+                    return None;
+                }
+            }
+        }
+        Some(stream)
+    }
+}
+
+/// Where a dossier's thread puts what is for one peer. Clones are the same outlet.
+#[derive(Clone)]
+pub(crate) struct Outlet {
+    pub main: Queue,
+    pub lane: Queue,
+}
+
+impl Outlet {
+    /// Returns it with the task that writes both streams, which ends when either does.
+    pub fn new(
+        main: FrameSender,
+        lane: impl Future<Output = Option<FrameSender>>,
+    ) -> (Self, impl Future<Output = ()>) {
+        let shared = Arc::<Shared>::default();
+        let (main, writing_main) = Queue::new(shared.clone(), async { Some(main) });
+        let (lane, writing_lane) = Queue::new(shared, lane);
+        (Self { main, lane }, async {
+            tokio::select! {
+                biased;
+                _ = writing_lane => {}
+                _ = writing_main => {}
+            }
+        })
     }
 
-    /// Ends the stream.
+    /// Waits until a queue that was full has room.
+    pub async fn room_again(&self) {
+        self.main.shared.has_room_again.notified().await;
+    }
+
+    /// Drops all that is queued, but for a hello.
+    pub fn withdraw(&self) {
+        self.main.shared.withdrawals.fetch_add(1, Ordering::AcqRel);
+        self.main.shared.is_withdrawn.notify_waiters();
+    }
+
+    /// Ends the streams.
     pub fn close(&self) {
-        self.shared.is_closed.notify_one();
+        self.main.shared.is_closed.notify_one();
     }
 
     pub async fn closed(&self) {
-        self.shared.is_closed.notified().await;
+        self.main.shared.is_closed.notified().await;
     }
 
-    /// Waits until the task that writes the stream has gone.
+    /// Waits until the task that writes the streams has gone.
     pub async fn ended(&self) {
-        self.items.closed().await;
+        self.main.items.closed().await;
     }
 
     pub fn is(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.shared, &other.shared)
+        Arc::ptr_eq(&self.main.shared, &other.main.shared)
     }
 }

@@ -127,7 +127,7 @@ impl Company {
                 && !slot.streams.contains_key(key)
                 && (state.has_relay || state.book.knows(*key))
         };
-        let findable = Vec::from_iter(summary.named.iter().copied().filter(is_findable));
+        let findable = Vec::from_iter(summary.dialled.iter().copied().filter(is_findable));
         self.is_searching |= findable
             .iter()
             .any(|&key| summary.is_member(key) && !is_long_absent(state.contacts.get(&key)));
@@ -138,7 +138,7 @@ impl Company {
             };
             findable.iter().copied().filter(is_due).choose_multiple(&mut rand::rng(), count)
         };
-        // A former member may bring the other half of a duel, so one is tried when members run out.
+        // A contestable removal may be half of a duel, so its subject is tried when members run out.
         let mut picks = draw(true, wanted);
         if picks.len() < wanted || (rotates && rand::rng().random_ratio(1, 8)) {
             picks.extend(draw(false, 1));

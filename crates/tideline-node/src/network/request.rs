@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use tideline_core::{Key, OpId};
-use tideline_sync::{Decline, Opening, Progress};
+use tideline_sync::{Opening, Outcome, Progress};
 use tokio::{
     sync::Notify,
     task::JoinSet,
@@ -218,11 +218,10 @@ impl Peer {
                 observe(&progress);
                 has_moved.notify_one();
             }
-            let declines = [progress.declined_by_us, progress.declined_by_them];
-            let outcome = if declines.contains(&Some(Decline::Disk)) {
-                Some(Err(Error::Stuck(Decline::Disk)))
-            } else {
-                progress.is_caught_up.then(|| Ok(progress.clone()))
+            let outcome = match progress.outcome {
+                Outcome::Underway => None,
+                Outcome::Done => Some(Ok(progress.clone())),
+                Outcome::Blocked(obstacle) => Some(Err(Error::Stuck(obstacle))),
             };
             last = Some(progress);
             outcome

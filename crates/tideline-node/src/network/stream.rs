@@ -6,19 +6,25 @@ use std::time::{Duration, Instant};
 use tideline_core::{Key, OpId};
 use tideline_net::{FrameReceiver, FrameSender};
 use tideline_sync::{
-    Hello, Message, Millis, Notice, Opening,
-    limits::{FRAME_BYTES, HELLO_BYTES},
+    Hello, Message, Millis, Opening,
+    limits::{FRAME_BYTES, LONG_HELLO_BYTES},
 };
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
 
-use super::{connections::Link, gossip::Gossip, outlet::Outlet};
+use super::{
+    connections::Link,
+    gossip::Gossip,
+    greeting::{first_frame, is_heard},
+    lane::{IncomingLane, LaneHeader},
+    outlet::Outlet,
+};
 use crate::{
     Peer,
     dossier::{
-        delivery::{Checked, Delivery},
+        delivery::{Delivery, Relay, Route},
         worker::Worker,
     },
     limits,
@@ -36,6 +42,10 @@ pub(crate) struct Stream {
     pub since: Instant,
     /// The identity of its connection.
     pub link: Instant,
+    /// Its number within that connection.
+    number: u64,
+    /// Where the peer's lane goes, until that has come.
+    lane: Option<oneshot::Sender<FrameReceiver>>,
 }
 
 impl Stream {
@@ -69,10 +79,14 @@ pub(crate) async fn answer(
     link: Link,
     (mut sender, mut receiver): (FrameSender, FrameReceiver),
 ) {
-    let Ok(Ok(Some(frame))) = timeout(limits::HELLO_PATIENCE, receiver.receive(HELLO_BYTES)).await
+    let Ok(Some(frame)) = timeout(limits::HELLO_PATIENCE, first_frame(&peer, &mut receiver)).await
     else {
         return;
     };
+    if let Some(header) = LaneHeader::decode(&frame) {
+        hand_over_lane(&peer, &link, header, receiver);
+        return;
+    }
     let refusal = sleep(limits::REFUSAL_DELAY);
     match Hello::decode(&frame) {
         Ok(hello) if is_heard(&peer, Key(link.connection.remote_key()), &hello).await => {
@@ -94,19 +108,13 @@ pub(crate) async fn answer(
     }
 }
 
-/// Turns strangers away without troubling, or loading, the dossier.
-async fn is_heard(peer: &Peer, remote: Key, hello: &Hello) -> bool {
-    let Some(summary) = peer.state().dossiers.get(&hello.dossier).map(|slot| slot.summary.clone())
-    else {
-        return false;
-    };
-    if summary.as_ref().is_some_and(|summary| summary.names(remote))
-        || Notice::chain_names(hello.dossier, &hello.credentials, remote)
-    {
-        return true;
-    }
-    summary.is_none()
-        && peer.with(hello.dossier, move |open| open.summary().names(remote)).await.unwrap_or(false)
+/// Gives a lane to the task of its main stream, if that is still running.
+fn hand_over_lane(peer: &Peer, link: &Link, header: LaneHeader, lane: FrameReceiver) -> Option<()> {
+    let mut state = peer.state();
+    let streams = &mut state.dossiers.get_mut(&header.dossier)?.streams;
+    let stream = streams.get_mut(&Key(link.connection.remote_key()))?;
+    let is_its_own = (stream.link, stream.number) == (link.since, header.main_stream);
+    stream.lane.take_if(|_| is_its_own)?.send(lane).ok()
 }
 
 struct Task {
@@ -135,7 +143,9 @@ impl Task {
             (opening == Opening::Requested || peer.state().focus == Some(dossier)).into(),
         );
         let remote = Key(link.connection.remote_key());
-        let (outlet, writing) = Outlet::new(sender);
+        let header = LaneHeader { dossier, main_stream: receiver.stream_number() };
+        let (outlet, writing) = Outlet::new(sender, header.open(link.connection.clone()));
+        let (lane_sender, lane) = oneshot::channel();
         let mut task = Self {
             gossip: Gossip::new(peer.clone(), dossier, remote),
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
@@ -148,14 +158,14 @@ impl Task {
             remote,
             receiver,
         };
-        if task.register(&link, opening != Opening::Accepted) {
+        if task.register(&link, opening != Opening::Accepted, lane_sender) {
             // The reader learns how the peer ended the stream, so a failed write does not end it.
             let writing = async {
                 writing.await;
                 sleep(limits::REFUSAL_DELAY).await;
             };
             tokio::select! {
-                _ = task.converse(opening, hello) => {}
+                _ = task.converse(opening, hello, lane) => {}
                 _ = writing => {}
                 () = outlet.closed() => {}
             }
@@ -164,7 +174,7 @@ impl Task {
     }
 
     /// Makes this the one stream to its peer about its dossier, unless another has the better claim.
-    fn register(&self, link: &Link, is_ours: bool) -> bool {
+    fn register(&self, link: &Link, is_ours: bool, lane: oneshot::Sender<FrameReceiver>) -> bool {
         let mut state = self.peer.state();
         let Some(slot) = state.dossiers.get_mut(&self.dossier) else { return false };
         if let Some(other) = slot.streams.get(&self.remote) {
@@ -183,12 +193,20 @@ impl Task {
             is_ours,
             since: Instant::now(),
             link: link.since,
+            number: self.receiver.stream_number(),
+            lane: Some(lane),
         };
         slot.streams.insert(self.remote, stream);
         true
     }
 
-    async fn converse(&mut self, opening: Opening, hello: Option<Vec<u8>>) -> Option<()> {
+    async fn converse(
+        &mut self,
+        opening: Opening,
+        hello: Option<Vec<u8>>,
+        lane: oneshot::Receiver<FrameReceiver>,
+    ) -> Option<()> {
+        let mut lane = IncomingLane::Awaited(lane);
         // A dossier that closes ends its streams, and their replacements must not open it again.
         let closing = self.peer.state().dossiers.get(&self.dossier).and_then(Slot::closing_worker);
         if let Some(worker) = closing {
@@ -196,7 +214,7 @@ impl Task {
         }
         let (opening, unhandled) =
             match self.dormant_hello(hello.as_deref()).filter(|_| opening != Opening::Requested) {
-                Some(ours) => (Opening::Woken, self.park(ours, hello).await?),
+                Some(ours) => (Opening::Woken, self.park(ours, hello, &mut lane).await?),
                 None => (opening, hello),
             };
         let worker = self.peer.background_worker(self.dossier).await.ok()?;
@@ -217,7 +235,9 @@ impl Task {
                 worker.post(|_| {});
             }
         };
+        let relaying_lane = lane.relay(self.relay(Route::Lane, &worker));
         tokio::select! {
+            ending = relaying_lane => ending,
             ending = self.relay_frames(&worker, unhandled) => ending,
             () = worker.clone().stopped() => None,
             never = refilling => never,
@@ -230,15 +250,21 @@ impl Task {
         let agrees = theirs.is_none_or(|frame| {
             Hello::decode(frame).is_ok_and(|hello| hello.digest == summary.hello.digest)
         });
-        (agrees && summary.is_member(self.remote)).then(|| summary.hello.clone())
+        (agrees && summary.hello.digest.is_some() && summary.is_member(self.remote))
+            .then(|| summary.hello.clone())
     }
 
     /// Waits until either side has news, and returns the frame that brought it, if one did.
-    async fn park(&mut self, ours: Hello, theirs: Option<Vec<u8>>) -> Option<Option<Vec<u8>>> {
+    async fn park(
+        &mut self,
+        ours: Hello,
+        theirs: Option<Vec<u8>>,
+        lane: &mut IncomingLane,
+    ) -> Option<Option<Vec<u8>>> {
         let mut openings = self.peer.0.openings.subscribe();
-        self.outlet.send(Message::Hello(ours));
+        self.outlet.main.send(Message::Hello(ours));
         if theirs.is_none() {
-            let reply = Hello::decode(&self.next_frame(HELLO_BYTES).await?).ok()?;
+            let reply = Hello::decode(&self.next_frame(LONG_HELLO_BYTES).await?).ok()?;
             if reply.dossier != self.dossier {
                 return None;
             }
@@ -246,6 +272,7 @@ impl Task {
         while self.peer.state().dossiers.get(&self.dossier)?.dormant().is_some() {
             tokio::select! {
                 _ = openings.changed() => {}
+                _ = lane.receiver() => break,
                 frame = self.next_frame(FRAME_BYTES) => match frame? {
                     frame if Message::can_be_ignored_while_dormant(&frame) => {}
                     frame => return Some(Some(frame)),
@@ -255,43 +282,30 @@ impl Task {
         Some(None)
     }
 
-    /// Checks each frame while the dossier's thread is still busy with the one before.
     async fn relay_frames(
         &mut self,
         worker: &Worker,
         mut unhandled: Option<Vec<u8>>,
     ) -> Option<()> {
-        let mut handled = None::<oneshot::Receiver<Option<Millis>>>;
+        let mut relay = self.relay(Route::Main, worker);
         loop {
+            let limit_bytes = if self.has_heard { FRAME_BYTES } else { LONG_HELLO_BYTES };
             let frame = match unhandled.take() {
                 Some(frame) => frame,
-                None => {
-                    self.next_frame(if self.has_heard { FRAME_BYTES } else { HELLO_BYTES }).await?
-                }
+                None => self.next_frame(limit_bytes).await?,
             };
-            let dossier = self.dossier;
-            let is_heavy = frame.len() >= limits::HEAVY_FRAME_BYTES;
-            let checked = if is_heavy {
-                tokio::task::spawn_blocking(move || Checked::new(dossier, &frame)).await.ok()?
-            } else {
-                Checked::new(dossier, &frame)
-            };
-            let (done, is_done) = oneshot::channel();
-            let deaf_until = match handled.replace(is_done) {
-                Some(earlier) => earlier.await.ok()?,
-                None => None,
-            };
-            if let Some(until) = deaf_until {
-                sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
-            }
-            let delivery = Delivery {
-                remote: self.remote,
-                outlet: self.outlet.clone(),
-                courtesies: if is_heavy { limits::COURTESIES } else { 0 },
-                done,
-            };
-            delivery.post(worker, checked);
+            relay.pass(frame).await?;
         }
+    }
+
+    fn relay(&self, route: Route, worker: &Worker) -> Relay {
+        let (peer, outlet) = (self.peer.clone(), self.outlet.clone());
+        Relay::new(
+            peer,
+            self.dossier,
+            worker.clone(),
+            Delivery { remote: self.remote, outlet, route },
+        )
     }
 
     /// The next frame of the sync protocol. Gossip is dealt with on the way. Cancel-safe.
@@ -300,7 +314,7 @@ impl Task {
             let received = tokio::select! {
                 received = self.receiver.receive(limit_bytes) => received.ok()?,
                 news = self.gossip.next_news(), if self.has_heard => {
-                    self.outlet.send_frame(news);
+                    self.outlet.main.send_frame(news);
                     continue;
                 }
                 () = sleep(limits::HELLO_PATIENCE), if !self.has_heard => return None,
@@ -315,9 +329,9 @@ impl Task {
             } else if Gossip::is_gossip(&frame) {
                 // Answers must not pile up for a peer that asks and never reads.
                 if let Some(answer) = self.gossip.hear(&frame).ok()?
-                    && self.outlet.has_room()
+                    && self.outlet.main.has_room()
                 {
-                    self.outlet.send_frame(answer);
+                    self.outlet.main.send_frame(answer);
                 }
                 continue;
             }

@@ -1,27 +1,34 @@
-//! One peer's stream about one dossier. Its state is here, with how it begins and begins again.
-//! `hear` takes messages in, `send` gives them out, and `knowledge` is what the peer is known to hold.
+//! One peer's stream about one dossier.
+//!
+//! A [`Session`] is a [`Conversation`], which keeps the [phase](phase::Phase) and knows whose turn it
+//! is, and a [`Treatment`], which knows what to say: to a [`Member`], or to an [`Outsider`].
 
-mod early;
-mod hear;
-mod knowledge;
-mod pace;
-mod progress;
-mod pull;
-mod send;
-mod timers;
+mod conversation;
+mod fetch;
+mod holdings;
+mod local;
+mod member;
+mod outsider;
+mod phase;
+mod report;
 
-use std::collections::{BTreeSet, VecDeque};
-
-use knowledge::Knowledge;
-use pace::Pace;
-pub use progress::Progress;
-pub(crate) use send::Outgoing;
+use conversation::Conversation;
+pub(crate) use conversation::Request;
+use fetch::Fetch;
+use holdings::Holdings;
+pub(crate) use local::{Essentials, Local};
+use member::Member;
+pub(crate) use member::{Growth, Source};
+use outsider::Outsider;
+use phase::Phase;
+pub(crate) use phase::Timing;
+use report::Statistics;
 use tideline_core::{
-    Digest, Key, Op, Pack, Pen,
-    graph::{Branch, Cut, Graph},
+    Key, Op, Pack, Pen,
+    graph::{Cut, Graph, Name},
 };
 
-use crate::{Access, Decline, Hello, Message, Millis, Query, Tips, limits};
+use crate::{Access, Decline, End, Hello, Message, Millis, Notice, Tips, limits};
 
 /// How a session begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,65 +43,28 @@ pub enum Opening {
     Woken,
 }
 
-/// What starts afresh whenever the two compare tips.
-#[derive(Debug, Default)]
-struct Epoch {
-    number: u32,
-    knowledge: Knowledge,
-    has_their_tips: bool,
-    guess: Option<early::Guess>,
-    /// What they have asked for, or should get without asking.
-    requested: Cut,
-    /// What they know us to hold.
-    announced: Cut,
-    /// How many of the ledger's entries have been considered for notices.
-    noticed: usize,
-    /// For a former member, what they may read, until permissions change.
-    readable: Option<Cut>,
-    we_declined: Option<Decline>,
-    we_pulled: bool,
-    they_look_elsewhere: bool,
-    we_flushed: bool,
-    they_flushed: bool,
-    they_stored: bool,
+#[derive(Debug)]
+enum Treatment {
+    Member(Box<Member>),
+    Outsider(Box<Outsider>),
 }
 
 #[derive(Debug)]
 pub(crate) struct Session {
     pub peer: Key,
-    pub access: Access,
+    pub opening: Opening,
     /// We dialled this peer for a first copy, or for what a damaged block held.
     pub is_source: bool,
-    pub opening: Opening,
-    pub has_hello: bool,
-    /// Who answers for it, going by its credentials.
+    /// Who answers for the peer, going by its credentials.
     pub introducer: Option<Key>,
+    /// A member's packs that lack an ancestor.
     pub pen: Pen,
+    pub fetch: Fetch,
+    conversation: Conversation,
+    treatment: Treatment,
     round_trip: Millis,
-    epoch: Epoch,
-    outbox: VecDeque<Message>,
-    queries: u32,
-    is_welcome: Option<bool>,
-
-    /// Authors whose excluded work they will not take.
-    unwanted: BTreeSet<Key>,
-    /// They declined something needed, so nothing is sent until then.
-    paused_until: Option<Millis>,
-    /// Others need not be asked for what we pulled from here, until then.
-    pull_due: Option<Millis>,
-    /// They let a pull fall due, so nobody waits for them again.
-    is_slow: bool,
-    pace: Pace,
-
-    their_digest: Option<Digest>,
-    our_digest: Option<Digest>,
-    repair_backoff: Millis,
-    last_active: Millis,
-
-    received: u64,
-    duplicates: u64,
-    rounds: u32,
-    declined_by_them: Option<Decline>,
+    last_heard: Millis,
+    statistics: Statistics,
 }
 
 /// Beginning, and beginning again.
@@ -106,175 +76,343 @@ impl Session {
         round_trip: Millis,
         now: Millis,
     ) -> Self {
+        let phase = match opening {
+            Opening::Accepted => Phase::Listening,
+            Opening::Requested | Opening::Chosen => Phase::Calling,
+            Opening::Woken => Phase::Greeted,
+        };
         Self {
             peer,
-            access,
-            is_source: false,
             opening,
-            has_hello: opening == Opening::Woken,
+            is_source: false,
             introducer: None,
             pen: Pen::new(limits::PEN_PACKS, limits::PEN_BYTES),
+            fetch: Fetch::new(round_trip, now),
+            conversation: Conversation::new(phase),
+            treatment: match access {
+                Access::Member => Treatment::Member(Member::new(peer, round_trip, now).into()),
+                Access::Outsider => Treatment::Outsider(Outsider::new(peer, Cut::default()).into()),
+            },
             round_trip,
-            epoch: Epoch::default(),
-            outbox: VecDeque::new(),
-            queries: 0,
-            is_welcome: None,
-            unwanted: BTreeSet::new(),
-            paused_until: None,
-            pull_due: None,
-            is_slow: false,
-            pace: Pace::new(peer, now),
-            their_digest: None,
-            our_digest: None,
-            repair_backoff: limits::STILLNESS,
-            last_active: now,
-            received: 0,
-            duplicates: 0,
-            rounds: 0,
-            declined_by_them: None,
+            last_heard: now,
+            statistics: Statistics::default(),
         }
     }
 
-    pub fn say(&mut self, message: Message) {
-        self.outbox.push_back(message);
+    /// Says all that a dialler can before it hears anything. Members are not known to hold the
+    /// operations from `unshared` on.
+    pub fn call(&mut self, local: Local, hello: Hello, request: Request, unshared: Op) {
+        self.conversation.say(Message::Hello(hello));
+        self.send_tips(local, 0, false, request);
+        if let Treatment::Member(member) = &mut self.treatment
+            && request == Request::Everything
+            && !self.is_source
+            && let Some(pack) = member.early_pack(local, unshared)
+        {
+            self.conversation.say(pack);
+        }
     }
 
-    pub fn say_all(&mut self, messages: impl IntoIterator<Item = Message>) {
-        self.outbox.extend(messages);
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.outbox.is_empty() && self.is_caught_up()
-    }
-
-    /// Whether so much is unsent that the peer, which is not reading, should not be heard either.
-    pub fn is_clogged(&self) -> bool {
-        let names = |message: &Message| match message {
-            Message::Pull(names) | Message::Tips(Tips { names: Some(Query { names, .. }), .. }) => {
-                names.len()
+    /// Takes the peer's hello. `ours` is the answer, if the peer opened the stream.
+    pub fn on_hello(&mut self, local: Local, theirs: &Hello, ours: Option<Hello>) {
+        // A closed dossier that answers has compared the digests. One that asks leaves that to us.
+        let agrees =
+            ours.as_ref().is_none_or(|it| it.digest.is_some() && it.digest == theirs.digest);
+        self.conversation.on_hello();
+        if let Some(ours) = ours {
+            self.conversation.say(Message::Hello(ours));
+        }
+        match &mut self.treatment {
+            _ if !theirs.dormant || self.conversation.epoch() > 0 => {}
+            Treatment::Member(member) if agrees => {
+                member.agree(local, self.conversation.phase());
+                self.conversation.agree();
+                self.fetch.await_nothing();
             }
-            _ => 0,
-        };
-        let names: usize = self.outbox.iter().map(names).sum();
-        self.outbox.len() + names / limits::NAMES_A_MESSAGE > limits::UNREAD_MESSAGES
-    }
-
-    /// Sends our tips for the present epoch.
-    pub fn open_epoch(&mut self, graph: &Graph, pull: bool, now: Millis) {
-        self.epoch.announced = graph.whole();
-        self.epoch.we_pulled = pull;
-        self.pace.turn_ends = None;
-        self.pull_due = pull.then_some(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
-        self.last_active = now;
-        self.rounds += 1;
-        let names = (self.access == Access::Member)
-            .then(|| self.ask(graph, graph.branches().map(|(_, branch)| branch.tip()).collect()));
-        let Epoch { number: epoch, knowledge, .. } = &self.epoch;
-        self.say(Message::Tips(Tips { epoch: *epoch, careful: knowledge.is_careful, pull, names }));
+            _ => self.restart(local, Request::Everything),
+        }
     }
 
     /// Forgets what the peer was believed to hold, and asks again.
-    pub fn restart(&mut self, graph: &Graph, careful: bool, now: Millis) {
-        self.enter(self.epoch.number.saturating_add(1), careful);
-        self.open_epoch(graph, true, now);
+    pub fn restart(&mut self, local: Local, request: Request) {
+        if self.conversation.phase() != Phase::Listening {
+            self.begin_epoch(local, false, request);
+        }
     }
 
-    fn enter(&mut self, number: u32, careful: bool) {
-        self.epoch = Epoch { number, ..Epoch::default() };
-        self.epoch.knowledge.is_careful = careful;
-        self.our_digest = None;
+    fn begin_epoch(&mut self, local: Local, careful: bool, request: Request) {
+        self.forget(careful, local.now);
+        self.send_tips(local, self.conversation.next_epoch(), careful, request);
     }
 
-    fn ask(&mut self, graph: &Graph, ops: Vec<Op>) -> Query {
-        self.queries = self.queries.wrapping_add(1);
-        self.epoch.knowledge.ask(graph, self.queries, ops)
+    fn forget(&mut self, careful: bool, now: Millis) {
+        match &mut self.treatment {
+            Treatment::Member(member) => member.begin_epoch(careful, now),
+            Treatment::Outsider(outsider) => outsider.begin_epoch(),
+        }
     }
 
-    /// A dormant peer's digest is ours, so there is nothing to do until one of us has news.
-    pub fn agree(&mut self, hello: &Hello, graph: &Graph, essentials: Digest) {
-        let whole = if self.opening == Opening::Accepted {
-            graph.whole()
+    fn send_tips(&mut self, local: Local, epoch: u32, careful: bool, request: Request) {
+        let pull = request == Request::Everything;
+        let mut tips = Tips { epoch, careful, pull, ..Tips::default() };
+        match &mut self.treatment {
+            Treatment::Member(member) => {
+                member.complete_tips(&mut self.conversation, local, &mut tips)
+            }
+            Treatment::Outsider(_) => {
+                let sponsor = local.sponsor(self.peer);
+                tips.no_room_for.extend(sponsor.filter(|it| local.no_room_for.contains(it)));
+            }
+        }
+        self.conversation.send_tips(tips);
+        self.statistics.rounds += 1;
+        if pull { self.fetch.await_catch_up(local.now) } else { self.fetch.await_nothing() }
+    }
+}
+
+/// Hearing from the peer. Each message has been found [in phase](Session::timing).
+impl Session {
+    pub fn timing(&self, message: &Message) -> Timing {
+        self.conversation.phase().timing(self.conversation.epoch(), message)
+    }
+
+    pub fn timing_of_pack(&self, epoch: u32) -> Timing {
+        self.conversation.phase().timing_of_pack(self.conversation.epoch(), epoch)
+    }
+
+    pub fn on_frame(&mut self, now: Millis) {
+        self.last_heard = now;
+    }
+
+    /// If our own tips are owed, they ask for `request`.
+    pub fn on_tips(&mut self, local: Local, tips: &Tips, request: Request) {
+        let we_owe_tips =
+            tips.epoch > self.conversation.epoch() || self.conversation.phase() == Phase::Greeted;
+        let request = if we_owe_tips { request } else { self.conversation.request() };
+        if we_owe_tips {
+            self.forget(tips.careful, local.now);
+        }
+        let answer = match &mut self.treatment {
+            Treatment::Member(member) => member.on_tips(local, tips, request),
+            Treatment::Outsider(outsider) => outsider.on_tips(local, tips),
+        };
+        answer.into_iter().for_each(|answer| self.conversation.say(answer));
+        if we_owe_tips {
+            self.send_tips(local, tips.epoch, tips.careful, request);
+        }
+        self.conversation.on_tips();
+    }
+
+    /// Says whether the peer has now sent all that it has, at our request.
+    pub fn on_flushed(&mut self, local: Local, end: End) -> bool {
+        if self.conversation.declined().is_some() {
+            return false;
+        }
+        let status = match &mut self.treatment {
+            Treatment::Member(member) => member.status(local),
+            Treatment::Outsider(_) => None,
+        };
+        self.conversation.confirm_stored(status);
+        self.fetch.await_nothing();
+        let has_sent_all = self.conversation.request() == Request::Everything;
+        self.on_status(local, end);
+        has_sent_all
+    }
+
+    pub fn on_stored(&mut self, local: Local, end: End) {
+        self.conversation.on_stored();
+        self.on_status(local, end);
+    }
+
+    fn on_status(&mut self, local: Local, end: End) {
+        if let (Treatment::Member(member), Some(status)) = (&mut self.treatment, end.status)
+            && member.on_status(&self.conversation, local, status)
+        {
+            self.begin_epoch(local, true, self.conversation.request());
+        }
+    }
+
+    /// Excluded work that is declined for good is left out from now on. Anything else is tried again.
+    pub fn on_declined(&mut self, local: Local, spare: Option<Key>, why: Decline) {
+        if let (Treatment::Member(member), Some(author)) = (&mut self.treatment, spare)
+            && !why.is_brief()
+            && member.on_spare_declined(author)
+        {
+            self.statistics.spare_declined = Some(why);
+            self.restart(local, self.conversation.request());
         } else {
-            self.epoch.announced.clone()
-        };
-        self.epoch = Epoch {
-            knowledge: Knowledge::agree(whole.clone()),
-            announced: whole,
-            requested: std::mem::take(&mut self.epoch.requested),
-            has_their_tips: true,
-            we_pulled: true,
-            we_flushed: true,
-            they_flushed: true,
-            they_stored: true,
-            ..Epoch::default()
-        };
-        self.is_welcome = Some(hello.digest.is_some());
-        self.pull_due = None;
-        if self.epoch.announced.covers(&graph.whole()) {
-            self.their_digest = Some(essentials);
-            self.our_digest = Some(essentials);
+            self.conversation.on_declined(why, local.now);
+        }
+    }
+
+    /// Returns those that may be held.
+    pub fn on_notices(&mut self, local: Local, notices: Vec<Notice>) -> Vec<Notice> {
+        match &mut self.treatment {
+            Treatment::Member(member) => {
+                member.on_notices(local, &notices);
+                notices
+            }
+            Treatment::Outsider(outsider) => outsider.filter_notices(local, notices),
+        }
+    }
+
+    /// Takes any message that does not change the phase.
+    pub fn on_message(&mut self, local: Local, message: Message) {
+        match &mut self.treatment {
+            Treatment::Member(member) => member.on_message(&mut self.conversation, local, message),
+            Treatment::Outsider(it) => it.on_message(&mut self.conversation, local, message),
+        }
+    }
+
+    /// If the peer is an outsider: all that its packs may refer to.
+    pub fn view(&mut self, local: Local) -> Option<Cut> {
+        match &mut self.treatment {
+            Treatment::Member(_) => None,
+            Treatment::Outsider(outsider) => Some(outsider.view(local)),
+        }
+    }
+
+    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u32, now: Millis) {
+        match &mut self.treatment {
+            Treatment::Member(member) => member.on_taken(graph, pack),
+            Treatment::Outsider(outsider) => outsider.on_taken(graph, pack),
+        }
+        if new as usize >= limits::BULK_OPERATIONS && self.is_catching_up() {
+            self.fetch.await_catch_up(now);
+        }
+        self.statistics.received += u64::from(new);
+        self.statistics.duplicates += pack.operations() as u64 - u64::from(new);
+    }
+
+    pub fn decline(&mut self, spare: Option<Key>, why: Decline) {
+        self.conversation.decline(spare, why);
+    }
+
+    /// A pack of this epoch lacked an ancestor. After one that we declined that is to be expected,
+    /// and the sender will start again by itself.
+    pub fn on_orphan(&mut self, local: Local) {
+        if self.conversation.declined().is_none() {
+            self.begin_epoch(local, true, Request::Everything);
         }
     }
 }
 
-/// Hearing from the replica.
+/// Hearing from the replica and the clock.
 impl Session {
-    /// The graph has gained the seqs of `branch` from `from_seq` on.
-    pub fn grew(&mut self, graph: &Graph, branch: &Branch, from_seq: u32, now: Millis) {
-        self.epoch.knowledge.grew(graph, branch, from_seq);
-        self.last_active = now;
-        if self.epoch.they_flushed
-            && !self.epoch.knowledge.unknown.values().any(|&is_asked| is_asked)
-        {
-            // All that was asked for has come. If that was in time, they are no longer slow.
-            if self.pull_due.take().is_some() {
-                self.is_slow = false;
+    /// An outsider's session is never told.
+    pub fn on_growth(&mut self, local: Local, growth: &Growth) {
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.on_growth(local, growth);
+            if growth.may_give_room {
+                self.conversation.hasten(local.now);
+            }
+            if self.conversation.has_received_all() && member.holdings().asked.is_empty() {
+                self.fetch.on_answered();
             }
         }
     }
 
-    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u64, duplicates: u64, now: Millis) {
-        for op in pack.signed().filter_map(|name| graph.locate(&name)) {
-            self.epoch.knowledge.confirmed.insert(graph, op);
-        }
-        if new >= limits::BULK_OPERATIONS as u64 && self.is_catching_up() {
-            self.pull_due = Some(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
-        }
-        self.received += new;
-        self.duplicates += duplicates;
-        if new > 0 {
-            self.repair_backoff = limits::STILLNESS;
+    pub fn permissions_changed(&mut self) {
+        match &mut self.treatment {
+            Treatment::Member(member) => member.permissions_changed(),
+            Treatment::Outsider(outsider) => outsider.permissions_changed(),
         }
     }
 
-    pub fn decline(&mut self, spare: Option<Key>, why: Decline) {
-        self.epoch.we_declined = Some(why);
-        self.say(Message::Declined { spare, why });
-    }
-
-    /// Whether the newest `count` operations could be pushed without much of their past, which in a
-    /// busy dossier is already on its way from elsewhere.
-    pub fn lacks_little_but(&self, graph: &Graph, count: usize) -> bool {
-        self.epoch.knowledge.unsent(graph) <= count + limits::PUSHED_PAST
-    }
-
-    /// Sends an operation without waiting to be asked.
-    pub fn push(&mut self, graph: &Graph, op: Op) {
-        let is_far_behind = || {
-            graph.whole().count_beyond(graph, &self.epoch.knowledge.confirmed)
-                >= limits::BULK_OPERATIONS
+    /// Treats a member as an outsider from now on, or an outsider as a member.
+    pub fn reverse_access(&mut self, local: Local, request: Request) {
+        self.treatment = match &self.treatment {
+            Treatment::Member(member) => {
+                self.conversation.withdraw();
+                self.pen.take();
+                let shown = member.holdings().confirmed.clone();
+                Treatment::Outsider(Outsider::new(self.peer, shown).into())
+            }
+            Treatment::Outsider(_) => {
+                Treatment::Member(Member::new(self.peer, self.round_trip, local.now).into())
+            }
         };
-        if !(self.epoch.they_look_elsewhere && is_far_behind()) {
-            self.epoch.requested.insert(graph, op);
+        if self.conversation.phase() != Phase::Greeted {
+            self.restart(local, request);
         }
     }
 
-    pub fn permissions_changed(&mut self, graph: &Graph, access: Access, now: Millis) {
-        self.epoch.readable = None;
-        let is_promoted = std::mem::replace(&mut self.access, access) == Access::Former
-            && access == Access::Member;
-        if is_promoted && self.rounds > 0 {
-            self.restart(graph, false, now);
+    /// When [`Session::tick`] next has something to do, given the end of the graph.
+    pub fn next_tick(&self, end: Op) -> Option<Millis> {
+        let own = match &self.treatment {
+            Treatment::Member(member) => member.next_tick(&self.conversation, end),
+            Treatment::Outsider(_) => self.expiry(),
+        };
+        let resume = self.conversation.pause().map(|(until, _)| until);
+        [own, resume, self.fetch.next_tick()].into_iter().flatten().min()
+    }
+
+    pub fn tick(&mut self, local: Local) {
+        self.fetch.tick(local.now);
+        if self.conversation.pause().is_some_and(|(until, _)| until <= local.now) {
+            self.restart(local, Request::Everything);
+        } else if let Treatment::Member(member) = &mut self.treatment
+            && member.tick(&mut self.conversation, local)
+        {
+            self.begin_epoch(local, true, Request::Everything);
+        }
+    }
+
+    /// When an outsider's session ends. If it lasted until the dossier fell idle and closed, that
+    /// would tell them when others were writing.
+    pub fn expiry(&self) -> Option<Millis> {
+        (self.access() == Access::Outsider).then_some(self.last_heard + limits::OUTSIDER_SILENCE)
+    }
+}
+
+/// Speaking.
+impl Session {
+    pub fn poll_lane(&mut self, local: Local) -> Option<Message> {
+        match &mut self.treatment {
+            Treatment::Member(member) => member.poll_lane(local),
+            Treatment::Outsider(_) => None,
+        }
+    }
+
+    /// The next message for the main stream, with the number of operations in it. There are packs
+    /// only if the peer's budget says that we `may_serve`.
+    pub fn poll(&mut self, local: Local, may_serve: bool) -> Option<(Message, usize)> {
+        let conversation = &mut self.conversation;
+        let next = match (conversation.next_message(), conversation.phase(), &mut self.treatment) {
+            (Some(queued), ..) => (queued, 0),
+            (_, Phase::Open(..), Treatment::Member(it)) => {
+                it.poll(conversation, local, may_serve)?
+            }
+            (_, Phase::Open(..), Treatment::Outsider(it)) => {
+                it.poll(conversation, local, may_serve)?
+            }
+            _ => return None,
+        };
+        self.statistics.rounds += u32::from(matches!(next.0, Message::Probe(_) | Message::Pull(_)));
+        Some(next)
+    }
+
+    /// Asks a member for operations that they have offered.
+    pub fn pull(&mut self, local: Local, names: Vec<Name>) {
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.pull(&mut self.conversation, local, names);
+            self.fetch.await_pull(local.now);
+        }
+    }
+
+    /// Tells a member where the user's cursor is, unless there is anything better to say.
+    pub fn share_presence(&mut self, bytes: &[u8]) {
+        let is_idle =
+            self.conversation.is_silent() && self.conversation.phase() == Phase::CAUGHT_UP;
+        if is_idle && self.access() == Access::Member {
+            self.conversation.say(Message::Presence(bytes.into()));
+        }
+    }
+
+    fn known_holdings(&self) -> &Holdings {
+        match &self.treatment {
+            Treatment::Member(member) => member.holdings(),
+            Treatment::Outsider(outsider) => outsider.holdings(),
         }
     }
 }

@@ -176,7 +176,9 @@ fn no_request_gets_a_removed_peer_newer_text() -> Result<()> {
         .expect("it is news");
     let notices =
         graph.ledger().entries().filter_map(|entry| tideline_sync::Notice::of(graph, entry));
-    let tips = |epoch, names| Message::Tips(Tips { epoch, careful: epoch > 1, pull: true, names });
+    let tips = |epoch, names| {
+        Message::Tips(Tips { epoch, careful: epoch > 1, pull: true, names, ..Tips::default() })
+    };
     let nothing = || Some(Query { number: 1, names: Vec::new() });
     let requests = [
         Message::Hello(Hello { dormant: true, ..office.peer("ann").replica.hello() }),

@@ -263,7 +263,7 @@ fn presence_reaches_members_only() -> Result<()> {
     office.fleet.laptop(key("ann"))?.replica.share_presence(b"here");
     office.fleet.run(1000)?;
     let presence = Event::Presence(key("ann"), b"here".into());
-    assert_eq!(office.fleet.events, [(key("cy"), Event::Warned), (key("bob"), presence)]);
+    assert_eq!(office.fleet.events, [(key("bob"), presence)]);
     Ok(())
 }
 

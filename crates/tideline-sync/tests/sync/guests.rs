@@ -39,7 +39,8 @@ fn greet(replica: &mut Replica<MemoryDisk>, from: Key, theirs: &Dossier) -> Resu
         credentials: credentials(theirs, from),
     };
     replica.attach(from, Opening::Accepted, 0, 0);
-    hear(replica, from, &Message::Hello(hello)).inspect_err(|_| replica.detach(from, 0))
+    hear(replica, from, &Message::Hello(hello)).inspect_err(|_| replica.detach(from, 0))?;
+    hear(replica, from, &tips(0))
 }
 
 fn notices(dossier: &Dossier) -> Message {
@@ -50,7 +51,7 @@ fn notices(dossier: &Dossier) -> Message {
 }
 
 fn tips(epoch: u32) -> Message {
-    Message::Tips(Tips { epoch, careful: false, pull: true, names: None })
+    Message::Tips(Tips { epoch, careful: false, pull: true, ..Tips::default() })
 }
 
 #[test]

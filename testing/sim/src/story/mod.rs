@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, Dossier, Founding, Key, Op, OpId, Role, Signer, graph::Cut};
 use tideline_core_tests::{office::prose, signer_named};
-use tideline_sync::{Millis, Opening};
+use tideline_sync::{Access, Millis, Opening};
 
 use crate::{
     Link,
@@ -280,8 +280,10 @@ impl Story {
             let replica = &self.fleet.laptops().get(&self.key(name))?.replica;
             let (key, dossier) = (self.key(name), replica.dossier());
             let roles = Vec::from_iter(HONEST.map(|name| dossier.roster().role(self.key(name))));
+            let serves = |name: &&str| replica.access(self.key(name)) == Access::Member;
+            let served = Vec::from_iter(HONEST.into_iter().filter(serves));
             Some(format!(
-                "{name} ({key:?}) holds {} and {} more, has essentials {:?}, and believes {roles:?}",
+                "{name} ({key:?}) holds {} and {} more, has essentials {:?}, believes {roles:?}, and serves {served:?}",
                 dossier.graph().ids().len(),
                 replica.held(),
                 dossier.now().essentials_digest(),

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use tideline_attacks::is_marked;
-use tideline_core::{Dossier, Edit, Key, Log, Op, Pack, graph::Graph};
+use tideline_core::{Dossier, Edit, Key, Log, Op, Pack, graph::Graph, rule::Roster};
 use tideline_core_tests::{delivery::packs, oracle};
-use tideline_sync::{Message, Millis, Replica, limits};
+use tideline_sync::{Access, Message, Millis, Replica, limits};
 
 use super::{HONEST, Outcome, Story};
 use crate::{disk::MemoryDisk, laptop::Laptop};
@@ -20,9 +20,7 @@ pub(crate) fn tells_outsiders_nothing_new(
 ) -> Result<()> {
     let graph = replica.dossier().graph();
     let roster = replica.dossier().roster();
-    let is_trusted = replica
-        .progress(to)
-        .is_some_and(|progress| progress.access == tideline_sync::Access::Member);
+    let is_trusted = replica.progress(to).is_some_and(|progress| progress.access == Access::Member);
     let is_vouched = replica.held() > 0 && is_trusted;
     if roster.role(to).is_some() || is_vouched {
         return Ok(());
@@ -55,7 +53,7 @@ impl Story {
         let all = self.pool(&HONEST)?;
         check_against_model(&all)?;
         let within_reach = self.pool(&self.on_speaking_terms(&all))?;
-        let members = self.members(&within_reach, &HONEST);
+        let members = self.served_members(&within_reach, &HONEST);
         self.check_convergence(&within_reach, &members)?;
         self.check_outcasts_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
@@ -79,7 +77,7 @@ impl Story {
     /// Two people who are members by all that the two of them hold need nobody else to converge.
     pub(super) fn check_pair(&self, pair: [&str; 2]) -> Result<()> {
         let both = self.pool(&pair)?;
-        if self.members(&both, &pair) == pair {
+        if self.served_members(&both, &pair) == pair {
             self.check_convergence(&both, &pair)
         } else {
             Ok(())
@@ -98,6 +96,26 @@ impl Story {
 
     fn members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
         among.iter().copied().filter(|name| all.roster().role(self.key(name)).is_some()).collect()
+    }
+
+    /// The members who are owed convergence. That leaves out one whom a peer `among` them has cut off
+    /// on an admin's notice, if the rule removes them once that peer's notices join `all`. The notice's
+    /// content may be lost, or with someone who is out of reach.
+    fn served_members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
+        let mut members = self.members(all, among);
+        for replica in among.iter().map(|name| &self.fleet.laptops()[&self.key(name)].replica) {
+            let mut ledger = all.graph().ledger().clone();
+            replica
+                .notices()
+                .iter()
+                .for_each(|notice| _ = ledger.insert(notice.permission.clone()));
+            let roster = Roster::decide(&ledger);
+            members.retain(|name| {
+                let who = self.key(name);
+                roster.role(who).is_some() || replica.access(who) == Access::Member
+            });
+        }
+        members
     }
 
     /// One replica of all that these people hold, which they must be able to prove. Someone

@@ -1,0 +1,21 @@
+//! Who is heard, and who may read what: "Removed peers" in `docs/PROTOCOL.md`.
+
+mod credentials;
+mod deciding;
+mod lineage;
+mod readable;
+
+pub(crate) use credentials::{chain_leads_to, introducer};
+pub use credentials::{credentials, is_genuine_chain};
+pub(crate) use deciding::deciding;
+pub(crate) use lineage::Lineage;
+pub(crate) use readable::ReadablePast;
+
+/// How a peer is treated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// As a member: it is sent everything.
+    Member,
+    /// It is heard and told its standing, but reads nothing new.
+    Outsider,
+}

@@ -1,0 +1,180 @@
+//! The notices that a replica holds, and what they mean.
+//!
+//! A notice is **vouched for** if it, or a notice that has it in its past, is signed by a current
+//! admin or by someone whom a vouched notice makes one. Those are *enforced*: the rule is applied to
+//! them, and its roster says who is served. So an editor or a removed admin can cut nobody off, and
+//! of two admins' notices against each other, the senior's stands. The rest can only warn the user.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{
+    Action, Dossier, Key, Role,
+    rule::{Entry, Ledger, Rank, Roster},
+};
+
+use super::{permissions::Permissions, signed::Notice};
+use crate::limits;
+
+/// Whose share of the room a notice takes. The lower goes first among equal shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Share {
+    /// That of the current admin of this rank, who vouches for it. Relaying it costs nothing.
+    Admin(Rank),
+    /// That of its sender's sponsor.
+    Sender(Option<Key>),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Outlook {
+    /// Ancestors first.
+    notices: Vec<Notice>,
+    /// For each of those, the sponsor of its first sender.
+    senders: Vec<Option<Key>>,
+    /// There is none while no notice is held.
+    decision: Option<Decision>,
+}
+
+#[derive(Debug)]
+struct Decision {
+    ledger: Ledger,
+    /// The roster with the notices that are vouched for.
+    enforced: Roster,
+    /// The roster with every notice.
+    expected: Roster,
+}
+
+impl Outlook {
+    pub fn notices(&self) -> &[Notice] {
+        &self.notices
+    }
+
+    /// Permissions as they are enforced.
+    pub fn enforced<'a>(&'a self, dossier: &'a Dossier) -> Permissions<'a> {
+        let (graph, applied_roster) = (dossier.graph(), dossier.roster());
+        let decision = self.decision.as_ref();
+        Permissions {
+            graph,
+            applied_roster,
+            ledger: decision.map_or(graph.ledger(), |decision| &decision.ledger),
+            roster: decision.map_or(applied_roster, |decision| &decision.enforced),
+            notices: &self.notices,
+        }
+    }
+
+    /// Permissions as they will be if every notice is applied.
+    pub fn expected<'a>(&'a self, dossier: &'a Dossier) -> Permissions<'a> {
+        let roster = self.decision.as_ref().map_or(dossier.roster(), |decision| &decision.expected);
+        Permissions { roster, ..self.enforced(dossier) }
+    }
+
+    /// Takes notices whose signatures are good. Says whether any was new, and so needs a review.
+    pub fn hold(
+        &mut self,
+        dossier: &Dossier,
+        sender: Option<Key>,
+        mut arrived: Vec<Notice>,
+    ) -> bool {
+        let ledger = self.enforced(dossier).ledger;
+        arrived.retain(|notice| ledger.find(notice.permission.id(dossier.id())).is_none());
+        let is_news = !arrived.is_empty();
+        self.notices.append(&mut arrived);
+        self.senders.resize(self.notices.len(), sender);
+        is_news
+    }
+
+    /// Forgets the notices that have been applied, never can be, or find no room; and decides the rest.
+    pub fn review(&mut self, dossier: &Dossier) {
+        self.decision = None;
+        let applied = dossier.graph().ledger();
+        self.retain(|_, notice| applied.find(notice.permission.id(dossier.id())).is_none());
+        while !self.notices.is_empty() {
+            let mut ledger = applied.clone();
+            self.retain(|_, notice| {
+                let length = ledger.len();
+                ledger.insert(notice.permission.clone()).is_ok() && ledger.len() > length
+            });
+            let vouchers = vouchers(dossier, &ledger);
+            let crowded_out = self.crowded_out(&vouchers);
+            if crowded_out.is_empty() {
+                self.decision = (!self.notices.is_empty()).then(|| Decision::of(ledger, &vouchers));
+                return;
+            }
+            self.retain(|index, _| !crowded_out.contains(&index));
+        }
+    }
+
+    fn retain(&mut self, mut stays: impl FnMut(usize, &Notice) -> bool) {
+        let held = self.notices.drain(..).zip(self.senders.drain(..)).enumerate();
+        let kept = held.filter(|(index, (notice, _))| stays(*index, notice)).map(|(_, held)| held);
+        (self.notices, self.senders) = kept.collect::<(Vec<_>, Vec<_>)>();
+    }
+
+    /// The notices that find no room. Room is dealt out in helpings, one to each share in turn, so
+    /// that nobody's flood displaces another's revocation.
+    fn crowded_out(&self, vouchers: &[Option<Rank>]) -> BTreeSet<usize> {
+        let mut used = BTreeMap::<Share, usize>::new();
+        let (mut queue, mut crowded_out) = (Vec::new(), BTreeSet::new());
+        for (index, notice) in self.notices.iter().enumerate() {
+            let share = vouchers[index].map_or(Share::Sender(self.senders[index]), Share::Admin);
+            let (used, size) = (used.entry(share).or_default(), notice.size_bytes());
+            if vouchers[index].is_none() && *used >= limits::UNVOUCHED_NOTICES_BYTES {
+                crowded_out.insert(index);
+            } else {
+                queue.push((*used / limits::NOTICES_HELPING_BYTES, share, index, size));
+                *used += size;
+            }
+        }
+        queue.sort_unstable();
+        let mut total = 0;
+        for (_, _, index, size) in queue {
+            total += size;
+            if total > limits::HELD_NOTICES_BYTES {
+                crowded_out.insert(index);
+            }
+        }
+        crowded_out
+    }
+}
+
+impl Decision {
+    fn of(ledger: Ledger, vouchers: &[Option<Rank>]) -> Self {
+        let applied = ledger.len() - vouchers.len();
+        let is_enforced = |entry: Entry| {
+            (entry.0 as usize).checked_sub(applied).is_none_or(|index| vouchers[index].is_some())
+        };
+        let enforced = Roster::decide_among(&ledger, &is_enforced);
+        let is_all = vouchers.iter().all(Option::is_some);
+        let expected = if is_all { enforced.clone() } else { Roster::decide(&ledger) };
+        Self { ledger, enforced, expected }
+    }
+}
+
+/// For each entry of `ledger` that is not applied, the rank of a current admin who vouches for it.
+fn vouchers(dossier: &Dossier, ledger: &Ledger) -> Vec<Option<Rank>> {
+    let (applied, roster) = (dossier.graph().ledger(), dossier.roster());
+    let current_rank = |who| {
+        let seats = applied.seats_of(who).iter();
+        let open = seats.filter(|seat| seat.role == Role::Admin && roster.is_open(applied, seat));
+        open.map(|seat| seat.rank).min()
+    };
+    let entries = Vec::from_iter(ledger.entries().skip(applied.len()));
+    let mut appointed = BTreeMap::new();
+    let mut vouchers = Vec::new();
+    for permission in entries.iter().map(|&entry| ledger.get(entry)) {
+        let author = permission.author;
+        let voucher = current_rank(author).or(appointed.get(&author).copied());
+        if let (Some(rank), Action::Grant { who, role: Role::Admin }) =
+            (voucher, &permission.action)
+        {
+            appointed.entry(*who).or_insert(rank);
+        }
+        vouchers.push(voucher);
+    }
+    for (index, &entry) in entries.iter().enumerate().rev() {
+        let links = ledger.get(entry).links().filter_map(|&id| ledger.find(id));
+        for link in links.filter_map(|link| (link.0 as usize).checked_sub(applied.len())) {
+            vouchers[link] = vouchers[link].or(vouchers[index]);
+        }
+    }
+    vouchers
+}

@@ -1,0 +1,56 @@
+//! What a session may read of its replica.
+
+use std::cell::OnceCell;
+
+use tideline_core::{
+    Digest, Key,
+    graph::{Cut, Graph},
+};
+
+use crate::{CopyState, Millis, access::Lineage, notice::Permissions};
+
+/// The local replica at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Local<'a> {
+    pub me: Key,
+    pub graph: &'a Graph,
+    pub essentials: &'a Essentials,
+    pub permissions: Permissions<'a>,
+    pub lineage: &'a Lineage,
+    pub copy: CopyState,
+    /// The sponsors for whose excluded work there is no more room here.
+    pub no_room_for: &'a [Key],
+    /// How many sessions there are.
+    pub partners: usize,
+    pub now: Millis,
+}
+
+impl Local<'_> {
+    /// The digest of the essentials.
+    pub fn digest(&self) -> Digest {
+        self.essentials.digest(self.graph)
+    }
+
+    /// Who answers for what `author` signs.
+    pub fn sponsor(&self, author: Key) -> Option<Key> {
+        self.lineage.sponsor(self.graph.ledger(), self.permissions.applied_roster, author)
+    }
+}
+
+/// What every member must hold. Its digest is worked out only when a peer is to be told.
+#[derive(Debug)]
+pub(crate) struct Essentials {
+    pub cut: Cut,
+    digest: OnceCell<Digest>,
+}
+
+impl Essentials {
+    pub fn new(cut: Cut) -> Self {
+        Self { cut, digest: OnceCell::new() }
+    }
+
+    fn digest(&self, graph: &Graph) -> Digest {
+        let tips = || self.cut.tips(graph).into_iter().map(|tip| graph.id(tip));
+        *self.digest.get_or_init(|| Digest::of_set(tips()))
+    }
+}

@@ -1,0 +1,146 @@
+//! Checking that two members really hold the same essentials: at the end of each catch-up, and
+//! whenever the dossier has been still for a moment.
+
+use tideline_core::{Digest, Op};
+
+use crate::{CopyState, Millis, Obstacle, Status, limits, session::local::Local};
+
+/// A sign that a catch-up left out counted work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doubt {
+    OurDamage,
+    TheirDamage,
+    /// Our digest and theirs.
+    Digests(Digest, Digest),
+}
+
+/// What a session is to do when its digest falls due.
+pub(super) enum Check {
+    Nothing,
+    Send(Digest),
+    /// The digests still differ, so compare tips again.
+    Repair,
+}
+
+#[derive(Debug)]
+pub(super) struct Agreement {
+    /// The digest that they were last sent, and the end of the graph when it was last found current.
+    ours: Option<(Digest, Op)>,
+    theirs: Option<Digest>,
+    /// What has been seen amiss so far in this epoch.
+    doubt: Option<Doubt>,
+    /// What was amiss when the last catch-up ended.
+    last_doubt: Option<Doubt>,
+    /// Whether operations have come from elsewhere in this epoch, so that digests may rightly differ.
+    has_other_news: bool,
+    still_since: Millis,
+    round_trip: Millis,
+    backoff: Millis,
+}
+
+impl Agreement {
+    pub fn new(round_trip: Millis, now: Millis) -> Self {
+        Self {
+            ours: None,
+            theirs: None,
+            doubt: None,
+            last_doubt: None,
+            has_other_news: false,
+            still_since: now,
+            round_trip,
+            backoff: limits::STILLNESS,
+        }
+    }
+
+    pub fn begin_epoch(&mut self, now: Millis) {
+        (self.ours, self.doubt, self.has_other_news, self.still_since) = (None, None, false, now);
+    }
+
+    /// The peer is known to hold exactly what we do.
+    pub fn agree(&mut self, local: Local) {
+        self.theirs = Some(self.tell(local));
+    }
+
+    pub fn on_growth(&mut self, is_from_peer: bool, now: Millis) {
+        self.still_since = now;
+        if is_from_peer {
+            self.backoff = limits::STILLNESS;
+        } else {
+            self.has_other_news = true;
+        }
+    }
+
+    pub fn on_digest(&mut self, digest: Digest, now: Millis) {
+        (self.theirs, self.still_since) = (Some(digest), now);
+    }
+
+    /// What to say of ourselves at the end of either half of a catch-up.
+    pub fn status(&mut self, local: Local) -> Status {
+        if local.copy == CopyState::Damaged {
+            self.doubt = Some(Doubt::OurDamage);
+        }
+        Status { digest: self.tell(local), copy: local.copy, has_other_news: self.has_other_news }
+    }
+
+    pub fn on_status(&mut self, status: Status, now: Millis) {
+        self.on_digest(status.digest, now);
+        if status.copy == CopyState::Damaged {
+            self.doubt = self.doubt.or(Some(Doubt::TheirDamage));
+        }
+    }
+
+    /// Ends a catch-up, whose last message brought `status`. Says whether to do it over at once: a
+    /// doubt is believed only when it comes twice running, since this catch-up may have mended the
+    /// damage, or made excluded work count.
+    pub fn conclude(&mut self, local: Local, status: Status, was_in_full: bool) -> bool {
+        let should_match = was_in_full && !self.has_other_news && !status.has_other_news;
+        if should_match && local.digest() != status.digest {
+            self.doubt = self.doubt.or(Some(Doubt::Digests(local.digest(), status.digest)));
+        }
+        std::mem::replace(&mut self.last_doubt, self.doubt) != self.doubt && self.doubt.is_some()
+    }
+
+    pub fn matches(&self, local: Local) -> bool {
+        self.theirs == Some(local.digest())
+    }
+
+    /// What the last catch-up found in the way, unless that has passed.
+    pub fn obstacle(&self, local: Local) -> Option<Obstacle> {
+        match self.last_doubt? {
+            Doubt::OurDamage => (local.copy == CopyState::Damaged).then_some(Obstacle::OurDamage),
+            Doubt::TheirDamage => Some(Obstacle::TheirDamage),
+            Doubt::Digests(..) => (!self.matches(local)).then_some(Obstacle::DigestsDiffer),
+        }
+    }
+
+    /// When to [check](Agreement::check), given the end of the graph.
+    pub fn due(&self, end: Op) -> Option<Millis> {
+        let still = self.still_since + limits::STILLNESS;
+        match self.ours {
+            Some((ours, current_at)) if current_at == end => {
+                let differs = self.theirs.is_some_and(|theirs| theirs != ours);
+                differs.then_some(still + self.backoff + 2 * self.round_trip)
+            }
+            _ => Some(still),
+        }
+    }
+
+    pub fn check(&mut self, local: Local) -> Check {
+        let before = self.ours;
+        let digest = self.tell(local);
+        if before == self.ours {
+            self.backoff = (2 * self.backoff).min(limits::REPAIR_BACKOFF);
+            Check::Repair
+        } else if before.is_some_and(|(told, _)| told == digest) {
+            Check::Nothing
+        } else {
+            self.still_since = local.now;
+            Check::Send(digest)
+        }
+    }
+
+    fn tell(&mut self, local: Local) -> Digest {
+        self.ours = Some((local.digest(), local.graph.end()));
+        local.digest()
+    }
+}

@@ -1,0 +1,205 @@
+//! Choosing the next pack for a member. A pack is made only when the stream can take one, so a slow
+//! reader costs nothing.
+//!
+//! Live edits go first, if they need nothing that the peer lacks. Then comes what is *needed*: the
+//! essentials and their past. Excluded work follows an author at a time, marked *spare*, so that the
+//! receiver can decline one person's flood and still take another's lost afternoon.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{
+    Key, Op, PackOptions,
+    graph::{Cut, Graph},
+};
+
+use crate::{
+    Message, limits,
+    session::{
+        conversation::Conversation,
+        holdings::{Estimate, Holdings},
+        local::Local,
+    },
+};
+
+/// What a member is to be sent in one epoch.
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    /// What they have asked for, or should get without asking.
+    pub requested: Cut,
+    /// Recent operations that may go ahead of the rest.
+    live: Vec<Op>,
+    /// Our early pack, until their tips show whether it fitted.
+    guess: Option<Guess>,
+    /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
+    pub is_careful: bool,
+}
+
+#[derive(Debug)]
+struct Guess {
+    /// What the peer must hold for the pack to fit.
+    base: Cut,
+    /// What it then holds with the pack.
+    result: Cut,
+}
+
+/// Whose excluded work a peer will not take.
+#[derive(Debug, Default)]
+pub(super) struct Unwanted {
+    /// The sponsors that its tips named.
+    pub announced: BTreeSet<Key>,
+    /// The authors whose packs it has declined.
+    pub declined: BTreeSet<Key>,
+}
+
+impl Unwanted {
+    pub fn includes(&self, local: Local, author: Key) -> bool {
+        let is_announced = || local.sponsor(author).is_some_and(|it| self.announced.contains(&it));
+        self.declined.len() >= limits::DECLINED_AUTHORS
+            || self.declined.contains(&author)
+            || (!self.announced.is_empty() && is_announced())
+    }
+}
+
+/// The operations of the next pack.
+pub(super) struct Choice {
+    estimate: Estimate,
+    want: Cut,
+    /// If they are excluded work that nobody is obliged to take: whose.
+    spare: Option<Key>,
+}
+
+impl Backlog {
+    /// Lets an operation go ahead of the rest, if by then it needs nothing that the peer lacks.
+    pub fn expedite(&mut self, op: Op) {
+        if self.live.len() < limits::LIVE_OPERATIONS {
+            self.live.push(op);
+        }
+    }
+
+    pub fn is_empty(&self, holdings: &Holdings) -> bool {
+        self.live.is_empty() && holdings.covers(&self.requested)
+    }
+
+    /// A pack of what is needed from `unshared` on, to go right behind our first tips.
+    ///
+    /// A returning laptop learns what its colleague lacks only a round trip after it could first
+    /// have sent anything. But what no member is known to hold, the colleague very likely lacks. A
+    /// wrong guess wastes bytes and never a round: the receiver holds such a pack without complaint.
+    pub fn early_pack(&mut self, local: Local, unshared: Op) -> Option<Message> {
+        let graph = local.graph;
+        if !(1..=limits::EARLY_OPERATIONS).contains(&(graph.end().0 - unshared.0)) {
+            return None;
+        }
+        let base = graph.before(unshared);
+        let (mut want, mut result) = (base.clone(), base.clone());
+        graph.add_provable_history(&mut want, local.essentials.cut.tips(graph));
+        let bytes = graph.next_pack(&mut result, &want).ok()??;
+        (bytes.len() <= limits::PEN_BYTES).then(|| {
+            self.guess = Some(Guess { base, result });
+            Message::Pack { epoch: Message::EARLY, spare: None, bytes }
+        })
+    }
+
+    /// Counts the early pack as sent, if the peer's tips and its answer to ours show that it fitted.
+    pub fn settle_guess(&mut self, graph: &Graph, holdings: &mut Holdings) {
+        if let Some(guess) = self.guess.take().filter(|it| holdings.confirmed.covers(&it.base)) {
+            let mut estimate = holdings.certain();
+            estimate.held.merge(&guess.result);
+            holdings.note_sent(graph, &estimate);
+        }
+    }
+
+    /// What to send next. If it is not clear what the peer holds of that, probes go instead.
+    pub fn choose(
+        &mut self,
+        conversation: &mut Conversation,
+        holdings: &mut Holdings,
+        unwanted: &Unwanted,
+        local: Local,
+    ) -> Option<Choice> {
+        let graph = local.graph;
+        let estimate = if self.is_careful { holdings.certain() } else { holdings.presumed(graph) };
+        let held = &estimate.held;
+        if let Some(want) = self.take_live(graph, held) {
+            return Some(Choice { estimate, want, spare: None });
+        } else if holdings.is_probing() {
+            return None;
+        }
+        let mut needed = self.requested.clone();
+        needed.intersect(&local.essentials.cut);
+        let mut tips = ends_beyond(graph, &needed, held);
+        let is_spare = tips.is_empty();
+        if is_spare {
+            tips = ends_beyond(graph, &self.requested, held);
+            tips.retain(|&tip| !unwanted.includes(local, graph.author(tip)));
+        }
+        let spare = Some(graph.author(*tips.first()?)).filter(|_| is_spare);
+
+        let mut doubts = holdings.doubts(graph, held, &graph.cut_of(tips.iter().copied()));
+        if doubts.is_empty() {
+            tips.retain(|&tip| spare.is_none_or(|author| graph.author(tip) == author));
+            let mut want = held.clone();
+            graph.add_provable_history(&mut want, tips);
+            doubts = holdings.doubts(graph, held, &want);
+            if doubts.is_empty() {
+                return Some(Choice { estimate, want, spare });
+            }
+        }
+        // The answer to our tips may settle the doubts for nothing.
+        if !holdings.is_waiting() {
+            holdings.probe(conversation, graph, doubts, &graph.whole());
+        }
+        None
+    }
+
+    /// The message for a choice, with the number of operations in it.
+    pub fn pack(
+        &self,
+        graph: &Graph,
+        holdings: &mut Holdings,
+        epoch: u32,
+        Choice { mut estimate, want, spare }: Choice,
+    ) -> Option<(Message, usize)> {
+        let before = estimate.held.count(graph);
+        let signed = (!self.is_careful).then_some(&holdings.signed);
+        let options = PackOptions { signed, ..PackOptions::default() };
+        // A provable history can always be packed. If not, the digests differ and say so.
+        let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
+        holdings.note_sent(graph, &estimate);
+        Some((Message::Pack { epoch, spare, bytes }, estimate.held.count(graph) - before))
+    }
+
+    /// `held` and the live operations that are small and link nothing else, if there are any.
+    fn take_live(&mut self, graph: &Graph, held: &Cut) -> Option<Cut> {
+        let mut want = None::<Cut>;
+        for op in std::mem::take(&mut self.live) {
+            let before = want.as_ref().unwrap_or(held);
+            if before.contains(graph, op) || graph.proof(op).is_none() {
+                continue;
+            }
+            let (branch, seq) = graph.position(op);
+            let mut after = before.clone();
+            after.insert(graph, op);
+            let mut size = 0;
+            let mut pieces = graph.pieces_on(branch, before.seqs(graph, branch).end..seq + 1);
+            let is_ready = pieces.all(|piece| {
+                size += piece.size();
+                let is_met =
+                    |link: Op| before.contains(graph, link) || graph.position(link).0 == branch;
+                size <= limits::LIVE_SIZE && piece.links().into_iter().all(is_met)
+            });
+            if is_ready {
+                want = Some(after);
+            }
+        }
+        want
+    }
+}
+
+/// The last operation of `cut` on each branch where it has more than `other`.
+pub(super) fn ends_beyond(graph: &Graph, cut: &Cut, other: &Cut) -> Vec<Op> {
+    cut.branches()
+        .filter(|&id| cut.end(id) > other.end(id))
+        .filter_map(|id| cut.last(graph, id))
+        .collect()
+}

@@ -1,0 +1,85 @@
+//! Which tips are named one by one, and which are summed up in a few digests.
+//!
+//! An honest log has one tip, or a few. But an attacker can make any number, and excluded work
+//! differs from peer to peer for ever. So a log that is crowded, or in which nothing is essential,
+//! is only summarised. Its tips are asked about later, if the digests differ and there is something
+//! to send on them.
+
+use tideline_core::{
+    Digest, Op,
+    graph::{Cut, Graph},
+};
+
+use crate::{TipSummary, limits};
+
+/// Every tip of one replica.
+pub(super) struct AllTips {
+    /// The tips of the logs that are named.
+    pub listed: Vec<Op>,
+    /// The tips of the essentials in the other logs.
+    essential: Vec<Op>,
+    /// The tips of the other logs that are not essential.
+    excluded: Vec<Op>,
+}
+
+impl AllTips {
+    pub fn of(graph: &Graph, essentials: &Cut) -> Self {
+        let mut all = Self { listed: Vec::new(), essential: Vec::new(), excluded: Vec::new() };
+        let mut is_listed = vec![false; graph.branches().len()];
+        for (id, branch) in graph.branches() {
+            let log = graph.branches_of(branch.author, branch.log);
+            let lists_log = log[0] == id
+                && log.len() <= limits::LISTED_BRANCHES
+                && log.len() + all.listed.len() <= limits::NAMES
+                && log.iter().any(|&id| essentials.end(id) > 0);
+            if lists_log {
+                all.listed.extend(log.iter().map(|&id| graph.branch(id).tip()));
+                log.iter().for_each(|id| is_listed[id.0 as usize] = true);
+            } else if !is_listed[id.0 as usize] && essentials.end(id) < branch.seqs.end {
+                all.excluded.push(branch.tip());
+            }
+        }
+        all.essential = essentials.tips(graph);
+        all.essential.retain(|&tip| !is_listed[graph.position(tip).0.0 as usize]);
+        all
+    }
+
+    pub fn summary(&self, graph: &Graph) -> TipSummary {
+        let summarise = |tips: &[Op]| {
+            let count = tips.len().div_ceil(limits::TIPS_A_DIGEST).min(limits::SUMMARY_DIGESTS);
+            buckets(graph, tips, count).iter().map(|bucket| digest(graph, bucket)).collect()
+        };
+        TipSummary { essential: summarise(&self.essential), excluded: summarise(&self.excluded) }
+    }
+
+    /// Adds to `confirmed` what a peer's summary shows it to hold. Returns our other unlisted tips,
+    /// which it may or may not hold.
+    pub fn compare(&self, graph: &Graph, theirs: &TipSummary, confirmed: &mut Cut) -> Cut {
+        if theirs.is_empty() {
+            return Cut::default();
+        }
+        let classes = [(&self.essential, &theirs.essential), (&self.excluded, &theirs.excluded)];
+        for (tips, digests) in classes {
+            for (bucket, theirs) in buckets(graph, tips, digests.len()).iter().zip(digests) {
+                if digest(graph, bucket) == *theirs {
+                    bucket.iter().for_each(|&tip| confirmed.insert(graph, tip));
+                }
+            }
+        }
+        let unlisted = self.essential.iter().chain(&self.excluded).copied();
+        graph.cut_of(unlisted.filter(|&tip| !confirmed.contains(graph, tip)))
+    }
+}
+
+/// Deals tips out by their ids, so that one that differs spoils only one digest.
+fn buckets(graph: &Graph, tips: &[Op], count: usize) -> Vec<Vec<Op>> {
+    let mut buckets = vec![Vec::new(); count];
+    for &tip in tips.iter().filter(|_| count > 0) {
+        buckets[usize::from(graph.id(tip).0[0]) % count].push(tip);
+    }
+    buckets
+}
+
+fn digest(graph: &Graph, tips: &[Op]) -> Digest {
+    Digest::of_set(tips.iter().map(|&tip| graph.id(tip)))
+}

@@ -1,0 +1,214 @@
+//! Talking to someone who is no member: they learn why, get the past that they may read, and hand
+//! over what they bring.
+//!
+//! **What they hear must not depend on what they may not read.** So every answer comes from a
+//! *view*: their readable past, and what they have shown that they hold. An operation outside it
+//! is treated exactly like one that does not exist. Nothing here is told of new operations, only of
+//! new permissions, and it looks at those only through [`deciding`].
+
+use std::collections::BTreeSet;
+
+use tideline_core::{
+    Key, Op, OpId, Pack,
+    graph::{Cut, Graph, Name},
+};
+
+use super::{
+    conversation::{Conversation, Request},
+    holdings::{Holdings, Listing},
+    local::Local,
+};
+use crate::{
+    Message, Notice, Query, Tips,
+    access::{ReadablePast, deciding},
+    notice::Briefing,
+};
+
+#[derive(Debug)]
+pub(super) struct Outsider {
+    peer: Key,
+    readable: ReadablePast,
+    /// What they have shown that they hold, by handing it over or while they were a member.
+    shown: Cut,
+    /// The permission operations that have gone either way as notices.
+    noticed: BTreeSet<OpId>,
+    /// There is none after a change of permissions or of `shown`, until it is next needed.
+    entitlement: Option<Entitlement>,
+    holdings: Holdings,
+    briefing: Briefing,
+}
+
+/// All that they are to be sent.
+#[derive(Debug)]
+struct Entitlement {
+    /// The permission operations that decide their standing and ours, with those in their past.
+    notices: Vec<OpId>,
+    /// Their readable past, and each of those operations whose links are all in the view.
+    operations: Cut,
+}
+
+/// The view.
+impl Outsider {
+    pub fn new(peer: Key, shown: Cut) -> Self {
+        Self {
+            peer,
+            readable: ReadablePast::default(),
+            shown,
+            noticed: BTreeSet::new(),
+            entitlement: None,
+            holdings: Holdings::default(),
+            briefing: Briefing::default(),
+        }
+    }
+
+    pub fn holdings(&self) -> &Holdings {
+        &self.holdings
+    }
+
+    pub fn permissions_changed(&mut self) {
+        self.entitlement = None;
+        self.briefing.reconsider();
+    }
+
+    /// All that the graph holds, as far as they can tell.
+    pub fn view(&mut self, local: Local) -> Cut {
+        let mut view = self.entitlement(local).operations.clone();
+        view.merge(self.readable.past());
+        view.merge(&self.shown);
+        view
+    }
+
+    fn entitlement(&mut self, local: Local) -> &Entitlement {
+        let Local { graph, permissions, .. } = local;
+        self.entitlement.get_or_insert_with(|| {
+            self.readable.update(permissions, self.peer);
+            let entries = deciding(permissions, &local.essentials.cut, [local.me, self.peer]);
+            let (mut notices, mut operations) = (Vec::new(), self.readable.provable().clone());
+            for entry in permissions.with_past(entries, |_| false) {
+                notices.push(permissions.ledger.id(entry));
+                let is_seen = |op| operations.contains(graph, op) || self.shown.contains(graph, op);
+                if let Some(op) = permissions.op_of(entry)
+                    && !operations.contains(graph, op)
+                    && graph.piece(op).links().into_iter().all(is_seen)
+                {
+                    operations.insert(graph, op);
+                }
+            }
+            Entitlement { notices, operations }
+        })
+    }
+
+    fn finder<'a>(&mut self, local: Local<'a>) -> impl Fn(&Name) -> Option<Op> + use<'a> {
+        let view = self.view(local);
+        move |name| local.graph.locate(name).filter(|&op| view.contains(local.graph, op))
+    }
+}
+
+/// Hearing.
+impl Outsider {
+    pub fn begin_epoch(&mut self) {
+        self.holdings = Holdings::default();
+        self.briefing = Briefing::default();
+    }
+
+    /// Returns the answer to their query.
+    pub fn on_tips(&mut self, local: Local, tips: &Tips) -> Option<Message> {
+        let Query { number, names } = tips.names.as_ref()?;
+        if tips.summary.is_empty() {
+            self.holdings.listing = Listing::CompleteBut(Cut::default());
+        }
+        let find = self.finder(local);
+        Some(Message::Holds(*number, self.holdings.note_tips(local.graph, names, find)))
+    }
+
+    pub fn on_message(&mut self, conversation: &mut Conversation, local: Local, message: Message) {
+        match message {
+            Message::Probe(Query { number, names }) => {
+                let find = self.finder(local);
+                let bits = self.holdings.note_held(local.graph, &names, find);
+                conversation.say(Message::Holds(number, bits));
+            }
+            Message::Holds(number, bits) => self.holdings.on_holds(local.graph, number, &bits),
+            // They are asked for whatever is outside the view, even if it is here.
+            Message::Got(mut names) if conversation.request() == Request::Everything => {
+                let find = self.finder(local);
+                names.retain(|name| find(name).is_none());
+                if !names.is_empty() {
+                    conversation.say(Message::Pull(names));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A pack of theirs has been taken, so they hold all that it proves.
+    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack) {
+        for op in pack.signed().filter_map(|name| graph.locate(&name)) {
+            self.shown.insert(graph, op);
+            self.holdings.confirmed.insert(graph, op);
+        }
+        self.entitlement = None;
+    }
+
+    /// Those of their notices that link only what is in the view, or was itself a notice.
+    pub fn filter_notices(&mut self, local: Local, mut notices: Vec<Notice>) -> Vec<Notice> {
+        let (graph, ledger, view) = (local.graph, local.graph.ledger(), self.view(local));
+        self.noticed.retain(|&id| local.permissions.ledger.find(id).is_some());
+        notices.retain(|Notice { permission, .. }| {
+            let is_in_view =
+                |id| ledger.find(id).is_some_and(|it| view.contains(graph, graph.op_of(it)));
+            let is_linked =
+                permission.links().all(|&id| self.noticed.contains(&id) || is_in_view(id));
+            if is_linked {
+                self.noticed.insert(permission.id(ledger.dossier()));
+            }
+            is_linked
+        });
+        notices
+    }
+}
+
+/// Speaking.
+impl Outsider {
+    /// The next message, with the number of operations in it.
+    pub fn poll(
+        &mut self,
+        conversation: &mut Conversation,
+        local: Local,
+        may_serve: bool,
+    ) -> Option<(Message, usize)> {
+        let (graph, sendable) = (local.graph, self.entitlement(local).operations.clone());
+        let is_done = !conversation.owes_flushed()
+            && !self.briefing.is_due()
+            && self.holdings.covers(&sendable);
+        if is_done || self.holdings.is_waiting() {
+            return None;
+        }
+        let mut estimate = self.holdings.certain();
+        estimate.held.intersect(&sendable);
+        let doubts = self.holdings.doubts(graph, &estimate.held, &sendable);
+        if !doubts.is_empty() {
+            self.holdings.probe(conversation, graph, doubts, &sendable);
+            return Some((conversation.next_message()?, 0));
+        } else if let Some(notices) = self.notices(local) {
+            return Some((notices, 0));
+        } else if !conversation.may_send() || (!may_serve && !estimate.held.covers(&sendable)) {
+            return None;
+        }
+        let before = estimate.held.count(graph);
+        let Ok(Some(bytes)) = graph.next_pack(&mut estimate.held, &sendable) else {
+            return conversation.owes_flushed().then(|| (conversation.flush(None), 0));
+        };
+        self.holdings.note_sent(graph, &estimate);
+        let pack = Message::Pack { epoch: conversation.epoch(), spare: None, bytes };
+        Some((pack, estimate.held.count(graph) - before))
+    }
+
+    fn notices(&mut self, local: Local) -> Option<Message> {
+        let (ledger, ids) = (local.permissions.ledger, &self.entitlement.as_ref()?.notices);
+        let entries = || ids.iter().filter_map(|&id| ledger.find(id)).collect();
+        let notices = self.briefing.next(local.permissions, entries, &self.holdings.confirmed)?;
+        self.noticed.extend(notices.iter().map(|notice| notice.permission.id(ledger.dossier())));
+        Some(Message::Notices(notices))
+    }
+}

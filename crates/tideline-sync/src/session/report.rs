@@ -1,0 +1,134 @@
+//! What a session can tell its replica and the host. Nothing here changes it.
+
+use tideline_core::{
+    Op,
+    graph::{Cut, Graph, Name},
+};
+
+use super::{Local, Opening, Phase, Request, Session, Treatment};
+use crate::{Access, Decline, Obstacle, Outcome, Progress};
+
+/// Figures for people to read. The protocol never looks at them.
+#[derive(Debug, Default)]
+pub(super) struct Statistics {
+    pub received: u64,
+    pub duplicates: u64,
+    pub rounds: u32,
+    /// Why the peer last declined excluded work.
+    pub spare_declined: Option<Decline>,
+}
+
+impl Session {
+    pub fn access(&self) -> Access {
+        match self.treatment {
+            Treatment::Member(_) => Access::Member,
+            Treatment::Outsider(_) => Access::Outsider,
+        }
+    }
+
+    /// Whether the peer's hello has been accepted.
+    pub fn is_heard(&self) -> bool {
+        !matches!(self.conversation.phase(), Phase::Listening | Phase::Calling)
+    }
+
+    pub fn is_clogged(&self) -> bool {
+        self.conversation.is_clogged()
+    }
+
+    /// What the peer has said or shown that it holds.
+    pub fn holdings(&self) -> &Cut {
+        &self.known_holdings().confirmed
+    }
+
+    /// The first operation that the peer is not known to hold.
+    pub fn first_lacking(&self, graph: &Graph) -> Op {
+        let lacking = graph.branches().filter_map(|(id, branch)| {
+            Some(branch.op_at((self.holdings().seqs(graph, id).end..branch.seqs.end).next()?))
+        });
+        lacking.min().unwrap_or(graph.end())
+    }
+
+    pub fn progress(&self, local: Local) -> Progress {
+        let (graph, holdings) = (local.graph, self.known_holdings());
+        let Statistics { received, duplicates, rounds, spare_declined } = self.statistics;
+        let is_caught_up = self.conversation.phase() == Phase::CAUGHT_UP;
+        let (is_welcome, digests_match) = match &self.treatment {
+            Treatment::Member(member) => (member.is_welcome(), member.digests_match(local)),
+            Treatment::Outsider(_) => (None, false),
+        };
+        let ahead =
+            |name: &Name| u64::from(name.seq.saturating_sub(graph.longest_log_like(name))) + 1;
+        // Looking at a crowded log for each of its tips would be quadratic.
+        let mut unknown = Vec::from_iter(holdings.offered.iter().chain(&holdings.asked));
+        unknown.reverse();
+        unknown.dedup_by_key(|name| (name.author, name.log));
+        Progress {
+            peer: self.peer,
+            access: self.access(),
+            is_welcome,
+            outcome: self.outcome(local),
+            is_caught_up,
+            is_in_sync: is_caught_up && digests_match,
+            lacks: graph.whole().count_beyond(graph, &holdings.confirmed),
+            received,
+            duplicates,
+            expected: unknown.into_iter().map(ahead).sum(),
+            rounds,
+            declined_by_them: self.conversation.pause().map(|(_, why)| why).or(spare_declined),
+            declined_by_us: self.conversation.declined(),
+        }
+    }
+
+    fn outcome(&self, local: Local) -> Outcome {
+        if let Some((_, why)) = self.conversation.pause().filter(|(_, why)| why.needs_a_person()) {
+            return Outcome::Blocked(Obstacle::DeclinedByThem(why));
+        } else if let Some(why) = self.conversation.declined_for_good() {
+            return Outcome::Blocked(Obstacle::DeclinedByUs(why));
+        }
+        match &self.treatment {
+            _ if self.conversation.phase() != Phase::CAUGHT_UP => Outcome::Underway,
+            Treatment::Member(member) if member.is_welcome() == Some(true) => {
+                let is_whole = member.is_in_full(&self.conversation) || member.digests_match(local);
+                let clear = if is_whole { Outcome::Done } else { Outcome::Underway };
+                member.obstacle(local).map_or(clear, Outcome::Blocked)
+            }
+            _ => Outcome::Done,
+        }
+    }
+}
+
+/// What the choice of a partner to fetch from depends on.
+impl Session {
+    /// What a member holds, we lack, and we have not asked them for.
+    pub fn on_offer(&self) -> impl Iterator<Item = &Name> {
+        let is_member = self.access() == Access::Member;
+        is_member.then_some(&self.known_holdings().offered).into_iter().flatten()
+    }
+
+    /// Whether others may leave it to this session to fetch `name`.
+    pub fn is_fetching(&self, name: &Name) -> bool {
+        self.fetch.is_dependable() && self.known_holdings().asked.contains(name)
+    }
+
+    /// Whether we asked for everything, and that is still coming in good time.
+    pub fn is_catching_up(&self) -> bool {
+        self.fetch.is_dependable()
+            && self.conversation.request() == Request::Everything
+            && !self.conversation.has_received_all()
+    }
+
+    /// The same, for a peer that we chose.
+    pub fn may_bring_all(&self) -> bool {
+        self.opening == Opening::Chosen && self.is_catching_up()
+    }
+
+    pub fn has_brought_us_up_to_date(&self) -> bool {
+        self.conversation.request() == Request::Everything && self.conversation.has_received_all()
+    }
+
+    /// Whether we have compared tips without asking for everything.
+    pub fn is_in_reserve(&self) -> bool {
+        matches!(self.conversation.phase(), Phase::Open(..))
+            && self.conversation.request() == Request::Offers
+    }
+}
