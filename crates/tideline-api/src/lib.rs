@@ -10,7 +10,7 @@
 //!
 //! | Modules | Are |
 //! |---|---|
-//! | `server`, `guard`, `metrics` | The routes, who may use them, and how they are doing |
+//! | `server`, `guard`, `entry`, `metrics` | The routes, who may use them, and how they are doing |
 //! | `dossiers`, `content`, `permissions`, `history`, `network`, `status`, `damage` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
 //! | `service`, `lookup`, `sharing`, `terms`, `fingerprint`, `problem` | What every handler works with |
@@ -19,6 +19,7 @@ mod content;
 mod damage;
 mod dossiers;
 mod editor;
+mod entry;
 mod fingerprint;
 mod guard;
 mod history;
@@ -35,11 +36,13 @@ mod terms;
 
 pub use content::{
     collisions::{Choose, Collision, Collisions, Wording},
+    decoding::Decoded,
     documents::{Character, Document, DocumentText, Edit, Import, Imported},
     excluded::{Excluded, Passage, PassageCount, PassageFilter},
 };
 pub use damage::{AcceptLoss, Damage};
 pub use dossiers::{Created, Identity, NewDossier, Summary};
+pub use entry::{Destination, Entry};
 pub use guard::Access;
 pub use history::{
     bundle,

@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::DefaultBodyLimit,
     middleware::{from_fn_with_state, map_response},
     routing::get,
@@ -22,8 +22,8 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     Access, Kind, Problem, Service,
-    content::{changes, collisions, documents, excluded},
-    damage, dossiers, editor, guard,
+    content::{changes, collisions, decoding, documents, excluded},
+    damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
     metrics, network,
     permissions::{acts, dismissal, names, people, room},
@@ -56,6 +56,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(documents::texts))
         .routes(routes!(documents::edit))
         .routes(routes!(documents::import))
+        .routes(routes!(decoding::decode))
         .routes(routes!(excluded::excluded))
         .routes(routes!(excluded::restore))
         .routes(routes!(excluded::dismiss))
@@ -89,7 +90,13 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(network::progress))
         .routes(routes!(network::contacts, network::steer))
         .routes(routes!(metrics::metrics))
+        .routes(routes!(entry::offer_entry))
         .merge(editor::routes())
+}
+
+/// What can be asked without the token.
+fn open_routes() -> OpenApiRouter<Service> {
+    OpenApiRouter::new().routes(routes!(entry::enter))
 }
 
 /// The API with no guard on it, for a caller in the same process.
@@ -103,7 +110,7 @@ pub fn router(service: Service) -> Router {
 
 /// The API's description of itself. It is built when asked for, so an idle peer does not hold it.
 pub fn description() -> openapi::OpenApi {
-    let mut description = routes().into_openapi();
+    let mut description = routes().merge(open_routes()).into_openapi();
     Conventions.modify(&mut description);
     description
 }
@@ -158,12 +165,16 @@ impl Server {
     /// Answers until the future is dropped.
     pub async fn serve(self, service: Service) -> Result<(), Problem> {
         let access = Arc::new(self.access);
+        let open = Router::from(open_routes()).layer(map_response(problem::explain_rejection));
+        let open = editor::pages().merge(open.with_state(service.clone()));
         let api = router(service)
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(async || Json(description())));
         // In this order, it is the API that answers for an unknown path.
-        let guarded =
-            editor::pages().merge(api).layer(from_fn_with_state(access, guard::refuse_foreigners));
+        let guarded = open
+            .merge(api)
+            .layer(Extension(access.clone()))
+            .layer(from_fn_with_state(access, guard::refuse_foreigners));
         // Without it an answer is merely slower.
         let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
         axum::serve(listener, guarded).await.map_err(Problem::unexpected)

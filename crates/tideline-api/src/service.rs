@@ -10,7 +10,7 @@ use tideline_store::Records;
 use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
 
-use crate::{Problem, lookup, metrics::Metrics, network::Activity};
+use crate::{Problem, entry::EntryCodes, lookup, metrics::Metrics, network::Activity};
 
 /// How many views are worked out at once. Each keeps a version of a dossier in memory, and a limit
 /// that is well above the number of cores lets a quick view pass slow ones.
@@ -22,6 +22,7 @@ pub struct Service {
     pub(crate) peer: Peer,
     pub(crate) activity: Arc<Activity>,
     pub(crate) metrics: Metrics,
+    pub(crate) entry_codes: Arc<EntryCodes>,
     views: Arc<Semaphore>,
     /// Held from planning on a copy until the plan is signed.
     planning: Arc<Mutex<()>>,
@@ -33,7 +34,14 @@ impl Service {
     pub fn new(peer: Peer) -> Self {
         let views = Arc::new(Semaphore::new(CONCURRENT_VIEWS));
         let (activity, planning) = (Arc::default(), Arc::default());
-        Self { peer, activity, metrics: Metrics::default(), views, planning }
+        Self {
+            peer,
+            activity,
+            metrics: Metrics::default(),
+            entry_codes: Arc::default(),
+            views,
+            planning,
+        }
     }
 
     /// The id of a dossier that is here. A whole id is found without a look at any other dossier.

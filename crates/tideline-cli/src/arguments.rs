@@ -35,6 +35,8 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum Request {
+    /// Open the editor of your running peer in a browser, and let that browser in
+    Open { dossier: Option<String> },
     /// Show your key, which an admin needs to invite you, and its fingerprint
     Id {
         /// Set the name that you go by in dossiers that you make

@@ -2,6 +2,7 @@
 
 pub(crate) mod changes;
 pub(crate) mod collisions;
+pub(crate) mod decoding;
 pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;

@@ -6,7 +6,7 @@ use axum::{
     response::Response,
 };
 use serde::Serialize;
-use tideline_core::{Char, Difference, Dossier, Op, View, graph::Cut};
+use tideline_core::{Char, Deleters, Difference, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
 use super::{chars_of, claimed_times::ClaimedTimes, find_document, slice, view_after};
@@ -44,6 +44,9 @@ struct Run {
     fate: Fate,
     /// The key of whoever wrote it, unless it is the same in both.
     author: Option<String>,
+    /// The keys of those whose deletion hides it in the version that lacks it. There are none if it
+    /// is not yet written there, or is excluded.
+    deleted_by: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
@@ -114,6 +117,7 @@ fn provable(dossier: &Dossier, version: u32) -> Cut {
 fn compare(old: &View, new: &View, root: Char) -> Comparison {
     let (differences, text) = (old.differences(new, root), chars_of(new, root));
     let (mut comparison, mut end, mut runs) = (Comparison::default(), None, 0);
+    let deleters = [new, old].map(View::deleters);
     for difference in &differences {
         let (at, length) = (difference.at as usize, difference.chars.len());
         comparison.is_cut_short |=
@@ -125,7 +129,9 @@ fn compare(old: &View, new: &View, root: Char) -> Comparison {
         }
         if !comparison.is_cut_short {
             comparison.bridge(&text, end, at);
-            runs += usize::from(comparison.push(Run::of(new, difference)));
+            for run in Run::all_of(new, difference, &deleters[usize::from(difference.is_added)]) {
+                runs += usize::from(comparison.push(run));
+            }
             end = Some(if difference.is_added { at + length } else { at });
         }
     }
@@ -156,7 +162,10 @@ impl Comparison {
         };
         let runs = hunk.len();
         match hunk.last_mut() {
-            Some(last) if (last.fate, &last.author) == (run.fate, &run.author) => {
+            Some(last)
+                if (last.fate, &last.author, &last.deleted_by)
+                    == (run.fate, &run.author, &run.deleted_by) =>
+            {
                 last.text += &run.text
             }
             _ => hunk.push(run),
@@ -167,15 +176,26 @@ impl Comparison {
 
 impl Run {
     fn same(text: &[char], positions: std::ops::Range<usize>) -> Self {
-        Self { text: slice(text, positions), fate: Fate::Same, author: None }
+        Self {
+            text: slice(text, positions),
+            fate: Fate::Same,
+            author: None,
+            deleted_by: Vec::new(),
+        }
     }
 
-    fn of(view: &View, difference: &Difference) -> Self {
+    /// One for each character, since neighbours may differ in who wrote or deleted them.
+    fn all_of(
+        view: &View,
+        difference: &Difference,
+        deleters: &Deleters,
+    ) -> impl Iterator<Item = Self> {
         let graph = view.graph();
-        Self {
-            text: graph.chars(difference.chars.clone()).collect(),
+        difference.chars.clone().map(move |char| Self {
+            text: graph.chars(char..char + 1).collect(),
             fate: if difference.is_added { Fate::Added } else { Fate::Removed },
-            author: Some(graph.author(graph.origin(difference.chars.start).0).to_string()),
-        }
+            author: Some(graph.author(graph.origin(char).0).to_string()),
+            deleted_by: deleters.of(char).map(|key| key.to_string()).collect(),
+        })
     }
 }

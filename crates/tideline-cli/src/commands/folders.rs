@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde_json::json;
-use tideline_api::{Document, DocumentText, Import, Imported, Kind, Problem, count};
+use tideline_api::{Decoded, Document, DocumentText, Import, Imported, Kind, Problem, count};
 
 use super::{Context, Outcome};
 use crate::{client::within, console::is_deceptive};
@@ -25,7 +25,12 @@ impl Context {
             let relative = file.strip_prefix(folder).unwrap_or(&file);
             let stem = relative.to_str().and_then(|path| path.strip_suffix(EXTENSION));
             let name = names.get(relative).map(|document| document.name.as_str()).or(stem);
-            let text = fs::read_to_string(&file).map_err(|error| file_problem(&file, &error))?;
+            let bytes = fs::read(&file).map_err(|error| file_problem(&file, &error))?;
+            let Decoded { text, is_guess } = Decoded::of(&file.display().to_string(), &bytes)?;
+            if is_guess {
+                let file = file.display();
+                self.console.warn(&format!("{file} was read as Windows-1252; check its accents"));
+            }
             let bad_name = || file_problem(&file, &io::ErrorKind::InvalidData.into());
             documents.insert(name.ok_or_else(bad_name)?.to_owned(), text);
         }

@@ -1,6 +1,7 @@
 //! What each command asks of the peer, and how it puts the answer.
 
 mod acts;
+mod browser;
 mod collisions;
 mod consequences;
 mod damage;
@@ -59,6 +60,7 @@ pub async fn run(Arguments { home, command, .. }: Arguments, console: Console) -
 impl Context {
     async fn run(&mut self, request: Request) -> Outcome {
         match request {
+            Request::Open { dossier } => self.open_editor(dossier).await,
             Request::Id { name } => self.id(name).await,
             Request::List { dossier: None } => self.list_dossiers().await,
             Request::List { dossier: Some(dossier) } => self.list_documents(&dossier).await,

@@ -6,13 +6,13 @@ use std::{
 };
 
 use serde::Serialize;
-use tideline_api::{Kind, Problem, Server, Service};
+use tideline_api::{Entry, Kind, Problem, Server, Service};
 use tideline_node::{Network, Peer};
 use tideline_store::Home;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use super::Outcome;
+use super::{Outcome, browser};
 use crate::{
     arguments::Up,
     console::Console,
@@ -53,8 +53,8 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     home::announce(home, &access).unwrap_or_else(|problem| console.complain(&problem));
 
     let api = format!("http://{}", access.address);
-    let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token };
-    greet(&ready, &up, console)?;
+    let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token.clone() };
+    greet(&ready, &up, console, || service.offer_entry(&access, None))?;
     let outcome = tokio::select! {
         outcome = server.serve(service) => outcome,
         _ = terminate.recv() => Ok(()),
@@ -89,21 +89,21 @@ async fn bind<T>(
     }
 }
 
-fn greet(ready: &Ready, up: &Up, console: Console) -> Outcome {
-    let editor = format!("{}/#token={}", ready.api, ready.token);
+fn greet(
+    ready: &Ready,
+    up: &Up,
+    console: Console,
+    offer_entry: impl FnOnce() -> Result<Entry, Problem>,
+) -> Outcome {
     // Whatever waits at the other end of a pipe is a program.
-    let console = Console { json: console.json || !io::stdout().is_terminal() };
-    console.report(ready, |Ready { key, listen, .. }| {
-        vec![
-            format!("Your peer is {key}@{listen}"),
-            format!("The editor is at {editor}"),
-            "Press Ctrl-C to stop. Everything that is saved stays saved.".into(),
-        ]
-    })?;
-    if !up.no_open && !console.json && open::that_detached(&editor).is_err() {
-        console.say(["No browser could be started; open that address yourself."])?;
+    if console.json || !io::stdout().is_terminal() {
+        return Console { json: true }.report(ready, |_| Vec::new());
     }
-    Ok(())
+    let entry = offer_entry()?;
+    console.say([format!("Your peer is {}@{}", ready.key, ready.listen)])?;
+    console.say(browser::directions(&entry))?;
+    console.say(["Press Ctrl-C to stop. Everything that is saved stays saved."])?;
+    if up.no_open { Ok(()) } else { browser::start_browser(&entry, console) }
 }
 
 /// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_sync=trace` says more.

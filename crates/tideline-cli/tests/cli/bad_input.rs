@@ -71,7 +71,7 @@ fn a_role_that_is_too_low_changes_nothing() -> Result<()> {
 }
 
 #[test]
-fn invalid_utf8_is_refused_in_an_argument_and_in_a_file() -> Result<()> {
+fn what_is_not_text_is_refused_in_an_argument_and_in_a_file() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
     let mut edit = ann.command("--json edit d notes --at 0 --insert")?;
@@ -83,8 +83,8 @@ fn invalid_utf8_is_refused_in_an_argument_and_in_a_file() -> Result<()> {
 
     std::fs::create_dir(sandbox.path().join("in"))?;
     std::fs::write(sandbox.path().join("in/good.md"), "fine")?;
-    std::fs::write(sandbox.path().join("in/latin.md"), b"caf\xe9")?;
-    assert_refused(&ann, &[("import d in", "latin.md is not valid UTF-8")])
+    std::fs::write(sandbox.path().join("in/scan.md"), b"%PDF-1.4 1 0 obj")?;
+    assert_refused(&ann, &[("import d in", "scan.md is a PDF")])
 }
 
 #[test]

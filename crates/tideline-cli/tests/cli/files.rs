@@ -116,3 +116,18 @@ fn completions_know_the_commands() -> Result<()> {
     assert!(Laptop::new(&sandbox, "Ann")?.run("completions bash")?.contains("--everywhere"));
     Ok(())
 }
+
+#[test]
+fn files_from_windows_are_imported_with_their_accents() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let folder = sandbox.path().join("in");
+    std::fs::create_dir(&folder)?;
+    std::fs::write(folder.join("old.md"), b"Caf\xe9 \x93\xa3400\x94")?;
+    let wide = "\u{feff}Café “£400”".encode_utf16().flat_map(u16::to_le_bytes);
+    std::fs::write(folder.join("wide.md"), Vec::from_iter(wide))?;
+    let warnings = String::from_utf8(ann.command("import d in")?.output()?.stderr)?;
+    assert!(warnings.contains("old.md was read as Windows-1252"), "{warnings}");
+    assert_eq!([ann.run("cat d old")?, ann.run("cat d wide")?], ["Café “£400”"; 2]);
+    Ok(())
+}

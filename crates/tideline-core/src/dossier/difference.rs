@@ -1,9 +1,14 @@
 //! How a document differs between two versions. Characters have identities, so nothing is guessed.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::View;
-use crate::{Char, bits::stretches};
+use crate::{
+    Char, Edit, Key,
+    bits::stretches,
+    graph::Effect,
+    ranges::{covers, union},
+};
 
 /// Characters that one of two versions shows and the other does not.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +21,35 @@ pub struct Difference {
     pub is_added: bool,
 }
 
+/// Who has deleted which characters in one version, by edits that count.
+#[derive(Clone, Debug)]
+pub struct Deleters(BTreeMap<Key, Vec<Range<Char>>>);
+
+impl Deleters {
+    /// Those who deleted a character. There are several if they did so concurrently.
+    pub fn of(&self, char: Char) -> impl Iterator<Item = Key> {
+        self.0.iter().filter(move |(_, deleted)| covers(deleted, char)).map(|(&key, _)| key)
+    }
+}
+
 impl View<'_> {
+    /// Who has deleted what. This reads every counted edit.
+    pub fn deleters(&self) -> Deleters {
+        let graph = self.graph();
+        let mut deleted = BTreeMap::<Key, Vec<Range<Char>>>::new();
+        for (id, branch) in graph.branches() {
+            for piece in self.counted(id).flat_map(|seqs| graph.pieces_on(id, seqs)) {
+                if matches!(
+                    piece.effect(),
+                    Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. })
+                ) {
+                    deleted.entry(branch.author).or_default().extend(piece.chars());
+                }
+            }
+        }
+        Deleters(deleted.into_iter().map(|(key, chars)| (key, union(chars.into_iter()))).collect())
+    }
+
     /// What turns this version of a document into `other`, in reading order.
     pub fn differences(&self, other: &View, root: Char) -> Vec<Difference> {
         let (shown, other_shown) = (self.shown(), other.shown());

@@ -36,7 +36,7 @@ pub use batch::{Batch, Preview, Update};
 pub use collision::{Choice, Collision, Wording};
 pub use content::{Document, Remark, Thread};
 pub use decide::Load;
-pub use difference::Difference;
+pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft, LinkSet, Links};
 pub use finality::{Ballot, Obstacle, Proposal};
 pub use names::NameChange;

@@ -30,9 +30,10 @@ pub fn offer(sandbox: &Sandbox, laptops: &[&Laptop]) -> Result<()> {
     for (place, laptop) in laptops.iter().enumerate() {
         let api = laptop.process()?.api();
         api.post::<Value>("/identity", &json!({ "name": laptop.name }))?;
-        let dossier = laptop.field("status harbour", "dossier")?;
-        let address = format!("http://{}/#token={}/{dossier}/write", api.host(), api.token());
-        println!("  {}: {address}", laptop.name);
+        let entry = laptop.json("open harbour")?;
+        let said = |field: &str| entry[field].as_str().unwrap_or_default();
+        println!("  {}: {} (code {})", laptop.name, said("editor"), said("code"));
+        let address = format!("file://{}", said("page"));
         if !BROWSERS.iter().any(|browser| open_window(sandbox, browser, &address, place)) {
             println!("       (open that in a browser window)");
         }
