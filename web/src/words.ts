@@ -8,6 +8,11 @@ export function count(number: number, noun: string): string {
   return `${NUMBERS.format(number)} ${noun}${number === 1 ? "" : "s"}`;
 }
 
+/** As in "Ann, Ben and Cat". */
+export function listOf(items: string[]): string {
+  return new Intl.ListFormat("en-GB").format(items);
+}
+
 /** Times are only ever claimed, and decide nothing. */
 export function claimedTime(seconds?: number | null): string {
   const style = { dateStyle: "medium", timeStyle: "short" } as const;

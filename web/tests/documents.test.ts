@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { strFromU8, unzipSync } from "fflate";
 import { TIDELINE } from "./support/laptop";
-import { agree, dialog, downloaded, press, sheet, test, visit } from "./support/office";
+import { DOCUMENT, agree, dialog, downloaded, press, sheet, test, visit } from "./support/office";
 
 test("two newcomers get from nothing to a shared document, one by keyboard alone", async ({
   office,
@@ -100,10 +100,10 @@ test("a file is imported, found by search, and exported in each form", async ({ 
   await press(page, "File");
   const word = strFromU8(unzipSync(await downloaded(page, "Export for Word"))["word/document.xml"]);
   expect(word).toMatch(
-    /Heading1.*>Title<.*<w:b\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*•.*one/s,
+    /Heading1.*>Title<.*<w:b\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*- one/s,
   );
   await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
-  await expect(page.locator("#printed strong")).toHaveText("Bold");
+  await expect(page.locator("#printed strong")).toHaveText(["**", "Bold", "**"]);
 });
 
 test("history shows and compares versions, and its evidence verifies on a stranger's machine", async ({
@@ -208,4 +208,25 @@ test("a deleted document can be found again, with what was typed into it meanwhi
   await press(page, "Undelete");
   await expect(page.getByText("1 deleted")).toBeHidden();
   await expect.poll(() => office.text(ann)).toBe("Kept. And more.");
+});
+
+test("a comparison says who deleted, and tells that from an exclusion", async ({ office }) => {
+  const [ann, ben, dee] = await office.found("The pier was sold.", {
+    Ben: "editor",
+    Dee: "editor",
+  });
+  const { op } = await office.insert(dee, 0, "Sadly. ");
+  for (const laptop of [dee, ben]) await office.sync(laptop, ann);
+  const first = (await office.ask(ann, "status")).operations;
+  await office.ask(ben, "edit", { document: DOCUMENT, at: 20, delete: 4, insert: "lent" });
+  await office.sync(ben, ann);
+  await office.ask(ann, "revoke", { who: dee.key, since: op });
+
+  const page = await office.open(ann);
+  await visit(page, "History");
+  await press(page, "Compare");
+  await page.getByRole("slider", { name: "From" }).fill(String(first));
+  await expect(page.getByRole("region", { name: "Changes" })).toHaveText(
+    "Sadly. by Dee, excludedThe pier was lentwritten by Bensolddeleted by Ben.",
+  );
 });

@@ -342,3 +342,19 @@ test("three windows type at one place over failing lines, and each letter is the
     alphabets,
   );
 });
+
+test("a document that cannot be opened says so, and does not promise to keep typing", async ({
+  office,
+}) => {
+  const [ann] = await office.found("First.");
+  await office.ask(ann, "filing", { make: { name: "Timeline", text: "Second." } });
+  const page = await office.open(ann);
+  await ann.kill();
+  await visit(page, "Timeline");
+  await expect(page.getByRole("heading", { name: "cannot be opened" })).toBeVisible();
+  await expect(truth(page)).toHaveText("Tideline is not answering: is it running?");
+  await expect(page.getByRole("button", { name: "File" })).toBeHidden();
+  await ann.up();
+  await expect(sheet(page)).toHaveText("Second.");
+  await expect(page.getByRole("heading", { name: "cannot be opened" })).toBeHidden();
+});

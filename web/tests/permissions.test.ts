@@ -236,3 +236,26 @@ test("someone who is warned of their removal cannot go on typing unaware", async
   await expect(truth(page)).toContainText("likely to be excluded");
   await expect(page.getByRole("alert")).toContainText("It looks as if you have been removed");
 });
+
+test("a colleague's typing does not make the removal dialog say that nobody is in sync", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("Text.", { Dee: "editor" });
+  const [anns, dees] = [await office.open(ann), await office.open(dee)];
+  await manage(anns, "Dee", "Remove…");
+  await expect(dialog(anns)).toContainText("will be removed");
+  const warnings = await dialog(anns).evaluateHandle((dialog) => {
+    const seen: string[] = [];
+    const look = () =>
+      seen.push(...[...dialog.querySelectorAll(".warning")].map((it) => it.textContent));
+    new MutationObserver(look).observe(dialog, { childList: true, subtree: true });
+    return seen;
+  });
+  const sentence = " And she went on typing, without a pause, for some seconds.";
+  await dees.keyboard.type(sentence, { delay: 40 });
+  await expect.poll(() => office.text(ann)).toBe(`Text.${sentence}`);
+  expect(await warnings.jsonValue()).toEqual([]);
+
+  await ann.disconnect();
+  await expect(dialog(anns)).toContainText("You are not in sync with any colleague");
+});

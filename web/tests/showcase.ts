@@ -81,6 +81,19 @@ test("writing together", async ({ office }) => {
   await take(anns, "editor");
 });
 
+test("a collision", async ({ office }) => {
+  const [ann, ben, cat] = await newsroom(office);
+  const page = await office.open(ann);
+  await ann.disconnect();
+  const at = STORY.indexOf("eleven");
+  await office.ask(ben, "edit", { document: DOCUMENT, at, delete: 6, insert: "nine" });
+  await office.ask(cat, "edit", { document: DOCUMENT, at, delete: 6, insert: "twelve" });
+  await share(office, [ann, ben, cat]);
+  await expect(page.locator(".collided")).toBeVisible();
+  await page.setViewportSize({ width: 1200, height: 640 });
+  await take(page, "collision");
+});
+
 test("a removal in mid-edit", async ({ office }) => {
   const [ann, ben, cat, dee] = await newsroom(office);
   const [bens, dees] = [await office.open(ben), await office.open(dee)];

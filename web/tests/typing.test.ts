@@ -107,9 +107,7 @@ test("two windows on one peer, and a colleague, edit the same few words at rando
   await expect.poll(async () => new Set(await texts()).size).toBe(1);
 });
 
-test("formatting needs no knowledge of Markdown, and its marks show only at the cursor", async ({
-  office,
-}) => {
+test("formatting needs no knowledge of Markdown, and its marks always show", async ({ office }) => {
   const [ann] = await office.found("");
   const page = await office.open(ann);
   const format = async (choice: string) => {
@@ -127,10 +125,7 @@ test("formatting needs no knowledge of Markdown, and its marks show only at the 
   await expect.poll(() => office.text(ann)).toBe("# Pier\n- deed\n- **price**\nEnd");
 
   const stars = page.locator(".md-strong .md-mark").first();
-  await expect(stars).toBeHidden();
-  await page.getByText("price").click();
   await expect(stars).toBeVisible();
-  expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
 });
 
 test("a word being composed is not doubled by a colleague's typing on either side of it", async ({

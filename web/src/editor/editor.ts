@@ -31,6 +31,7 @@ import {
   unsaved,
 } from "./marks";
 import { reading } from "./reader";
+import { transfers } from "./transfers";
 
 /** The line being typed is kept clear of a notice. */
 const NOTICE_HEIGHT_PX = 200;
@@ -197,7 +198,7 @@ export class Editor implements Screen {
         ...defaultKeymap,
       ]),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
-      EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
+      transfers((message) => (this.dossier.notices.message.value = message)),
       EditorState.transactionFilter.of((typed) => {
         const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);
         return changes ? { changes, selection: typed.selection, scrollIntoView: true } : typed;

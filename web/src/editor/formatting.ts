@@ -1,4 +1,4 @@
-// Shows Markdown's formatting in place. Only what is on screen is parsed, so the cost of a keystroke
+// Shows Markdown's formatting, marks and all. Only what is on screen is parsed, so the cost of a keystroke
 // does not grow with the document.
 
 import type { Range } from "@codemirror/state";
@@ -9,18 +9,10 @@ import {
   ViewPlugin,
   type ViewUpdate,
 } from "@codemirror/view";
-import type { SyntaxNode } from "@lezer/common";
-import { headingLevel, markdown, STYLES } from "../text/markdown";
+import { formatsIn } from "../text/markdown";
 
 /** How far before the screen to look for the start of its first paragraph. */
 const LOOK_BACK = 2000;
-
-const LINE_CLASSES: Record<string, string | undefined> = {
-  Blockquote: "quoted",
-  FencedCode: "md-code",
-  CodeBlock: "md-code",
-  HorizontalRule: "md-mark",
-};
 
 /** Each line runs in the direction of its own first letter. */
 const ownDirection = Decoration.line({ attributes: { dir: "auto" } });
@@ -67,28 +59,16 @@ function decorate({ state: { doc }, visibleRanges }: EditorView): DecorationSet 
     const earliest = Math.max(0, from - LOOK_BACK);
     const start = earliest + Math.max(0, doc.sliceString(earliest, from).lastIndexOf("\n\n"));
     markLines(from, to, ownDirection);
-    const text = doc.sliceString(start, to);
-    markdown.parse(text).iterate({
-      enter({ name, node, from, to }) {
-        const line = headingLevel(name) ? `md-heading-${headingLevel(name)}` : LINE_CLASSES[name];
-        if (line) markLines(start + from, start + to, Decoration.line({ class: line }));
-        const inline = inlineClass(node);
-        const takesSpace = (name === "HeaderMark" || name === "QuoteMark") && text[to] === " ";
-        const end = start + to + Number(takesSpace);
-        if (inline && from < to)
-          decorations.push(Decoration.mark({ class: inline }).range(start + from, end));
-      },
-    });
+    for (const format of formatsIn(doc.sliceString(start, to))) {
+      const [from, to] = [start + format.from, start + format.to];
+      if (format.kind === "heading" || format.kind === "quotation") {
+        const name = format.kind === "heading" ? `md-heading-${format.level}` : "quoted";
+        markLines(from, to, Decoration.line({ class: name }));
+      } else {
+        const name = format.kind === "style" ? `md-${format.style}` : "md-mark";
+        decorations.push(Decoration.mark({ class: name }).range(from, to));
+      }
+    }
   }
   return Decoration.set(decorations, true);
-}
-
-function inlineClass(node: SyntaxNode): string | undefined {
-  if (STYLES[node.name]) return `md-${STYLES[node.name]}`;
-  if (!node.name.endsWith("Mark") && node.name !== "URL") return;
-  // Where the formatting says all that the mark does, the mark can be hidden.
-  const parent = node.parent!.name;
-  const isRedundant =
-    STYLES[parent] || parent.startsWith("ATXHeading") || node.name === "QuoteMark";
-  return isRedundant ? "md-mark md-redundant" : "md-mark";
 }

@@ -4,7 +4,6 @@ import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
 import { formatting } from "./formatting";
-import { reveal } from "./reveal";
 
 export function reading(label: string): Extension {
   return [
@@ -15,6 +14,5 @@ export function reading(label: string): Extension {
     search({ top: true }),
     keymap.of(searchKeymap),
     formatting,
-    reveal,
   ];
 }

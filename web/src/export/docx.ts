@@ -1,7 +1,8 @@
 // A Word document: a zip of the few XML parts that Word requires.
 
 import { strToU8, zipSync } from "fflate";
-import type { Block, Run, Style } from "../text/markdown";
+import type { Style } from "../text/markdown";
+import type { Paragraph, Run } from "./paragraphs";
 
 const SCHEMAS = "http://schemas.openxmlformats.org";
 const WORD = `xmlns:w="${SCHEMAS}/wordprocessingml/2006/main"`;
@@ -17,7 +18,7 @@ const RUN_PROPERTIES: [Style, string][] = [
   ["s", "<w:strike/>"],
 ];
 
-export function toDocx(blocks: Block[]): Uint8Array<ArrayBuffer> {
+export function toDocx(paragraphs: Paragraph[]): Uint8Array<ArrayBuffer> {
   const parts = {
     "[Content_Types].xml":
       `<Types xmlns="${SCHEMAS}/package/2006/content-types">` +
@@ -27,7 +28,7 @@ export function toDocx(blocks: Block[]): Uint8Array<ArrayBuffer> {
     "_rels/.rels": relationship("officeDocument", "word/document.xml"),
     "word/_rels/document.xml.rels": relationship("styles", "styles.xml"),
     "word/styles.xml": `<w:styles ${WORD}>${styles()}</w:styles>`,
-    "word/document.xml": `<w:document ${WORD}><w:body>${blocks.map(paragraph).join("")}</w:body></w:document>`,
+    "word/document.xml": `<w:document ${WORD}><w:body>${paragraphs.map(paragraph).join("")}</w:body></w:document>`,
   };
   const declaration = '<?xml version="1.0" encoding="UTF-8" standalone="yes"?>';
   const files = Object.entries(parts).map(([name, xml]) => [name, strToU8(declaration + xml)]);
@@ -50,33 +51,24 @@ function styles(): string {
   );
   const defaults =
     '<w:docDefaults><w:rPrDefault><w:rPr><w:rFonts w:ascii="Georgia" w:hAnsi="Georgia"/><w:sz w:val="22"/></w:rPr></w:rPrDefault>' +
-    '<w:pPrDefault><w:pPr><w:spacing w:after="160"/></w:pPr></w:pPrDefault></w:docDefaults>';
+    '<w:pPrDefault><w:pPr><w:spacing w:after="0"/></w:pPr></w:pPrDefault></w:docDefaults>';
   return defaults + headings.join("");
 }
 
-function paragraph({ kind, level, depth, marker, isQuoted, runs }: Block): string {
-  const indent = (depth + Number(isQuoted)) * INDENT_TWIPS;
+function paragraph({ level, isQuoted, runs }: Paragraph): string {
   const properties = [
-    kind === "heading" && `<w:pStyle w:val="Heading${level}"/>`,
-    kind === "rule" && '<w:pBdr><w:bottom w:val="single" w:sz="6"/></w:pBdr>',
-    indent && `<w:ind w:left="${indent}" w:hanging="${marker ? INDENT_TWIPS : 0}"/>`,
+    level > 0 && `<w:pStyle w:val="Heading${level}"/>`,
+    isQuoted && `<w:ind w:left="${INDENT_TWIPS}"/>`,
   ];
-  const all = marker ? [{ text: `${marker}\t`, styles: [] }, ...runs] : runs;
-  return `<w:p><w:pPr>${properties.filter(Boolean).join("")}</w:pPr>${all.map(run).join("")}</w:p>`;
+  return `<w:p><w:pPr>${properties.filter(Boolean).join("")}</w:pPr>${runs.map(run).join("")}</w:p>`;
 }
 
 function run({ text, styles }: Run): string {
   const properties = RUN_PROPERTIES.map(([style, xml]) => (styles.includes(style) ? xml : ""));
-  const content = text.split(/([\n\t])/).map((part) => {
-    if (part === "\n") return "<w:br/>";
-    return part === "\t" ? "<w:tab/>" : `<w:t xml:space="preserve">${escape(part)}</w:t>`;
-  });
-  return `<w:r><w:rPr>${properties.join("")}</w:rPr>${content.join("")}</w:r>`;
+  const parts = text.split("\t").map((part) => `<w:t xml:space="preserve">${escape(part)}</w:t>`);
+  return `<w:r><w:rPr>${properties.join("")}</w:rPr>${parts.join("<w:tab/>")}</w:r>`;
 }
 
-/** XML cannot carry control characters at all. */
 function escape(text: string): string {
-  return text
-    .replace(/[\0-\x1f\ufffe\uffff]/g, "")
-    .replace(/[&<>]/g, (char) => `&#${char.charCodeAt(0)};`);
+  return text.replace(/[&<>]/g, (char) => `&#${char.charCodeAt(0)};`);
 }

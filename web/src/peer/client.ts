@@ -8,23 +8,35 @@ import {
   type Route,
   type Trailing,
 } from "./routes";
-import type { Problem as Refusal } from "./types";
+import type { Kind, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
 
-/** `tideline up` hands the token over in the address, where it should not stay. A route may follow it. */
 function token(): string {
-  const [, offered, route] = /^#token=(\w+)\/?(.*)/.exec(location.hash) ?? [];
-  if (offered) {
-    localStorage.setItem("token", offered);
-    location.replace(`#/${route}`);
-  }
   return localStorage.getItem("token") ?? "";
+}
+
+/** Trades a one-time code for the token, which this browser then keeps. */
+export async function enter(code: string) {
+  localStorage.setItem("token", (await post("enter", { code })).token);
+}
+
+/**
+ * Takes any secret out of the address, where a route may follow it. Tideline itself only ever puts
+ * a one-time code there; a program that drives a browser may give the token.
+ */
+export async function enterByAddress() {
+  const [, kind, secret, route] = /^#(code|token)=(\w+)\/?(.*)/.exec(location.hash) ?? [];
+  if (!kind) return;
+  location.replace(`#/${route}`);
+  if (kind === "token") localStorage.setItem("token", secret);
+  // A spent code is no trouble to a browser that is already in, and any other will ask for one.
+  else await enter(secret).catch(console.warn);
 }
 
 export class Problem extends Error {
   constructor(
-    readonly kind: string,
+    readonly kind: Kind | "stopped",
     cause: string,
     hint = "",
   ) {

@@ -19,6 +19,8 @@ export interface Notice {
 
 export class Notices {
   readonly shown = signal<Notice[]>([]);
+  /** A word about something that the user has just done, such as dropping a file. */
+  readonly message = signal("");
   private excluded = new Set<string>();
   private restored = new Set<string>();
 

@@ -21,6 +21,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/decode": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Reads a file in UTF-8, UTF-16 or Windows-1252. Nothing is saved. */
+        post: operations["decode"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers": {
         parameters: {
             query?: never;
@@ -852,6 +869,40 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/enter": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Trades an entry code for the token. This alone needs no token. */
+        post: operations["enter"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/entry": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Prepares to let a browser in. */
+        post: operations["offer_entry"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/fingerprints/{key}": {
         parameters: {
             query?: never;
@@ -1221,6 +1272,16 @@ export interface components {
             /** @description At least this many operations were saved here and are not applied. */
             missing: number;
         };
+        /** @description The text of a file. */
+        Decoded: {
+            /**
+             * @description Whether it was read as Windows-1252. A file does not say which of the old encodings it is
+             *     in, so its owner should be asked to check the accented letters.
+             */
+            is_guess: boolean;
+            /** @description Its characters, without any byte order mark. */
+            text: string;
+        };
         Deed: {
             author: components["schemas"]["Person"];
             /** Format: int32 */
@@ -1242,6 +1303,11 @@ export interface components {
         };
         /** @enum {string} */
         DeedKind: "create" | "grant" | "revoke" | "charter" | "endorse" | "name";
+        /** @description Where a browser is to begin. */
+        Destination: {
+            /** @description A dossier to open, in place of the list of them. */
+            dossier?: string | null;
+        };
         /** @description What removing someone everywhere would change. Each dossier then takes its own revocation. */
         Dismissal: {
             /** @description The dossiers of which they are a member. Never empty. */
@@ -1285,6 +1351,19 @@ export interface components {
             from?: components["schemas"]["Character"] | null;
             /** @description What takes its place. */
             insert?: string;
+        };
+        /** @description Two ways to let a browser in. Each works once, within ten minutes. */
+        Entry: {
+            /** @description What to type into the editor if it asks. Never put it in an address. */
+            code: string;
+            /** @description The editor's address, which is no secret. */
+            editor: string;
+            /** @description A file for the browser to open, which only this user can read. A full disk may prevent it. */
+            page?: string | null;
+        };
+        /** @description An entry code, as it was typed. */
+        EntryCode: {
+            code: string;
         };
         /** @description All that does not count. */
         Excluded: {
@@ -1868,6 +1947,11 @@ export interface components {
         Run: {
             /** @description The key of whoever wrote it, unless it is the same in both. */
             author?: string | null;
+            /**
+             * @description The keys of those whose deletion hides it in the version that lacks it. There are none if it
+             *     is not yet written there, or is excluded.
+             */
+            deleted_by: string[];
             fate: components["schemas"]["Fate"];
             text: string;
         };
@@ -2015,6 +2099,10 @@ export interface components {
             /** @description The last operation on each branch of each author. */
             names: string[];
         };
+        /** @description What follows `Authorization: Bearer`. */
+        Token: {
+            token: string;
+        };
         /** @description A history in which every hash and signature is good. */
         Verified: {
             /** @description Who signed them. */
@@ -2099,12 +2187,16 @@ export type Contribution = components['schemas']['Contribution'];
 export type Created = components['schemas']['Created'];
 export type Cursor = components['schemas']['Cursor'];
 export type Damage = components['schemas']['Damage'];
+export type Decoded = components['schemas']['Decoded'];
 export type Deed = components['schemas']['Deed'];
 export type DeedKind = components['schemas']['DeedKind'];
+export type Destination = components['schemas']['Destination'];
 export type Dismissal = components['schemas']['Dismissal'];
 export type Document = components['schemas']['Document'];
 export type DocumentText = components['schemas']['DocumentText'];
 export type Edit = components['schemas']['Edit'];
+export type Entry = components['schemas']['Entry'];
+export type EntryCode = components['schemas']['EntryCode'];
 export type Excluded = components['schemas']['Excluded'];
 export type Explanation = components['schemas']['Explanation'];
 export type Extent = components['schemas']['Extent'];
@@ -2174,6 +2266,7 @@ export type Synced = components['schemas']['Synced'];
 export type TextChange = components['schemas']['TextChange'];
 export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
+export type Token = components['schemas']['Token'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
 export type Whereabouts = components['schemas']['Whereabouts'];
@@ -2196,6 +2289,38 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Damage"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    decode: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: {
+            content: {
+                "application/octet-stream": unknown;
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Decoded"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3875,6 +4000,70 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Verified"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    enter: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["EntryCode"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Token"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    offer_entry: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Destination"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Entry"];
                 };
             };
             /** @description Why it failed, and what to try */

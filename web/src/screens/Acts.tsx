@@ -15,6 +15,7 @@ import { claimedTime, count, nameOf, STANDINGS } from "../words";
 import { Consequences } from "./Consequences";
 import { useIdentityCheck } from "./Naming";
 import type { Within } from "./Shell";
+import { UnseenWork } from "./UnseenWork";
 
 const ROLES: [Role, string][] = [
   ["reader", "Reads everything, history included"],
@@ -44,26 +45,30 @@ function sign(dossier: Dossier, act: Intention, shown: string): Promise<unknown>
 
 /** The preview follows the dossier, and the peer signs nothing but what it showed. */
 function Act({ dossier, act, action, children }: ActProps) {
-  const { operations, peers } = dossier.status.value!;
+  const { operations } = dossier.status.value!;
+  const [attempts, setAttempts] = useState(0);
   const chosen = JSON.stringify(act);
   const is = (kind: "grant" | "revoke") => typeof act === "object" && kind in act;
   const refreshing = useMemo(() => (is("revoke") ? refresh(dossier.id) : undefined), []);
   const preview = useAnswer(async () => {
     await refreshing;
     return { chosen, foreseen: await dossier.post("preview", act) };
-  }, [chosen, operations]);
+  }, [chosen, operations, attempts]);
   const foreseen = preview.value?.foreseen;
-  const isBehind = !peers.some((peer) => peer.state === "in_sync");
   return (
     <Form
       action={action}
       isGrave={!is("grant")}
       isDisabled={!foreseen || preview.value?.chosen !== chosen}
-      submit={() => sign(dossier, act, foreseen!.outline).then(closeDialog)}
+      submit={() =>
+        sign(dossier, act, foreseen!.outline)
+          .then(closeDialog)
+          .finally(() => setAttempts(attempts + 1))
+      }
       cancel={closeDialog}
     >
       {children}
-      <Failure message={preview.failure} />
+      <Failure message={preview.isStale ? "" : preview.failure} />
       {foreseen?.subjects
         .filter(({ person }) => is("grant") || person.warning)
         .map((subject) => (
@@ -73,12 +78,7 @@ function Act({ dossier, act, action, children }: ActProps) {
       {!foreseen && !preview.failure && (
         <p class="note soft">Working out what this would change…</p>
       )}
-      {!!foreseen?.revoked.length && isBehind && (
-        <p class="note warning">
-          You are not in sync with any colleague just now, so there may be work that you have not
-          seen.
-        </p>
-      )}
+      {!!foreseen?.revoked.length && <UnseenWork dossier={dossier} />}
     </Form>
   );
 }

@@ -1,7 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
 import { Dialog } from "../parts/Dialog";
+import { Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
-import { get } from "../peer/client";
+import { enter, enterByAddress, get, Problem } from "../peer/client";
 import { route } from "../route";
 import { Home, Welcome } from "./Home";
 import { Shell } from "./Shell";
@@ -9,22 +10,22 @@ import { Shell } from "./Shell";
 export function App() {
   const [visits, setVisits] = useState(0);
   const again = () => setVisits((visits) => visits + 1);
-  const { value: me, failure } = useAnswer(() => get("identity"), [visits]);
+  const { value: me, failure } = useAnswer(() => identify(), [visits]);
   const { dossier } = route.value;
-  // A new token arrives as a change of address.
-  useEffect(() => void (failure && again()), [route.value]);
+  // A new code arrives as a change of address.
+  useEffect(() => void ((!me || location.hash.includes("=")) && again()), [route.value]);
   if (failure) {
     return (
       <main class="front">
         <h1>This window cannot reach Tideline</h1>
         <p>
-          Start Tideline with <code>tideline up</code>, and open the address that it prints. That
-          address lets this browser in.
+          Start Tideline with <code>tideline up</code>, and then reload this page.
         </p>
         <p class="soft">{failure}</p>
       </main>
     );
   }
+  if (me === null) return <Entrance entered={again} />;
   if (!me) return null;
   return (
     <>
@@ -37,5 +38,33 @@ export function App() {
       )}
       <Dialog />
     </>
+  );
+}
+
+/** Who the user is, or null if this browser has not been let in. */
+async function identify() {
+  await enterByAddress();
+  try {
+    return await get("identity");
+  } catch (problem) {
+    if (problem instanceof Problem && problem.kind === "unauthenticated") return null;
+    throw problem;
+  }
+}
+
+function Entrance({ entered }: { entered(): void }) {
+  return (
+    <main class="front">
+      <h1>Let this browser in</h1>
+      <p>
+        Give the code that <code>tideline up</code> printed. If it is more than ten minutes old,{" "}
+        <code>tideline open</code> prints another. You need do this only once.
+      </p>
+      <Form action="Enter" submit={({ code }) => enter(code).then(entered)}>
+        <Field label="Code">
+          <input name="code" required autocomplete="off" spellcheck={false} />
+        </Field>
+      </Form>
+    </main>
   );
 }

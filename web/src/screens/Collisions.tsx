@@ -3,10 +3,9 @@
 import { Failure } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import type { Collision, Person } from "../peer/types";
-import { nameOf } from "../words";
+import { listOf, nameOf } from "../words";
 import type { AtDesk } from "./Desk";
 
-const NAMES = new Intl.ListFormat("en");
 /** The rest of the word that a collision is in, and up to two more. */
 const LEAD_UP = /(?:\S+ ){0,2}\S*$/u;
 const FOLLOW_ON = /^\S*(?: \S+){0,2}/u;
@@ -42,7 +41,7 @@ function Card({ dossier, editor, collision }: AtDesk & { collision: Collision })
     </>
   );
   const names = (authors: Person[]) =>
-    NAMES.format(authors.map((person) => (person.key === dossier.me ? "you" : nameOf(person))));
+    listOf(authors.map((person) => (person.key === dossier.me ? "you" : nameOf(person))));
   const canEdit = dossier.canEdit.value;
   return (
     <article class="thread collision">

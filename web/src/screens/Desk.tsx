@@ -8,12 +8,12 @@ import { Editor } from "../editor/editor";
 import { describeReach } from "../editor/marks";
 import { toDocx } from "../export/docx";
 import { download, fileName } from "../export/download";
+import { paragraphsOf, withoutMarks } from "../export/paragraphs";
 import { offerToPrint } from "../export/print";
 import { type Choice, Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
 import { route } from "../route";
-import { blocksOf } from "../text/markdown";
 import { Outbox } from "../text/outbox";
 import { count, tint } from "../words";
 import { Collisions } from "./Collisions";
@@ -28,6 +28,7 @@ export interface AtDesk extends Within {
 export function Desk({ dossier, document: id }: Within & { document: string }) {
   const sheet = useRef<HTMLDivElement>(null);
   const [editor, setEditor] = useState<Editor | null>(null);
+  const isOpen = editor?.isOpen.value;
   const showsAuthors = !!editor?.showsAuthors.value;
   const [showsComments, setShowsComments] = useState(false);
   const document = dossier.document(id);
@@ -41,16 +42,10 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
     opening.then(setEditor);
     return () => void opening.then((editor) => editor.close());
   }, []);
-  useEffect(() => (editor ? offerToPrint(() => editor.text) : undefined), [editor]);
-  useEffect(
-    () => editor?.markCollisions(collisions),
-    [dossier.collisions.value, editor?.isOpen.value],
-  );
+  useEffect(() => (isOpen ? offerToPrint(() => editor.text) : undefined), [isOpen]);
+  useEffect(() => editor?.markCollisions(collisions), [dossier.collisions.value, isOpen]);
   const { at, length = 0 } = route.value;
-  useEffect(
-    () => void (at !== undefined && editor?.reveal(at, length)),
-    [route.value, editor?.isOpen.value],
-  );
+  useEffect(() => void (at !== undefined && editor?.reveal(at, length)), [route.value, isOpen]);
   useEffect(() => void (editor?.subject.value && setShowsComments(true)), [editor?.subject.value]);
 
   return (
@@ -61,7 +56,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
         </h1>
         {editor && <Company dossier={dossier} editor={editor} />}
         <div class="tools">
-          {editor && dossier.canEdit.value && <FormatMenu dossier={dossier} editor={editor} />}
+          {isOpen && dossier.canEdit.value && <FormatMenu dossier={dossier} editor={editor} />}
           <button
             class="quiet"
             aria-pressed={showsAuthors}
@@ -79,11 +74,20 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           <a class="button quiet" href={dossier.link("history", { document: id })}>
             History
           </a>
-          {editor && document && <FileMenu dossier={dossier} editor={editor} document={document} />}
+          {isOpen && document && <FileMenu dossier={dossier} editor={editor} document={document} />}
         </div>
       </header>
       {isGone && <Gone dossier={dossier} document={id} />}
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
+      {editor && !isOpen && editor.writer.obstacle.value && !isGone && (
+        <div class="page">
+          <h2>This document cannot be opened just now</h2>
+          <p>
+            Tideline is not answering on this computer. Start it again with <code>tideline up</code>
+            , and the document will open by itself. Nothing in it is lost.
+          </p>
+        </div>
+      )}
       <div class="desk-body">
         <div ref={sheet} class="sheet" />
         {editor && collisions.length > 0 && (
@@ -135,15 +139,16 @@ function FormatMenu({ editor }: AtDesk) {
 }
 
 function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
-  const canEdit = dossier.canEdit.value;
+  const [canEdit, word] = [dossier.canEdit.value, fileName(document.name, "docx")];
   return (
     <Menu
       label="File"
       choices={[
         ["Export as Markdown", () => download(fileName(document.name, "md"), editor.text)],
+        ["Export for Word", () => download(word, toDocx(paragraphsOf(editor.text)))],
         [
-          "Export for Word",
-          () => download(fileName(document.name, "docx"), toDocx(blocksOf(editor.text))),
+          "Export for Word, without * and # marks",
+          () => download(word, toDocx(withoutMarks(paragraphsOf(editor.text)))),
         ],
         ["Print…", () => print()],
         canEdit && ["Rename…", () => renameDocument(dossier, document)],
@@ -175,7 +180,9 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
     const edits = editor.writer.unsaved.value;
     const cause =
       obstacle === "unreachable" ? "Tideline is not answering: is it running?" : obstacle.message;
-    if (!edits) return ["unsaved", `${cause} What you type is kept in this browser.`];
+    const takesTyping = editor.isOpen.value && dossier.canEdit.value;
+    if (!edits)
+      return ["unsaved", takesTyping ? `${cause} What you type is kept in this browser.` : cause];
     const fate = editor.writer.lacksRoom.value
       ? "and too much for this browser to keep: leave this window open"
       : "but kept in this browser";

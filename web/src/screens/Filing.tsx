@@ -2,10 +2,10 @@
 
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
-import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Document, Filing } from "../peer/types";
 import { go } from "../route";
+import { readText } from "../text/files";
 
 async function file(dossier: Dossier, filing: Filing): Promise<string> {
   const { op } = await dossier.post("filing", filing);
@@ -34,11 +34,12 @@ export function newDocument(dossier: Dossier) {
 export function importDocuments(dossier: Dossier) {
   let files: File[] = [];
   async function bringIn() {
-    const texts = await Promise.all(files.map(textOf));
+    const texts = await Promise.all(files.map(readText));
     let last: string | undefined;
-    for (const [index, text] of texts.entries()) {
+    for (const [index, { text }] of texts.entries()) {
       last = await file(dossier, { make: { name: freeName(dossier, files[index].name), text } });
     }
+    dossier.notices.message.value = texts.flatMap(({ caution }) => caution ?? []).join(" ");
     show(dossier, last);
   }
   openDialog(
@@ -60,13 +61,23 @@ export function importDocuments(dossier: Dossier) {
   );
 }
 
-async function textOf(file: File): Promise<string> {
-  const bytes = await file.arrayBuffer();
-  try {
-    return new TextDecoder("utf-8", { fatal: true }).decode(bytes).replace(/\r\n/g, "\n");
-  } catch {
-    throw new Problem("invalid", `“${file.name}” is not plain text`, "save it as UTF-8 text first");
-  }
+/**
+ * A browser would leave the page to show a file that is dropped beside the text. This prevents that,
+ * until the returned function is called.
+ */
+export function catchStrayFiles(dossier: Dossier): () => void {
+  const listening = new AbortController();
+  const refuse = (event: DragEvent) => {
+    const isTaken = event.defaultPrevented || event.target instanceof HTMLInputElement;
+    if (isTaken || !event.dataTransfer?.types.includes("Files")) return;
+    event.preventDefault();
+    if (event.type === "drop")
+      dossier.notices.message.value =
+        "Nothing was added. Drop a text file on the text itself, or use Import.";
+  };
+  for (const type of ["dragover", "drop"] as const)
+    addEventListener(type, refuse, { signal: listening.signal });
+  return () => listening.abort();
 }
 
 function freeName(dossier: Dossier, fileName: string): string {

@@ -9,7 +9,7 @@ import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import type { Run } from "../peer/types";
 import { difference, textOf } from "../text/units";
-import { claimedTime, count, nameOf } from "../words";
+import { claimedTime, count, listOf, nameOf } from "../words";
 import { Evidence } from "./Evidence";
 import type { Within } from "./Shell";
 
@@ -140,23 +140,15 @@ function Changes({ dossier, document, from, to }: Of & { from: number; to: numbe
     () => dossier.get("history/{document}/{from}/{to}", { document, from, to }),
     [from, to],
   );
-  const run = ({ text, fate, author }: Run) => {
-    const title = author ? `${nameOf(dossier.person(author))} wrote this` : undefined;
-    return fate === "added" ? (
-      <ins title={title}>{text}</ins>
-    ) : fate === "removed" ? (
-      <del title={title}>{text}</del>
-    ) : (
-      text
-    );
-  };
   return (
     <>
       <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
         <Failure message={failure} />
         {value?.hunks.map((hunk) => (
           <blockquote class="excerpt" dir="auto">
-            {hunk.map(run)}
+            {hunk.map((run) => (
+              <Change dossier={dossier} run={run} isBackward={to < from} />
+            ))}
           </blockquote>
         ))}
         {value?.hunks.length === 0 && <p class="soft">This document is the same in both.</p>}
@@ -172,6 +164,31 @@ function Changes({ dossier, document, from, to }: Of & { from: number; to: numbe
             `${count(value.added, "character")} added, ${value.removed.toLocaleString("en")} removed`}
         </p>
       </footer>
+    </>
+  );
+}
+
+/** Some text, with who is behind its being in only one of the two versions. */
+function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: boolean }) {
+  const { text, fate, author, deleted_by } = run;
+  if (fate === "same") return <>{text}</>;
+  const name = (key: string) => nameOf(dossier.person(key));
+  const [writer, deleters] = [name(author!), listOf(deleted_by.map(name))];
+  const isInLater = (fate === "added") !== isBackward;
+  const cause = isInLater
+    ? deleters
+      ? `back, as the deletion by ${deleters} is excluded`
+      : `written by ${writer}`
+    : deleters
+      ? `deleted by ${deleters}`
+      : `by ${writer}, excluded`;
+  const Tag = fate === "added" ? "ins" : "del";
+  return (
+    <>
+      <Tag title={`${writer} wrote this`}>{text}</Tag>
+      <small class="credit" dir="auto">
+        {cause}
+      </small>
     </>
   );
 }

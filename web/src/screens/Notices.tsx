@@ -13,11 +13,22 @@ import type { Within } from "./Shell";
 
 /** They never take the focus, since the user may be in the middle of a word. */
 export function Notices({ dossier }: Within) {
+  const { message } = dossier.notices;
   return (
     <div class="notices" role="status" aria-label="Notices">
       {dossier.notices.shown.value.map((notice) => (
         <Card dossier={dossier} notice={notice} />
       ))}
+      {message.value && (
+        <div class="notice">
+          <p>{message}</p>
+          <div class="buttons start">
+            <button class="quiet" onClick={() => (message.value = "")}>
+              Dismiss
+            </button>
+          </div>
+        </div>
+      )}
     </div>
   );
 }

@@ -11,7 +11,7 @@ import { count } from "../words";
 import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
-import { importDocuments, newDocument } from "./Filing";
+import { catchStrayFiles, importDocuments, newDocument } from "./Filing";
 import { History } from "./History";
 import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
@@ -28,6 +28,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const damage = dossier.status.value?.damage;
   useEffect(() => () => dossier.close(), []);
   useEffect(() => rescueUnsaved(dossier), []);
+  useEffect(() => catchStrayFiles(dossier), []);
   useEffect(() => setListOpen(false), [route.value]);
   return (
     <div class={`shell ${isListOpen ? "list-open" : ""}`}>

@@ -18,6 +18,8 @@ const LINGER_MS = 400;
 const RETRY_MS = 2000;
 /** A peer that has said nothing of an edit for this long is as good as gone. */
 const PATIENCE_MS = 1500;
+/** Opening a document may mean loading its dossier first. */
+const OPENING_PATIENCE_MS = 5000;
 
 const LIVE = "dossiers/{dossier}/live/{document}";
 type Opening = Extract<Reply, { type: "opened" }>;
@@ -68,6 +70,7 @@ export class Writer {
       heard: (reply) => this.inTurn(() => this.hear(reply)),
       closed: () => this.inTurn(() => this.lose()),
     });
+    this.wait(OPENING_PATIENCE_MS, () => this.queue ?? this.stall("unreachable"));
     addEventListener("beforeunload", this.warnOfLoss);
     addEventListener("pagehide", this.keep);
   }
@@ -147,7 +150,7 @@ export class Writer {
         return this.proceed();
       case "refused":
         this.isInFlight = false;
-        this.stall(new Problem("refused", reply.problem.cause));
+        this.stall(new Problem(reply.problem.kind, reply.problem.cause));
         return this.screen ? this.wait(RETRY_MS, () => this.proceed()) : this.end();
       case "marks":
         return this.screen?.mark(reply, this.queue!.locator());

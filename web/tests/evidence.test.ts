@@ -1,0 +1,135 @@
+// What comes in by pasting, dropping or importing is never altered on its way in, or out.
+
+import { expect, type Page } from "@playwright/test";
+import { strFromU8, unzipSync } from "fflate";
+import { agree, dialog, downloaded, press, sheet, test } from "./support/office";
+
+const AWKWARD = [
+  "Account 12**34**56, and 2*3*4, **REDACTED**, _a_b_ and ~~this~~",
+  "# 5 on the list #",
+  "> 100 mg, twice",
+  "",
+  "7. seventh",
+  "+ 5 degrees",
+  "* * *",
+  String.raw`C:\Users\_ann\*.txt \\server\share and a last one \\`,
+  "`quoted` [see](http://example.org 'title') ![scan](a.png) <b>bold</b> &amp; <!-- note -->",
+  "",
+  "[1]: the footnote",
+  "",
+  "    indented\twith a tab  ",
+  "Total",
+  "=====",
+  "```ledger",
+  "fenced",
+  "```",
+].join("\n");
+
+interface Carried {
+  text?: string;
+  file?: { name: string; type: string; bytes: number[] };
+}
+
+/** Pastes at the selection, or drops at the end of the text. */
+function transfer(page: Page, how: "paste" | "drop", carried: Carried) {
+  return sheet(page).evaluate(
+    (sheet, { how, text, file }) => {
+      const data = new DataTransfer();
+      if (text) data.setData("text/plain", text);
+      if (file)
+        data.items.add(new File([new Uint8Array(file.bytes)], file.name, { type: file.type }));
+      const { right: clientX, top } = sheet.lastElementChild!.getBoundingClientRect();
+      const options = { bubbles: true, cancelable: true };
+      sheet.dispatchEvent(
+        how === "paste"
+          ? new ClipboardEvent(how, { ...options, clipboardData: data })
+          : new DragEvent(how, { ...options, dataTransfer: data, clientX, clientY: top + 10 }),
+      );
+    },
+    { how, ...carried },
+  );
+}
+
+const file = (name: string, type: string, bytes: Buffer) => ({
+  file: { name, type, bytes: [...bytes] },
+});
+const notices = (page: Page) => page.getByRole("status", { name: "Notices" });
+const PDF = Buffer.from("%PDF-1.4\n1 0 obj << /Type /Catalog >> endobj\n%%EOF\n");
+const WESTERN = Buffer.from("Caf\xe9 \x93\xa3400\x94\r\n", "latin1");
+
+async function wordText(page: Page, choice: string): Promise<string> {
+  await press(page, "File");
+  const xml = strFromU8(unzipSync(await downloaded(page, choice))["word/document.xml"]);
+  const text = xml
+    .replaceAll("<w:tab/>", "\t")
+    .replaceAll("</w:p><w:p>", "\n")
+    .replace(/<[^>]*>/g, "");
+  return text.replace(/&#(\d+);/g, (_, code) => String.fromCharCode(code));
+}
+
+test("pasted text is saved, shown, printed and exported with every character", async ({
+  office,
+}) => {
+  const [ann] = await office.found("");
+  const page = await office.open(ann);
+  await transfer(page, "paste", { text: AWKWARD });
+  await expect.poll(() => office.text(ann)).toBe(AWKWARD);
+
+  await page.getByRole("heading", { level: 1 }).click();
+  const unseen = await sheet(page).evaluate((sheet) =>
+    [...sheet.querySelectorAll("span")].filter((it) => !it.offsetWidth).map((it) => it.textContent),
+  );
+  expect(unseen).toEqual([]);
+  await expect(page.locator(".md-strong")).toHaveText(["**REDACTED**"]);
+  expect(await wordText(page, "Export for Word")).toBe(AWKWARD);
+  await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  expect((await page.locator("#printed > *").allTextContents()).join("\n")).toBe(AWKWARD);
+});
+
+test("marks are left out of a Word file only on request, and never from inside a word", async ({
+  office,
+}) => {
+  const [ann] = await office.found("# Title\n**Account** 12**34**56\x0c");
+  const page = await office.open(ann);
+  expect(await wordText(page, "Export for Word, without * and # marks")).toBe(
+    "Title\nAccount 12**34**56␌",
+  );
+});
+
+test("a dropped PDF and a pasted picture are explained, and change nothing", async ({ office }) => {
+  const [ann] = await office.found("Keep this.");
+  const page = await office.open(ann);
+  await page.keyboard.press("Control+a");
+  await transfer(page, "paste", file("image.png", "image/png", Buffer.from("\x89PNG", "latin1")));
+  await expect(notices(page)).toContainText("Nothing was pasted");
+  await transfer(page, "drop", file("deed.pdf", "application/pdf", PDF));
+  await expect(notices(page)).toContainText("“deed.pdf” was not added. It is a PDF");
+  expect(await page.evaluate(() => String(getSelection()))).toBe("Keep this.");
+
+  await press(page, "Import");
+  await page
+    .getByLabel("Markdown or text files")
+    .setInputFiles({ name: "deed.txt", mimeType: "text/plain", buffer: PDF });
+  await press(page, "Import");
+  await expect(dialog(page)).toContainText("It is a PDF");
+  expect(await office.ask(ann, "documents")).toHaveLength(1);
+  expect(await office.text(ann)).toBe("Keep this.");
+});
+
+test("files in Windows-1252 and UTF-16 are read rightly, dropped or imported", async ({
+  office,
+}) => {
+  const [ann] = await office.found("");
+  const page = await office.open(ann);
+  await transfer(page, "drop", file("old.txt", "text/plain", WESTERN));
+  await expect.poll(() => office.text(ann)).toBe("Café “£400”\n");
+  await expect(notices(page)).toContainText("Check its accented letters");
+
+  await press(page, "Import");
+  const buffer = Buffer.from("\ufeffПирс 🌊", "utf16le");
+  await page
+    .getByLabel("Markdown or text files")
+    .setInputFiles({ name: "wide.txt", mimeType: "text/plain", buffer });
+  await agree(page, "Import");
+  expect(await office.text(ann, "wide")).toBe("Пирс 🌊");
+});
