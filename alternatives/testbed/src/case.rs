@@ -1,7 +1,7 @@
 //! Two laptops that share a history, and differ.
 
 use anyhow::{Context, Result};
-use tideline_core::{Anchor, Edit, Key, Links, Log, Op, Role, graph::Cut};
+use tideline_core::{After, Anchor, Edit, Key, Links, Log, Op, Role, graph::Cut};
 use tideline_lab::{
     bench::Newsroom,
     world::{Bulk, Prose, World},
@@ -116,7 +116,7 @@ fn straggle(
         let text = Prose::new(number as u64).take((2 * ops).div_ceil(STRAGGLERS));
         let anchor = Anchor::after(room.world.root());
         let mut draft = room.world.dossier_mut().draft();
-        let after = draft.link_set(vec![last_seen])?;
+        let after = After::unsalted(std::slice::from_ref(&last_seen));
         draft.type_text(Links { author, prev: None, after, claims: &[grant] }, anchor, &text)?;
         draft.defer_proofs().commit();
     }

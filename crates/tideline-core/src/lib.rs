@@ -85,10 +85,11 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Document,
-    Dossier, Draft, Footing, LinkSet, Links, Load, NameChange, Obstacle, Passage, Preview,
-    Proposal, Reason, Remark, Restoration, Restore, Splice, Thread, Update, View, Wording,
+    Dossier, Draft, Load, NameChange, NextLinks, Obstacle, Passage, Preview, Proposal, Reason,
+    Remark, Restoration, Restore, Splice, Thread, Update, View, Wording,
 };
 pub use error::{Malformed, Refusal, Unprovable};
+pub use graph::{After, Links, Salt};
 pub use operation::{
     Action, Anchor, Char, Charter, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission,
     Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,

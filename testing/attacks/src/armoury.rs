@@ -4,7 +4,7 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Deed, Dossier, Draft, Edit, Footing, Founding, Key, Op, Role, Setting, Signer,
+    Anchor, Char, Deed, Dossier, Draft, Edit, Founding, Key, NextLinks, Op, Role, Setting, Signer,
     graph::Cut,
 };
 use tideline_sync::{Hello, Notice};
@@ -20,7 +20,7 @@ pub(super) struct Armoury {
     pub dossier: Dossier,
     /// The version that items are signed on, and that targets need in order to take them.
     pub base: Cut,
-    pub footing: Footing,
+    pub links: NextLinks,
     /// The root of the first document. All hangs from there: siblings by the thousand, and no word split.
     pub anchor: Anchor,
     pub hellos: Vec<Hello>,
@@ -47,10 +47,10 @@ impl Armoury {
             _ => holds,
         };
         let hellos = greeting::hellos(&signer, id, &dossier);
-        let footing = dossier.at(base.clone()).footing(signer.key());
+        let links = dossier.at(base.clone()).next_links(signer.key());
         let (anchor, notices, bombs) = (Anchor::after(0), Vec::new(), Vec::new());
         let mut armoury =
-            Self { signer, plan, dossier, base, footing, anchor, hellos, notices, bombs };
+            Self { signer, plan, dossier, base, links, anchor, hellos, notices, bombs };
         armoury.get_named()?;
         armoury.anchor = Anchor::after(armoury.root()?);
         match armoury.plan.attack.clone() {
@@ -91,8 +91,8 @@ impl Armoury {
                 grant
             }
         };
-        // An honest footing leaves out a grant that did not pass.
-        let Footing { last_edit, basis, claims, .. } = &mut self.footing;
+        // An honest author leaves out a grant that did not pass.
+        let NextLinks { last_edit, basis, claims, .. } = &mut self.links;
         if needed == Role::Admin && !basis.contains(&grant) {
             basis.push(grant);
         }
@@ -126,15 +126,16 @@ impl Armoury {
     }
 
     fn commit(&mut self, edit: &Edit) -> Result<Op> {
-        let mut author = self.dossier.author_on(self.footing.clone(), &self.signer, 0);
+        let mut author = self.dossier.author_on(self.links.clone(), &self.signer, 0);
         let op = author.edit(edit)?;
         author.seal()?.commit();
         self.base.insert(self.dossier.graph(), op);
-        self.footing = Footing {
+        self.links.seen.insert(self.dossier.graph(), op);
+        self.links = NextLinks {
             last_edit: Some(op),
-            heads: vec![op],
+            after: Vec::new(),
             claims: Vec::new(),
-            ..self.footing.clone()
+            ..self.links.clone()
         };
         Ok(op)
     }
@@ -149,24 +150,24 @@ impl Armoury {
         let permissions = graph.ledger().entries().map(|entry| graph.op_of(entry));
         let needless = Vec::from_iter(
             permissions
-                .filter(|&op| self.base.contains(graph, op) && !self.footing.basis.contains(&op)),
+                .filter(|&op| self.base.contains(graph, op) && !self.links.basis.contains(&op)),
         );
         // Working out what a revocation links walks the whole history, so that is done once.
-        let mut author = self.dossier.author_on(self.footing.clone(), &self.signer, 0);
+        let mut author = self.dossier.author_on(self.links.clone(), &self.signer, 0);
         let plain = author.deed(&deed)?;
         let after = author.graph().piece(plain).after().to_vec();
         let mut lowest_id = author.graph().id(plain);
-        let mut lowest = self.footing.clone();
+        let mut lowest = self.links.clone();
         drop(author);
         for _ in 1..grind {
-            let (mut footing, mut draft) = (self.footing.clone(), self.dossier.draft());
+            let (mut links, mut draft) = (self.links.clone(), self.dossier.draft());
             let extra = dice.random_range(1..=8);
-            footing.basis.extend(needless.choose_multiple(&mut dice, extra));
-            let Footing { last_permission: prev, basis, .. } = &footing;
+            links.basis.extend(needless.choose_multiple(&mut dice, extra));
+            let NextLinks { last_permission: prev, basis, .. } = &links;
             let op = draft.deed(self.signer.key(), *prev, basis, &after, &deed)?;
             if draft.graph().id(op) < lowest_id {
                 lowest_id = draft.graph().id(op);
-                lowest = footing;
+                lowest = links;
             }
         }
         let mut author = self.dossier.author_on(lowest, &self.signer, 0);
@@ -176,8 +177,8 @@ impl Armoury {
         let graph = self.dossier.graph();
         graph.add_provable_history(&mut self.base, [op]);
         self.notices.extend(graph.entry_of(op).and_then(|entry| Notice::of(graph, entry)));
-        self.footing.last_permission = Some(op);
-        self.footing.basis = vec![op];
+        self.links.last_permission = Some(op);
+        self.links.basis = vec![op];
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Deed, Draft, Edit, Footing, Key, LinkSet, Links, Log, Op, Proof, Role, Signer,
+    After, Anchor, Deed, Draft, Edit, Key, Links, Log, NextLinks, Op, Proof, Role, Signer,
     graph::{Cut, Graph},
     limits,
 };
@@ -29,7 +29,7 @@ impl Armoury {
             signers: BTreeMap::from([(self.signer.key(), self.signer.clone())]),
             me: self.signer.key(),
             base: &self.base,
-            footing: &self.footing,
+            links: &self.links,
             anchor: self.anchor,
             have: self.base.clone(),
         };
@@ -47,7 +47,7 @@ struct Forge<'a> {
     others: Vec<Key>,
     signers: BTreeMap<Key, Signer>,
     base: &'a Cut,
-    footing: &'a Footing,
+    links: &'a NextLinks,
     anchor: Anchor,
     /// What the packs will pretend that their receiver holds.
     have: Cut,
@@ -55,27 +55,27 @@ struct Forge<'a> {
 
 impl Forge<'_> {
     fn item(&mut self, attack: &Attack) -> Result<()> {
-        let (me, footing) = (self.me, self.footing);
+        let (me, next) = (self.me, self.links);
         match *attack {
             Attack::Orphans { chain, parents } => {
-                let heads = self.phantoms(parents)?;
-                self.branch(me, &Footing { heads, ..footing.clone() }, chain, 1)
+                let after = self.phantoms(parents)?;
+                self.branch(me, &NextLinks { after, ..next.clone() }, chain, 1)
             }
             Attack::Forge { claim } => {
                 let last_edit = self.some_edit_by(claim, |seqs| seqs.end - 1);
-                self.branch(me, footing, 1, 8)?;
+                self.branch(me, next, 1, 8)?;
                 let claims = match last_edit {
                     Some(_) => Vec::new(),
                     None => vec![self.grant_to(claim)?],
                 };
-                self.branch(claim, &Footing { last_edit, claims, ..footing.clone() }, 1, 8)
+                self.branch(claim, &NextLinks { last_edit, claims, ..next.clone() }, 1, 8)
             }
             Attack::Fork { depth, chars, base: Base::Anywhere } => {
-                let footing = self.anywhere();
-                self.branch(me, &footing, depth, chars)
+                let next = self.anywhere();
+                self.branch(me, &next, depth, chars)
             }
             Attack::Fork { depth, chars, .. } | Attack::Equivocate { depth, chars } => {
-                self.branch(me, footing, depth, chars)
+                self.branch(me, next, depth, chars)
             }
             Attack::Puppets { .. } => self.puppet(),
             Attack::Withhold { .. }
@@ -85,9 +85,9 @@ impl Forge<'_> {
         }
     }
 
-    fn branch(&mut self, author: Key, footing: &Footing, depth: u32, chars: u32) -> Result<()> {
-        let after = self.draft.link_set(footing.heads.clone())?;
-        let mut links = Links { author, prev: footing.last_edit, after, claims: &footing.claims };
+    fn branch(&mut self, author: Key, next: &NextLinks, depth: u32, chars: u32) -> Result<()> {
+        let after = After::unsalted(&next.after);
+        let mut links = Links { author, prev: next.last_edit, after, claims: &next.claims };
         let mut anchor = self.anchor;
         for _ in 0..depth {
             let text = marks(&mut self.dice, chars.clamp(1, limits::INSERT_BYTES as u32 / 4));
@@ -122,7 +122,7 @@ impl Forge<'_> {
             let edit = Edit::Insert { anchor: self.anchor, text: marks(&mut self.dice, 1) };
             let op = self
                 .draft
-                .edit(Links { author, prev, after: LinkSet::EMPTY, claims: &[grant] }, &edit)?;
+                .edit(Links { author, prev, after: After::NONE, claims: &[grant] }, &edit)?;
             self.have.insert(self.draft.graph(), op);
             phantoms.push(op);
             prev = Some(op);
@@ -138,24 +138,25 @@ impl Forge<'_> {
     }
 
     /// After any edit of the attacker's own, having seen anything at all.
-    fn anywhere(&mut self) -> Footing {
+    fn anywhere(&mut self) -> NextLinks {
         let (roll, graph) = (self.dice.random::<u32>(), self.draft.graph());
         let last_edit = self.some_edit_by(self.me, |seqs| roll % seqs.end);
         let seen = Op(self.dice.random_range(0..self.draft.added().start.0));
-        let heads = Vec::from_iter(Some(seen).filter(|&op| self.base.contains(graph, op)));
-        Footing { last_edit, heads, ..self.footing.clone() }
+        let after = Vec::from_iter(Some(seen).filter(|&op| self.base.contains(graph, op)));
+        NextLinks { last_edit, after, ..self.links.clone() }
     }
 
     fn puppet(&mut self) -> Result<()> {
         let signer = Signer::from_seed(self.dice.random());
         let puppet = signer.key();
         self.signers.insert(puppet, signer);
-        let Footing { last_permission, basis, heads, .. } = self.footing;
+        let NextLinks { last_permission, basis, seen, .. } = self.links;
+        let tips = seen.tips(self.draft.graph());
         let grant = self.draft.deed(
             self.me,
             *last_permission,
             basis,
-            heads,
+            &tips,
             &Deed::Grant(puppet, Role::Admin),
         )?;
         if let Some(&victim) = self.others.choose(&mut self.dice).filter(|&&who| who != self.me) {
@@ -163,7 +164,7 @@ impl Forge<'_> {
         }
         self.branch(
             puppet,
-            &Footing { heads: vec![grant], claims: vec![grant], ..Footing::default() },
+            &NextLinks { after: vec![grant], claims: vec![grant], ..NextLinks::default() },
             4,
             1,
         )

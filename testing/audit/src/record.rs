@@ -49,8 +49,8 @@ pub enum Event {
     Failed(String, String),
     /// A line of the log that no peer had shown before.
     Listed(Operation),
-    /// What `why` gives as an edit's text. The checker believes it only if the edit's id agrees.
-    Quoted(String, Option<String>),
+    /// What `why` gives as an edit's text and salt. The checker believes them only if the id agrees.
+    Quoted(String, Quote),
     /// All that a peer showed.
     Read(Reading),
     /// A peer answered that it has no such dossier.
@@ -70,6 +70,15 @@ pub enum Event {
     },
     /// Every fault is over, and nobody signs any more.
     Healed,
+}
+
+/// The parts of an edit that the log leaves out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quote {
+    /// What it inserts.
+    pub text: Option<String>,
+    /// The salt that comes with its `after`, in hexadecimal.
+    pub salt: Option<String>,
 }
 
 /// What a user asks to have signed.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_core::{
-    Deed, Dossier, Draft, Edit, Founding, Key, Links, Malformed, Op, Refusal, Role, Signer,
+    After, Deed, Dossier, Draft, Edit, Founding, Key, Links, Malformed, Op, Refusal, Role, Signer,
     graph::Graph, limits,
 };
 use tideline_model::scenario::{self, Act, History, Label, Name, Operation};
@@ -285,8 +285,8 @@ fn add_edit(
     claims: &[Op],
     edit: &Edit,
 ) -> Result<Op> {
-    let after = draft.link_set(after.iter().copied().filter(|&op| Some(op) != prev).collect())?;
-    Ok(draft.edit(Links { author, prev, after, claims }, edit)?)
+    let after = Vec::from_iter(after.iter().copied().filter(|&op| Some(op) != prev));
+    Ok(draft.edit(Links { author, prev, after: After::unsalted(&after), claims }, edit)?)
 }
 
 /// Adds a blank edit by the creator, on a branch of its own.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Deed, Dossier, Draft, Edit, Key, Links, Op, Role, Setting, Signer,
+    After, Anchor, Char, Deed, Dossier, Draft, Edit, Key, Links, Op, Role, Setting, Signer,
     graph::{Effect, Graph},
     limits,
 };
@@ -219,7 +219,7 @@ impl Attack {
         let person = &mut self.people[self.signing];
         person.unclaimed.truncate(limits::CLAIMS);
         person.unclaimed.sort_unstable_by_key(|&grant| draft.graph().id(grant));
-        let after = draft.link_set(self.after.clone()).ok()?;
+        let after = After::unsalted(&self.after);
         let (author, prev) = (person.signer.key(), person.last_edit);
         let op = sign(draft, Links { author, prev, after, claims: &person.unclaimed })?;
         person.unclaimed.clear();

@@ -56,22 +56,26 @@ fn every_view_can_be_proven_to_a_real_peer_however_it_was_typed() -> Result<()> 
 fn a_long_history_is_stored_in_several_full_blocks() -> Result<()> {
     let (mut world, people) = newsroom()?;
     world.bulk(&people, &Bulk { ops: 200_000, ..Bulk::default() })?;
-    assert_eq!(world.blocks(&Cut::default(), &world.graph().whole())?.len(), 6);
+    assert_eq!(world.blocks(&Cut::default(), &world.graph().whole())?.len(), 5);
     assert_a_real_peer_agrees(&mut world, people[2])
 }
 
 #[test]
-fn an_edit_has_in_its_past_exactly_what_its_author_had_pooled_or_written() -> Result<()> {
+fn bulk_edits_link_what_honest_peers_do_and_nothing_unseen() -> Result<()> {
     let (mut world, people) = newsroom()?;
     let start = world.graph().end().0;
     world.bulk(&people, &Bulk { ops: 600, run: 2, merge_every: 20, ..Bulk::default() })?;
-    let graph = world.graph();
-    for op in (start..graph.end().0).map(Op) {
+    for op in (start..world.graph().end().0).map(Op) {
+        let graph = world.graph();
+        let (author, piece, id) = (graph.author(op), graph.piece(op), graph.id(op));
         let mut known = graph.before(Op(op.0 - (op.0 - start) % 20));
         if let Some(prev) = graph.prev(op) {
             known.insert(graph, prev);
         }
-        assert!(known.covers(&graph.past(op)) && graph.past(op).covers(&known), "{op:?}");
+        assert!(known.covers(&graph.past(op)), "{op:?}");
+        let edit = piece.edit().expect("bulk writes only edits");
+        let signed = world.sign(author, Some(&known), |author| author.edit(&edit))?;
+        assert_eq!(world.graph().id(signed), id);
     }
     Ok(())
 }

@@ -1384,6 +1384,8 @@ export interface components {
             grounds: components["schemas"]["Ground"][];
             /** @description Its id. */
             op: string;
+            /** @description In hexadecimal, the salt of an edit that has an `after`. Its id cannot be checked without it. */
+            salt?: string | null;
             /** @description What it does, as the rest of a sentence about its author. */
             summary: string;
             /** @description All the text that it inserts or says. */

@@ -22,6 +22,8 @@ pub struct Explanation {
     pub summary: String,
     /// All the text that it inserts or says.
     pub text: Option<String>,
+    /// In hexadecimal, the salt of an edit that has an `after`. Its id cannot be checked without it.
+    pub salt: Option<String>,
     /// Whether it is excluded.
     pub excluded: bool,
     /// Why, back to the grant or revocation that is finally responsible.
@@ -62,6 +64,9 @@ pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {
             ) => Some(text),
             _ => None,
         },
+        salt: Some(graph.piece(op).salted_after())
+            .filter(|after| !after.ops.is_empty() && graph.entry_of(op).is_none())
+            .map(|after| hex::encode(after.salt)),
         excluded: view.is_excluded(op),
         grounds: grounds(&view, op),
     }

@@ -10,7 +10,6 @@ use super::{Deed, Obstacle, View};
 use crate::{
     Key, Log, Op, Refusal, Role,
     graph::{Cut, Effect},
-    limits,
     rule::{Entry, Removal, Seat, Standing},
 };
 
@@ -160,7 +159,8 @@ impl View<'_> {
     }
 
     /// Removes `who`, keeping all that is here of theirs; or if they are already removed, what still
-    /// counts or stands. With `since`, only what is in that operation's past stays, which it is not.
+    /// counts or stands. With `since`, only what came before that operation stays: what arrived here
+    /// before an edit, or what is in the past of a permission operation.
     pub fn plan_removal(&self, by: Key, who: Key, since: Option<Op>) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
         let mut keep = match self.roster().standing(who) {
@@ -169,7 +169,10 @@ impl View<'_> {
             _ => self.standing_work_of(who),
         };
         if let Some(since) = since {
-            keep.intersect(&self.graph().past(since));
+            // An edit does not say which of other people's edits its author had seen.
+            let graph = self.graph();
+            let is_edit = graph.entry_of(since).is_none();
+            keep.intersect(&if is_edit { graph.before(since) } else { graph.past(since) });
         }
         Ok(vec![self.revocation(who, &keep)].into())
     }
@@ -405,9 +408,6 @@ impl View<'_> {
     }
 
     fn revocation(&self, who: Key, keep: &Cut) -> Deed {
-        // If a flood has left too many branches to name, the oldest hold the real work.
-        let mut tips = keep.tips(self.graph());
-        tips.truncate(limits::LINKS / 2);
-        Deed::Revoke(who, tips)
+        Deed::Revoke(who, self.graph().fair_share(keep.tips(self.graph())))
     }
 }

@@ -1,107 +1,51 @@
 //! Signing operations with the links that an honest author supplies.
 
-use super::{Act, Batch, Deed, Dossier, Draft, Links, View};
+use std::collections::BTreeSet;
+
+use super::{Act, Batch, Deed, Dossier, Draft, NextLinks, next_links::LastSigned};
 use crate::{
-    Anchor, Edit, Key, Log, Op, Refusal, Role, Signer,
+    After, Anchor, Edit, Key, Links, Log, Op, Refusal, Signer,
     graph::{Cut, Graph},
     limits,
+    rule::Entry,
 };
-
-/// What someone's next operation links.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Footing {
-    /// The `prev` of an edit.
-    pub last_edit: Option<Op>,
-    /// The `prev` of a permission operation.
-    pub last_permission: Option<Op>,
-    /// The heads of the [essentials](View::essentials), though not always the fewest.
-    pub heads: Vec<Op>,
-    /// The heads of the permission operations among those.
-    pub basis: Vec<Op>,
-    /// The grants to them that their edits have not yet named.
-    pub claims: Vec<Op>,
-}
-
-impl View<'_> {
-    /// What an operation that `who` signs on this version links.
-    pub fn footing(&self, who: Key) -> Footing {
-        let (graph, ledger) = (self.graph(), self.ledger());
-        let mut heads = self.essentials().tips(graph);
-        heads.retain(|&tip| !self.is_linked(tip));
-        let basis = ledger.heads(self.essential_entries()).into_iter();
-        let basis = basis.map(|entry| graph.op_of(entry)).collect();
-        let last_edit = self.longest_tip(who, Log::Edits);
-        Footing {
-            last_edit,
-            last_permission: self.longest_tip(who, Log::Permissions),
-            heads: latest(heads, limits::LINKS),
-            basis: latest(basis, limits::LINKS),
-            claims: self.unclaimed(who, last_edit),
-        }
-    }
-
-    /// Someone whose backup was restored has two branches. Always continuing the longer lets the
-    /// other lie.
-    fn longest_tip(&self, who: Key, log: Log) -> Option<Op> {
-        let graph = self.graph();
-        let tips = graph.branches_of(who, log).iter().filter_map(|&branch| {
-            let seq = self.seqs(branch).last()?;
-            Some((seq, graph.branch(branch).op_at(seq)))
-        });
-        tips.max().map(|(_, tip)| tip)
-    }
-
-    fn unclaimed(&self, who: Key, last_edit: Option<Op>) -> Vec<Op> {
-        let graph = self.graph();
-        let is_claimed = |grant| graph.has_claimed(last_edit, grant);
-        let seats =
-            self.ledger().seats_of(who).iter().filter(|seat| self.roster().passed(seat.grant));
-        let grants =
-            seats.filter(|seat| seat.role >= Role::Editor).map(|seat| graph.op_of(seat.grant));
-        let mut claims =
-            latest(grants.filter(|&grant| !is_claimed(grant)).collect(), limits::CLAIMS);
-        claims.sort_unstable_by_key(|&grant| graph.id(grant));
-        claims
-    }
-}
-
-/// The last `limit` of `ops` to have arrived. A flood must not stop anyone from signing.
-fn latest(mut ops: Vec<Op>, limit: usize) -> Vec<Op> {
-    ops.sort_unstable();
-    ops.split_off(ops.len().saturating_sub(limit))
-}
 
 /// A draft by one person, in which each operation follows the last.
 ///
 /// It signs whatever it is given, as anyone can. Whether that will count is for
-/// [`View::require`] and the other planning methods of [`View`] to say beforehand.
+/// [`View::require`](super::View::require) and the other planning methods to say beforehand.
 pub struct Author<'a> {
     draft: Draft<'a>,
     signer: &'a Signer,
     claimed_at_s: u32,
-    footing: Footing,
+    links: NextLinks,
     /// The lapsed grants to the signer that nothing signed so far reaches.
     lapsed: Vec<Op>,
+    /// What the replica will remember having signed, unless the links were chosen by the caller.
+    signed: Option<LastSigned>,
 }
 
 impl Dossier {
     /// Begins signing on the present version. The time is for display only.
     pub fn author<'a>(&'a mut self, signer: &'a Signer, claimed_at_s: u32) -> Author<'a> {
-        let footing = self.now().footing(signer.key());
-        self.author_on(footing, signer, claimed_at_s)
+        let signed = self.last_signed.get(&signer.key()).copied().unwrap_or_default();
+        let links = self.now().next_links_after(signer.key(), signed);
+        Author { signed: Some(signed), ..self.author_on(links, signer, claimed_at_s) }
     }
 
-    /// Begins signing on any footing.
+    /// Begins signing with any links.
     pub fn author_on<'a>(
         &'a mut self,
-        mut footing: Footing,
+        links: NextLinks,
         signer: &'a Signer,
         claimed_at_s: u32,
     ) -> Author<'a> {
-        let mut lapsed = self.unclaimed_lapsed(signer.key(), footing.last_edit);
-        let links = Vec::from_iter(footing.heads.iter().copied().chain(footing.last_edit));
-        self.claim_lapsed(&links, &mut lapsed, &mut footing.claims);
-        Author { draft: self.draft(), signer, claimed_at_s, footing, lapsed }
+        let lapsed = self.unclaimed_lapsed(signer.key(), links.last_edit);
+        let linked = Vec::from_iter(links.after.iter().copied().chain(links.last_edit));
+        let mut author =
+            Author { draft: self.draft(), signer, claimed_at_s, links, lapsed, signed: None };
+        author.claim_lapsed(linked);
+        author
     }
 }
 
@@ -114,20 +58,22 @@ impl<'a> Author<'a> {
     /// Signs an edit.
     pub fn edit(&mut self, edit: &Edit) -> Result<Op, Refusal> {
         if !self.lapsed.is_empty() {
-            // An anchor may be in excluded text, whose past no head reaches.
-            let mut links = self.graph().references(edit);
-            links.retain(|&link| link < self.draft.added().start);
-            self.draft.dossier.claim_lapsed(&links, &mut self.lapsed, &mut self.footing.claims);
+            // What an edit refers to has a past of its own, which the permission heads need not reach.
+            self.claim_lapsed(self.graph().references(edit));
         }
-        let Footing { last_edit: prev, heads, claims, .. } = &self.footing;
-        let is_news = heads.iter().any(|&head| Some(head) != *prev);
-        let after = self.draft.link_set(if is_news { heads.clone() } else { Vec::new() })?;
-        let op = self
-            .draft
-            .edit(Links { author: self.signer.key(), prev: *prev, after, claims }, edit)?;
-        self.footing.claims.clear();
-        self.footing.last_edit = Some(op);
-        self.footing.heads = vec![op];
+        let NextLinks { last_edit: prev, after, claims, .. } = &self.links;
+        let mut links =
+            Links { author: self.signer.key(), prev: *prev, after: After::unsalted(after), claims };
+        links.after.salt = self.draft.salt(self.signer, links, edit);
+        let op = self.draft.edit(links, edit)?;
+
+        self.links.last_edit = Some(op);
+        self.links.after.clear();
+        self.links.claims.clear();
+        self.links.seen.insert(self.draft.graph(), op);
+        if let Some(signed) = &mut self.signed {
+            signed.edit = Some(op);
+        }
         Ok(op)
     }
 
@@ -139,6 +85,8 @@ impl<'a> Author<'a> {
             if rest.is_empty() {
                 return Ok(op);
             }
+            // With its own signature, each part can travel in a small pack.
+            self.keep_proof(op);
             anchor = Anchor::after(self.graph().chars_of(op).end - 1);
             text = rest;
         }
@@ -146,16 +94,28 @@ impl<'a> Author<'a> {
 
     /// Signs a grant, revocation, charter or endorsement.
     pub fn deed(&mut self, deed: &Deed) -> Result<Op, Refusal> {
+        let mut linked = Vec::new();
+        if let Deed::Revoke(who, keep) = deed {
+            self.forget_unkept(*who, keep);
+            linked.extend(keep);
+        }
+        linked.extend(self.links.seen.tips(self.graph()));
+        let basis = self.graph().complete_basis(&self.links.basis, &linked);
         let after = match deed {
-            Deed::Revoke(_, keep) => self.whole_past(keep),
-            Deed::Grant(..) | Deed::Charter { .. } | Deed::Endorse(_) => self.footing.heads.clone(),
+            Deed::Revoke(..) => self.unpinned_ends(&basis, linked),
+            _ => self.unreached(&basis, linked),
         };
-        let Footing { last_permission: prev, basis, .. } = &self.footing;
-        let basis = self.graph().complete_basis(basis, &after);
-        let op = self.draft.deed(self.signer.key(), *prev, &basis, &after, deed)?;
-        self.footing.last_permission = Some(op);
-        self.footing.basis = vec![op];
-        self.footing.heads = vec![op];
+        let after = self.graph().fair_share(after);
+        self.claim_lapsed([basis.as_slice(), &after].concat());
+        let op =
+            self.draft.deed(self.signer.key(), self.links.last_permission, &basis, &after, deed)?;
+
+        self.links.last_permission = Some(op);
+        self.links.basis = vec![op];
+        self.links.after = vec![op];
+        if let Some(signed) = &mut self.signed {
+            signed.permission = Some(op);
+        }
         Ok(op)
     }
 
@@ -166,27 +126,64 @@ impl<'a> Author<'a> {
 
     /// Ends the draft.
     pub fn seal(self) -> Result<Batch<'a>, Refusal> {
-        self.draft.seal_as(self.signer, self.claimed_at_s)
+        let mut batch = self.draft.seal_as(self.signer, self.claimed_at_s)?;
+        batch.signed = self.signed.map(|signed| (self.signer.key(), signed));
+        Ok(batch)
     }
 
-    /// A revocation links the end of every branch in its past rather than just the heads, so that
-    /// their signatures travel with it.
-    fn whole_past(&mut self, keep: &[Op]) -> Vec<Op> {
-        if let Some(edit) = self.footing.last_edit.filter(|edit| self.draft.added().contains(edit))
-        {
-            self.draft
-                .keep_proof(edit, self.signer.prove(self.graph().id(edit), self.claimed_at_s));
+    /// Has the next edit claim the lapsed grants that it will reach through these operations.
+    fn claim_lapsed(&mut self, mut linked: Vec<Op>) {
+        // What was signed in this draft has been seen to already, and may yet be dropped.
+        linked.retain(|&op| op < self.draft.added().start);
+        self.draft.dossier.claim_lapsed(&linked, &mut self.lapsed, &mut self.links.claims);
+    }
+
+    fn keep_proof(&mut self, op: Op) {
+        self.draft.keep_proof(op, self.signer.prove(self.graph().id(op), self.claimed_at_s));
+    }
+
+    /// Leaves out of a revocation's past the edits that it excludes, so that nobody need fetch them.
+    fn forget_unkept(&mut self, who: Key, keep: &[Op]) {
+        let graph = self.draft.graph();
+        let kept = graph.cut_of(keep.iter().copied());
+        self.links.seen.intersect_on(graph.branches_of(who, Log::Edits), &kept);
+    }
+
+    /// Those of `edits` that no permission operation in the history of `basis` links already.
+    fn unreached(&self, basis: &[Op], mut edits: Vec<Op>) -> Vec<Op> {
+        let graph = self.graph();
+        let reached = graph.cut_of(self.afters_behind(basis, |_| true));
+        edits.retain(|&edit| !reached.contains(graph, edit));
+        edits
+    }
+
+    /// A revocation links the last edit of every branch in its past rather than just the heads, so
+    /// that their signatures travel with it. Those that an earlier revocation carries are left out.
+    fn unpinned_ends(&mut self, basis: &[Op], linked: Vec<Op>) -> Vec<Op> {
+        if let Some(edit) = self.links.last_edit.filter(|edit| self.draft.added().contains(edit)) {
+            self.keep_proof(edit);
         }
-        let Footing { heads, basis, last_permission, .. } = &self.footing;
         let graph = self.graph();
         let mut past = Cut::default();
-        graph.add_provable_history(
-            &mut past,
-            heads.iter().chain(basis).chain(last_permission).chain(keep).copied(),
-        );
-        latest(
-            past.branches().filter_map(|branch| past.last(graph, branch)).collect(),
-            limits::LINKS / 2,
-        )
+        let permissions = basis.iter().copied().chain(self.links.last_permission);
+        graph.add_provable_history(&mut past, permissions.chain(linked));
+        let is_revocation = |entry| graph.ledger().is_revocation(entry);
+        let pinned = BTreeSet::from_iter(self.afters_behind(basis, is_revocation));
+        let edits = past.branches().filter(|&branch| graph.branch(branch).log == Log::Edits);
+        let ends = edits.filter_map(|branch| past.last(graph, branch));
+        ends.filter(|end| !pinned.contains(end)).collect()
+    }
+
+    /// The `after` links of the chosen permission operations in the history of `basis`.
+    fn afters_behind(
+        &self,
+        basis: &[Op],
+        is_chosen: impl Fn(Entry) -> bool,
+    ) -> impl Iterator<Item = Op> {
+        let graph = self.graph();
+        let history = graph.ledger().history(basis.iter().filter_map(|&op| graph.entry_of(op)));
+        let entries = graph.ledger().entries();
+        let chosen = entries.filter(move |&entry| history.contains(entry.0) && is_chosen(entry));
+        chosen.flat_map(|entry| graph.piece(graph.op_of(entry)).after()).copied()
     }
 }

@@ -5,6 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 use super::{
     Dossier, Draft,
     coverage::{Coverage, Windows},
+    next_links::LastSigned,
 };
 use crate::{
     Block, Key, Log, Op, TextChange,
@@ -19,6 +20,8 @@ pub struct Batch<'a> {
     draft: Draft<'a>,
     /// The operations of each block, with the signatures that it carries.
     blocks: Vec<(Range<Op>, Vec<Witness>)>,
+    /// Who signed it on this replica, and what they must follow next if it is committed.
+    pub(super) signed: Option<(Key, LastSigned)>,
 }
 
 /// What a batch changed.
@@ -52,7 +55,7 @@ pub struct Preview {
 
 impl<'a> Batch<'a> {
     pub(super) fn new(draft: Draft<'a>, blocks: Vec<(Range<Op>, Vec<Witness>)>) -> Self {
-        Self { draft, blocks }
+        Self { draft, blocks, signed: None }
     }
 
     /// The graph, with the batch's operations at its end.
@@ -155,6 +158,7 @@ impl<'a> Batch<'a> {
         let draft = &mut self.draft;
         let since = std::mem::replace(&mut draft.start, draft.dossier.graph.mark());
         draft.newly_proven.clear();
+        draft.dossier.last_signed.extend(self.signed);
         draft.dossier.decide(since, list_changes)
     }
 }

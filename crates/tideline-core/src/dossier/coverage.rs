@@ -105,10 +105,8 @@ impl<'a> Coverage<'a> {
 
     /// The first seq on a branch whose author held `seat`.
     pub fn held_from(&self, seat: &Seat, branch: BranchId) -> Option<u32> {
-        let grant = self.graph.op_of(seat.grant);
         let branch = self.graph.branch(branch);
-        let &(_, from) = branch.claims.iter().find(|&&(claimed, _)| claimed == grant)?;
-        Some(from.max(branch.seqs.start))
+        Some(branch.claimed_from(self.graph.op_of(seat.grant))?.max(branch.seqs.start))
     }
 
     /// The end of the seqs on a branch that a standing revocation keeps.

@@ -14,8 +14,7 @@ use super::{
 };
 use crate::{
     Key, Log,
-    bits::Bits,
-    graph::{BranchId, Cut, Effect, Graph, Mark, Piece},
+    graph::{BranchId, Effect, Mark, Piece},
     rule::Affected,
     text::Visibility,
 };
@@ -39,8 +38,6 @@ pub(super) struct Verdicts {
     /// Worked out when first asked for, and forgotten when people or their names change.
     pub name_warnings: OnceLock<NameWarnings>,
     loads: Vec<Load>,
-    /// Some of what counted edits reach by `after`, which new operations need not link again.
-    pub linked: Cut,
     pub pasts: Pasts,
 }
 
@@ -154,30 +151,16 @@ impl Dossier {
                 verdicts.admin_windows.extend(new.map(|windows| (branch, windows)));
             }
         }
-        if !update.excluded.is_empty() {
-            verdicts.linked = Cut::default();
-        }
         update.catalogue |= !update.excluded.is_empty() || !update.restored.is_empty();
         revised
     }
 
     fn count_new(&mut self, update: &Update) {
         let Self { graph, verdicts, text, .. } = self;
-        let mut linked_sets = Bits::default();
-        let mut first_set = None;
         for piece in graph.pieces(update.added.clone()) {
-            let set = piece.after_set().map(|set| set.number());
-            // Sets are numbered from the batch's first, so that `linked_sets` stays small.
-            first_set = first_set.or(set);
-            let set = set.zip(first_set).map(|(set, first)| set - first);
             for seqs in verdicts.windows[piece.branch().index()].within(piece.seqs()) {
                 let Some(counted) = piece.within(&seqs) else { continue };
                 flip(&counted, true, &mut verdicts.loads, &mut text.visibility);
-                if counted.first() == piece.first()
-                    && set.is_some_and(|set| linked_sets.insert(set))
-                {
-                    link(graph, &mut verdicts.linked, &counted);
-                }
             }
         }
     }
@@ -187,8 +170,4 @@ fn flip(piece: &Piece, counts: bool, loads: &mut [Load], visibility: &mut Visibi
     let load = &mut loads[piece.branch().index()];
     load.counted = if counts { load.counted + piece.size() } else { load.counted - piece.size() };
     visibility.set(&piece.effect(), counts);
-}
-
-fn link(graph: &Graph, linked: &mut Cut, piece: &Piece) {
-    piece.after().iter().for_each(|&op| linked.insert(graph, op));
 }

@@ -6,51 +6,13 @@ use imbl::ordmap;
 
 use super::{Batch, Dossier};
 use crate::{
-    Action, Anchor, Charter, Digest, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal,
-    Role, Signer,
+    Action, Anchor, Charter, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal, Role,
+    Signer,
     error::require,
-    graph::{Graph, Mark, Place, SetId},
+    graph::{After, Graph, Links, Mark, Salt},
     limits,
     pack::Witness,
 };
-
-/// An `after`, made by [`Draft::link_set`] and good for that draft alone. It is hashed and stored
-/// once, however many edits use it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LinkSet(Option<usize>);
-
-impl LinkSet {
-    /// No links.
-    pub const EMPTY: Self = Self(None);
-}
-
-struct PendingSet {
-    ops: Vec<Op>,
-    digest: Option<Digest>,
-    stored: Option<SetId>,
-}
-
-/// The author and links of an edit.
-#[derive(Clone, Copy, Debug)]
-pub struct Links<'a> {
-    /// Who signs it.
-    pub author: Key,
-    /// Their previous edit.
-    pub prev: Option<Op>,
-    /// The heads that they saw.
-    pub after: LinkSet,
-    /// Grants of editor or admin to them, in ascending order of id. A log's first edit must name
-    /// one. An edit holds the seats that it or an edit that it
-    /// reaches by `prev` names here; a founder names the create.
-    pub claims: &'a [Op],
-}
-
-impl Links<'_> {
-    /// The links of an edit whose author has seen nothing new since `prev`.
-    pub fn following(author: Key, prev: Op) -> Self {
-        Self { author, prev: Some(prev), after: LinkSet::EMPTY, claims: &[] }
-    }
-}
 
 /// A grant, revocation, charter or endorsement, in local handles.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,14 +43,13 @@ pub struct Draft<'a> {
     pub(super) start: Mark,
     /// Older operations that were given a proof.
     pub(super) newly_proven: Vec<Op>,
-    sets: Vec<PendingSet>,
     scratch: Vec<u8>,
 }
 
 impl<'a> Draft<'a> {
     pub(super) fn new(dossier: &'a mut Dossier) -> Self {
         let start = dossier.graph.mark();
-        Self { dossier, start, newly_proven: Vec::new(), sets: Vec::new(), scratch: Vec::new() }
+        Self { dossier, start, newly_proven: Vec::new(), scratch: Vec::new() }
     }
 
     /// The graph, with the draft's operations at its end.
@@ -101,14 +62,15 @@ impl<'a> Draft<'a> {
         self.start.end..self.graph().end()
     }
 
-    /// Prepares an `after`.
-    pub fn link_set(&mut self, mut ops: Vec<Op>) -> Result<LinkSet, Malformed> {
-        if ops.is_empty() {
-            return Ok(LinkSet::EMPTY);
+    /// The salt that an honest author gives an edit with an `after`. It is secret, and differs for
+    /// every edit, so a removed person who knows all that came before still cannot guess the edit's
+    /// id, nor the id of any edit that follows it.
+    pub fn salt(&mut self, signer: &Signer, links: Links, edit: &Edit) -> Salt {
+        if links.after.ops.is_empty() {
+            return Salt::default();
         }
-        check_set(&mut ops)?;
-        self.sets.push(PendingSet { ops, digest: None, stored: None });
-        Ok(LinkSet(Some(self.sets.len() - 1)))
+        let unsalted = Links { after: After::unsalted(links.after.ops), ..links };
+        signer.salt(self.dossier.graph.edit_id(&unsalted, edit, &mut self.scratch))
     }
 
     /// Adds an edit.
@@ -131,21 +93,11 @@ impl<'a> Draft<'a> {
         if graph.ledger().is_empty() {
             return Err(Refusal::MissingAncestor);
         }
-        let place = Place { author: links.author, prev: links.prev, claims: links.claims };
-        graph.check_place(&place)?;
+        check_set(&mut links.after.ops.to_vec())?;
+        graph.check_links(&links)?;
         graph.check_edit(edit)?;
-        let mut set = links.after.0.map(|index| &mut self.sets[index]);
-        let id = id.unwrap_or_else(|| {
-            let digest = set.as_mut().and_then(|set| {
-                set.digest = set.digest.or_else(|| graph.digest_of(&set.ops));
-                set.digest
-            });
-            graph.edit_id(&place, digest, edit, &mut self.scratch)
-        });
-        Ok(graph.existing(&place, id).unwrap_or_else(|| {
-            let after = set.map(|set| *set.stored.get_or_insert_with(|| graph.store_set(&set.ops)));
-            graph.push_edit(id, &place, after, edit)
-        }))
+        let id = id.unwrap_or_else(|| graph.edit_id(&links, edit, &mut self.scratch));
+        Ok(graph.existing(&links, id).unwrap_or_else(|| graph.push_edit(id, &links, edit)))
     }
 
     pub(crate) fn type_with_ids(
@@ -247,10 +199,6 @@ impl<'a> Draft<'a> {
             && keep_digest == graph.digest_of(&kept_edits);
         require(agree, "a permission operation came with links other than its own")?;
         graph.push_permission(permission, &after, &kept_edits)
-    }
-
-    pub(crate) fn set_len(&self, set: LinkSet) -> usize {
-        set.0.map_or(0, |index| self.sets[index].ops.len())
     }
 
     /// Keeps a signature that no pack requires yet. The caller answers for its being good.

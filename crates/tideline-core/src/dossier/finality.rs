@@ -187,9 +187,9 @@ impl View<'_> {
 
     /// The roster if `by` signed `act` on this version. It is drafted on a copy, and needs no key.
     fn roster_after(&self, by: Key, act: &Act) -> Option<Roster> {
-        let (mut copy, footing) = (self.dossier.clone(), self.footing(by));
+        let (mut copy, links) = (self.dossier.clone(), self.next_links(by));
         let mut draft = copy.draft();
-        let (mut prev, mut basis) = (footing.last_permission, footing.basis);
+        let (mut prev, mut basis) = (links.last_permission, links.basis);
         act.perform(|deed| {
             let op = draft.deed(by, prev, &basis, &[], deed)?;
             (prev, basis) = (Some(op), vec![op]);

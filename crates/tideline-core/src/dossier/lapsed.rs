@@ -1,12 +1,12 @@
 //! Links to permission operations that have no effect, but are in a new operation's past anyway.
 //!
-//! A [`Footing`](super::Footing) names only what passed, so that nobody is obliged to fetch junk. But
+//! An honest author names only what passed, so that nobody is obliged to fetch junk. But
 //! a counted edit may have seen a grant or revocation that has since lapsed, and whoever builds on
 //! that edit has it in their past. Should it come back, the rule must find it there, and the rule
 //! reads only `claims` and `basis`. So those must name it, which obliges nobody to fetch any more.
 
 use super::Dossier;
-use crate::{Key, Op, Role, graph::Graph, limits, rule::Entry};
+use crate::{Key, Op, Role, graph::Graph, limits};
 
 impl Dossier {
     /// The lapsed grants to `who` that neither `last_edit` nor an edit before it names.
@@ -42,29 +42,15 @@ impl Dossier {
 }
 
 impl Graph {
-    /// Whether `edit`, or an edit that it reaches by `prev`, names `grant`.
-    pub(super) fn has_claimed(&self, edit: Option<Op>, grant: Op) -> bool {
-        edit.map(|edit| self.position(edit)).is_some_and(|(branch, seq)| {
-            let mut claims = self.branch(branch).claims.iter();
-            claims.any(|&(claimed, from)| claimed == grant && from <= seq)
-        })
-    }
-
-    /// `basis`, with the heads of the other permission operations that `after` reaches.
-    pub(super) fn complete_basis(&self, basis: &[Op], after: &[Op]) -> Vec<Op> {
-        let is_beyond = |basis: &[Op], entry: Entry| {
-            let mut heads = basis.iter().filter_map(|&head| self.entry_of(head));
-            !heads.any(|head| head == entry || self.ledger().in_past(entry, head))
-        };
-        let others = self.ledger().entries().rev().filter(|&entry| is_beyond(basis, entry));
-        let mut complete = basis.to_vec();
-        for op in self.reached_among(after, others.map(|entry| self.op_of(entry)).collect()) {
-            let is_head = self.entry_of(op).is_some_and(|entry| is_beyond(&complete, entry));
-            if is_head && complete.len() < limits::LINKS {
-                complete.push(op);
-            }
-        }
-        complete
+    /// `basis`, with the heads of the other permission operations that `links` reach.
+    pub(super) fn complete_basis(&self, basis: &[Op], links: &[Op]) -> Vec<Op> {
+        let ledger = self.ledger();
+        let entries = |ops: &[Op]| Vec::from_iter(ops.iter().filter_map(|&op| self.entry_of(op)));
+        let named = ledger.history(entries(basis));
+        let others = ledger.entries().filter(|entry| !named.contains(entry.0));
+        let reached = self.reached_among(links, others.map(|entry| self.op_of(entry)).collect());
+        let lapsed = ledger.heads(entries(&reached)).into_iter().map(|entry| self.op_of(entry));
+        basis.iter().copied().chain(lapsed).take(limits::LINKS).collect()
     }
 
     /// Those of `ops` that are in the history of `links`.

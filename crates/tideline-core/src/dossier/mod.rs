@@ -20,6 +20,7 @@ mod draft;
 mod finality;
 mod lapsed;
 mod names;
+mod next_links;
 mod passage;
 mod reason;
 mod reindex;
@@ -28,18 +29,19 @@ mod snapshot;
 mod typing;
 mod view;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 pub use acts::{Act, ActError};
-pub use author::{Author, Footing};
+pub use author::Author;
 pub use batch::{Batch, Preview, Update};
 pub use collision::{Choice, Collision, Wording};
 pub use content::{Document, Remark, Thread};
 pub use decide::Load;
 pub use difference::{Deleters, Difference};
-pub use draft::{Deed, Draft, LinkSet, Links};
+pub use draft::{Deed, Draft};
 pub use finality::{Ballot, Obstacle, Proposal};
 pub use names::NameChange;
+pub use next_links::NextLinks;
 pub use passage::{Passage, Restoration};
 pub use reason::Reason;
 pub use snapshot::Restore;
@@ -47,7 +49,7 @@ pub use typing::Splice;
 pub use view::View;
 
 use crate::{
-    Block, Founding, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
+    Block, Founding, Key, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
     bits::Bits,
     graph::{BranchId, Cut, Graph},
     pack::Ids,
@@ -72,6 +74,8 @@ pub struct Dossier {
     pinned: Bits,
     /// History that [`Dossier::claim_lapsed`] has walked, and need not walk again.
     signed_past: Cut,
+    /// Kept in memory only, so that a copy of a home does not believe that it signed these too.
+    last_signed: BTreeMap<Key, next_links::LastSigned>,
 }
 
 impl Dossier {
@@ -87,6 +91,7 @@ impl Dossier {
             directory: directory::Directory::default(),
             pinned: Bits::default(),
             signed_past: Cut::default(),
+            last_signed: BTreeMap::new(),
         }
     }
 

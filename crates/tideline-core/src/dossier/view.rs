@@ -181,11 +181,6 @@ impl<'a> View<'a> {
         entries
     }
 
-    /// Whether a counted edit is known to reach `op`, so that a new operation need not link it.
-    pub(super) fn is_linked(&self, op: Op) -> bool {
-        self.version.is_none() && self.dossier.verdicts.linked.contains(self.graph(), op)
-    }
-
     /// Where the warnings about names are kept once they have been worked out.
     pub(super) fn name_warnings(&self) -> &OnceLock<NameWarnings> {
         match self.version {

@@ -1,23 +1,12 @@
 //! Growing the graph, and cutting it back. It only ever grows at the end, so to refuse a pack
 //! halfway through is to return to a [`Mark`].
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use imbl::OrdMap;
 
-use super::{
-    Body, BranchId, Graph, LinkSet, Run, SetId, Single,
-    name::{INDEXED_FORK_OPS, shorten},
-};
+use super::{After, AfterId, Body, BranchId, Graph, Links, Name, Run, Single, StoredAfter};
 use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
-
-/// Where in its author's log an edit goes.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Place<'a> {
-    pub author: Key,
-    pub prev: Option<Op>,
-    pub claims: &'a [Op],
-}
 
 /// The size of a graph at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +17,7 @@ pub(crate) struct Mark {
     pub seams: usize,
     chars: Char,
     singles: usize,
-    link_sets: usize,
+    afters: usize,
 }
 
 impl Graph {
@@ -40,21 +29,30 @@ impl Graph {
             seams: self.seams.len(),
             chars: self.chars.len() as Char,
             singles: self.singles.len(),
-            link_sets: self.link_sets.len(),
+            afters: self.afters.len(),
         }
     }
 
     /// Forgets every operation since `mark`.
     pub(crate) fn roll_back(&mut self, mark: Mark) {
-        let undone =
-            self.pieces(mark.end..self.end()).map(|piece| (piece.branch(), piece.seqs().start));
-        for (id, end) in Vec::from_iter(undone).into_iter().rev() {
-            let branch = Arc::make_mut(&mut self.branches[id.index()]);
+        let undone = self.pieces(mark.end..self.end());
+        let undone = undone.map(|piece| (piece.branch(), piece.seqs(), piece.first()));
+        for (id, seqs, first) in Vec::from_iter(undone).into_iter().rev() {
+            let (branch, end) = (Arc::make_mut(&mut self.branches[id.index()]), seqs.start);
             branch.seqs.end = end;
             branch.runs.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
-            while branch.claims.pop_if(|&mut (_, from)| from >= end).is_some() {}
+            branch.claims.truncate(end);
+            branch.last_after.truncate(end);
+            if branch.is_indexed {
+                for op in (first.0..).take(seqs.len()) {
+                    self.locator.unindex(self.ids[op as usize], Op(op));
+                }
+            }
         }
-        for branch in self.branches.drain(mark.branches..) {
+        while self.branches.len() > mark.branches
+            && let Some(branch) = self.branches.pop()
+        {
+            self.locator.remove_branch(BranchId(self.branches.len() as u32), &branch);
             let log = (branch.author, branch.log);
             let Some(branches) = self.logs.get_mut(&log) else { continue };
             branches.pop();
@@ -62,16 +60,12 @@ impl Graph {
                 self.logs.remove(&log);
             }
         }
-        self.long_forks.split_off(&BranchId(mark.branches as u32));
-        for &id in self.ids.range(mark.end.0 as usize..self.ids.len()) {
-            self.fork_starts.remove(&shorten(id));
-        }
         self.ids.truncate(mark.end.0 as usize);
         self.runs.truncate(self.run_of_op.truncate(mark.end.0));
         self.char_runs.truncate(self.char_run_of_char.truncate(mark.chars));
         self.chars.truncate(mark.chars as usize);
         self.singles.truncate(mark.singles);
-        self.link_sets.truncate(mark.link_sets);
+        self.afters.truncate(mark.afters);
         remove_from(&mut self.claims, mark.end);
         remove_from(&mut self.proofs, mark.end);
         self.seams.truncate(mark.seams);
@@ -81,33 +75,33 @@ impl Graph {
         self.op_of_entry.truncate(mark.entries);
     }
 
-    /// The edit with this id at `place`, if it is here already.
-    pub(crate) fn existing(&self, place: &Place, id: OpId) -> Option<Op> {
-        let first_successor = match place.prev.map(|prev| self.position(prev)) {
+    /// The edit with this id and these links, if it is here already.
+    pub(crate) fn existing(&self, links: &Links, id: OpId) -> Option<Op> {
+        let seq = match links.prev.map(|prev| self.position(prev)) {
             // A tip has no successor: the first to arrive would have extended its branch.
             Some((branch, seq)) if seq + 1 == self.branch(branch).seqs.end => return None,
-            Some((branch, seq)) => self.branch(branch).op_at(seq + 1),
-            None => self.branch(*self.branches_of(place.author, Log::Edits).first()?).op_at(0),
+            Some((_, seq)) => seq + 1,
+            None => 0,
         };
-        let candidates = [Some(first_successor), self.fork_starts.get(&shorten(id)).copied()];
-        candidates.into_iter().flatten().find(|&op| self.id(op) == id)
+        self.locate(&Name::new(links.author, Log::Edits, seq, id)).filter(|&op| self.id(op) == id)
     }
 
-    /// Stores an `after` for the operation that comes next, and perhaps for later ones.
-    pub(crate) fn store_set(&mut self, ops: &[Op]) -> SetId {
-        let id = SetId::from_number(self.link_sets.len() as u32);
-        self.link_sets.push(LinkSet { first_user: self.end(), ops: ops.into() });
-        id
+    /// Stores the `after` of the operation that comes next on a branch, if it has one.
+    pub(super) fn record_after(&mut self, branch: BranchId, after: After) -> Option<AfterId> {
+        if after.ops.is_empty() {
+            return None;
+        }
+        let mut ops = after.ops.to_vec();
+        ops.sort_unstable();
+        let id = AfterId(NonZeroU32::MIN.saturating_add(self.afters.len() as u32));
+        self.afters.push(StoredAfter { ops: ops.into(), salt: after.salt });
+        let branch = Arc::make_mut(&mut self.branches[branch.index()]);
+        branch.last_after.set_from(branch.seqs.end, id);
+        Some(id)
     }
 
     /// Adds a new, well-formed edit.
-    pub(crate) fn push_edit(
-        &mut self,
-        id: OpId,
-        place: &Place,
-        after: Option<SetId>,
-        edit: &Edit,
-    ) -> Op {
+    pub(crate) fn push_edit(&mut self, id: OpId, links: &Links, edit: &Edit) -> Op {
         let op = self.end();
         let first = self.chars.len() as Char;
         let body = match edit {
@@ -128,16 +122,17 @@ impl Graph {
             other => self.single(Single::Edit(other.clone())),
         };
 
-        let follows_last = place.prev.is_some_and(|prev| prev.0 + 1 == op.0);
-        if follows_last && after.is_none() && place.claims.is_empty() && self.join_last_run(body) {
+        let follows_last = links.prev.is_some_and(|prev| prev.0 + 1 == op.0);
+        if follows_last && links.count() == 0 && self.join_last_run(body) {
             self.extend_last_run([id]);
             return op;
         }
         if self.chars.len() as Char > first {
             self.start_char_run(first);
         }
-        let branch = self.branch_after(place.author, Log::Edits, place.prev);
-        self.record_claims(branch, place.claims);
+        let branch = self.branch_after(links.author, Log::Edits, links.prev);
+        self.record_claims(branch, links.claims);
+        let after = self.record_after(branch, links.after);
         self.push_run(id, branch, after, body);
         op
     }
@@ -160,7 +155,7 @@ impl Graph {
         if entry.index() == self.op_of_entry.len() {
             let prev = self.ledger.prev_chain(entry).nth(1).map(|prev| self.op_of(prev));
             let branch = self.branch_after(author, Log::Permissions, prev);
-            let after = (!after.is_empty()).then(|| self.store_set(after));
+            let after = self.record_after(branch, After::unsalted(after));
             let body = self.single(Single::Permission { entry, kept_edits: kept_edits.into() });
             self.op_of_entry.push(self.end());
             self.push_run(self.ledger.id(entry), branch, after, body);
@@ -192,11 +187,13 @@ impl Graph {
         }
         self.claims.insert(self.end(), claims.into());
         let branch = Arc::make_mut(&mut self.branches[branch.index()]);
+        let mut held = branch.claims.latest().cloned().unwrap_or_default();
         for &grant in claims {
-            if branch.claims.iter().all(|&(claimed, _)| claimed != grant) {
-                branch.claims.push((grant, branch.seqs.end));
+            if !held.contains_key(&grant) {
+                held.insert(grant, branch.seqs.end);
             }
         }
+        branch.claims.set_from(branch.seqs.end, held);
     }
 
     /// Whether a keystroke with this body carries on the last run.
@@ -224,7 +221,7 @@ impl Graph {
         &mut self,
         id: OpId,
         branch: BranchId,
-        after: Option<SetId>,
+        after: Option<AfterId>,
         body: Body,
     ) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
@@ -242,17 +239,10 @@ impl Graph {
         self.ids.extend(ids);
         let count = self.end().0 - first.0;
         let branch = Arc::make_mut(&mut self.branches[branch_id.index()]);
-        let old_length = branch.seqs.len() as u32;
         branch.seqs.end += count;
-        let is_young = old_length <= INDEXED_FORK_OPS;
-        if is_young && self.logs[&(branch.author, branch.log)][0] != branch_id {
-            // It is a fork, whose first operations `Graph::locate` finds by id.
-            let indexed = count.min(INDEXED_FORK_OPS - old_length);
-            for op in (first.0..first.0 + indexed).map(Op) {
-                self.fork_starts.insert(shorten(self.id(op)), op);
-            }
-            if indexed < count {
-                self.long_forks.insert(branch_id);
+        if branch.is_indexed {
+            for op in first.0..first.0 + count {
+                self.locator.index(self.ids[op as usize], Op(op));
             }
         }
     }

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::Graph;
+use imbl::OrdMap;
+
+use super::{AfterId, Graph, inherited::Inherited};
 use crate::{Key, Log, Op, bits::Groups, reads};
 
 /// A branch in one replica's graph. A branch's parent always has a lower number.
@@ -29,8 +31,13 @@ pub struct Branch {
     pub parent: Option<BranchId>,
     /// The seqs of its operations. Never empty.
     pub seqs: Range<u32>,
-    /// Each grant named on it or on the way to it, with the first seq that names it.
-    pub(crate) claims: Vec<(Op, u32)>,
+    /// Each grant named on it or on the way to it, with the first seq that names it. The maps share
+    /// their memory, so neither a claim nor a fork copies those before it.
+    pub(super) claims: Inherited<OrdMap<Op, u32>>,
+    /// The latest `after` on it or on the way to it.
+    pub(super) last_after: Inherited<AfterId>,
+    /// Whether its operations are in the [locator](super::locator)'s index.
+    pub(super) is_indexed: bool,
     /// The seq and handle at the start of each of its runs.
     pub(super) runs: Vec<(u32, Op)>,
     /// Which run each seq is in, counting from its first. Every link in a pack asks this, and a
@@ -58,6 +65,11 @@ impl Branch {
         let next = self.runs.partition_point(|&(_, first)| first < op);
         let Some(&(start, first)) = self.runs[..next].last() else { return self.seqs.start };
         (start + (op.0 - first.0)).min(self.runs.get(next).map_or(self.seqs.end, |run| run.0))
+    }
+
+    /// The first seq, on it or on the way to it, that names a grant.
+    pub(crate) fn claimed_from(&self, grant: Op) -> Option<u32> {
+        self.claims.latest()?.get(&grant).copied()
     }
 
     pub(super) fn run_at(&self, seq: u32) -> usize {
@@ -100,6 +112,19 @@ impl Graph {
         Some(self.op_on_path(branch, seq.checked_sub(1)?))
     }
 
+    /// Whether `edit`, or an edit that it reaches by `prev`, names `grant`.
+    pub(crate) fn has_claimed(&self, edit: Option<Op>, grant: Op) -> bool {
+        edit.map(|edit| self.position(edit)).is_some_and(|(branch, seq)| {
+            self.branch(branch).claimed_from(grant).is_some_and(|from| from <= seq)
+        })
+    }
+
+    /// The `after` of `edit`, or else of the nearest edit before it that has one, in ascending order.
+    pub(crate) fn last_after(&self, edit: Op) -> &[Op] {
+        let (branch, seq) = self.position(edit);
+        self.after(self.branch(branch).last_after.at(seq).copied()).ops
+    }
+
     /// Starts a branch after `prev`. The caller puts an operation on it at once.
     pub(super) fn start_branch(&mut self, author: Key, log: Log, prev: Option<Op>) -> BranchId {
         let id = BranchId(self.branches.len() as u32);
@@ -108,7 +133,9 @@ impl Graph {
             log,
             parent: None,
             seqs: 0..0,
-            claims: Vec::new(),
+            claims: Inherited::default(),
+            last_after: Inherited::default(),
+            is_indexed: false,
             runs: Vec::new(),
             run_of_seq: Groups::default(),
             jump: id,
@@ -122,8 +149,10 @@ impl Graph {
             branch.depth = parent.depth + 1;
             branch.parent = Some(parent_id);
             branch.seqs = seq + 1..seq + 1;
-            branch.claims.extend(parent.claims.iter().filter(|&&(_, from)| from <= seq));
+            branch.claims = parent.claims.fork(seq);
+            branch.last_after = parent.last_after.fork(seq);
         }
+        branch.is_indexed = self.locator.add_branch(id, &branch);
         self.branches.push(branch.into());
         self.logs.entry((author, log)).or_default().push(id);
         id

@@ -73,15 +73,30 @@ impl Cut {
         self.insert_and(graph, op, |_, _| {});
     }
 
+    /// Adds the seqs of a branch up to `end`, and all that they reach by `prev`.
+    pub(crate) fn insert_up_to(&mut self, graph: &Graph, branch: BranchId, end: u32) {
+        self.raise_path(graph, branch, end, |_, _| {});
+    }
+
     /// As [`Cut::insert`], reporting the seqs that are new.
     pub(super) fn insert_and(
         &mut self,
         graph: &Graph,
         op: Op,
-        mut new: impl FnMut(BranchId, Range<u32>),
+        new: impl FnMut(BranchId, Range<u32>),
     ) {
         let (branch, seq) = graph.position(op);
-        let mut next = Some((branch, seq + 1));
+        self.raise_path(graph, branch, seq + 1, new);
+    }
+
+    fn raise_path(
+        &mut self,
+        graph: &Graph,
+        branch: BranchId,
+        end: u32,
+        mut new: impl FnMut(BranchId, Range<u32>),
+    ) {
+        let mut next = Some((branch, end));
         while let Some((id, end)) = next.filter(|&(id, end)| self.end(id) < end) {
             new(id, self.seqs(graph, id).end..end);
             self.raise(id, end);
@@ -99,6 +114,15 @@ impl Cut {
     pub fn intersect(&mut self, other: &Self) {
         for (index, end) in self.ends.iter_mut().enumerate() {
             *end = other.end(BranchId(index as u32)).min(*end);
+        }
+    }
+
+    /// As [`Cut::intersect`], but only on these branches, which are all those of some logs.
+    pub(crate) fn intersect_on(&mut self, branches: &[BranchId], other: &Self) {
+        for &branch in branches {
+            if let Some(end) = self.ends.get_mut(branch.index()) {
+                *end = other.end(branch).min(*end);
+            }
         }
     }
 

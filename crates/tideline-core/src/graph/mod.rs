@@ -10,7 +10,11 @@
 mod append;
 mod branch;
 mod cut;
+mod fair_share;
 mod fetch;
+mod inherited;
+mod links;
+mod locator;
 mod name;
 mod past;
 mod piece;
@@ -18,18 +22,15 @@ mod size;
 mod snapshot;
 mod well_formed;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, num::NonZeroU32, ops::Range, sync::Arc};
 
 use imbl::OrdMap;
 
-pub(crate) use append::{Mark, Place};
+pub(crate) use append::Mark;
 pub use branch::{Branch, BranchId};
 pub use cut::Cut;
 pub(crate) use fetch::FETCH_LINKS;
+pub use links::{After, Links, Salt};
 pub use name::Name;
 pub use piece::{Effect, Piece};
 pub(crate) use snapshot::Regrowth;
@@ -48,7 +49,7 @@ struct Run {
     branch: BranchId,
     seq: u32,
     /// The `after` of the first operation. The others have none.
-    after: Option<SetId>,
+    after: Option<AfterId>,
     body: Body,
 }
 
@@ -70,24 +71,15 @@ enum Single {
     Permission { entry: Entry, kept_edits: Box<[Op]> },
 }
 
-/// A stored `after`. Everyone who saw the same heads shares one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SetId(std::num::NonZeroU32);
-
-impl SetId {
-    fn from_number(number: u32) -> Self {
-        Self(std::num::NonZeroU32::MIN.saturating_add(number))
-    }
-
-    pub fn number(self) -> u32 {
-        self.0.get() - 1
-    }
-}
+/// An index into `Graph::afters`, counted from one so that an `Option` of it takes no more room.
+#[derive(Clone, Copy, Debug)]
+struct AfterId(NonZeroU32);
 
 #[derive(Clone, Debug)]
-struct LinkSet {
-    first_user: Op,
+struct StoredAfter {
+    /// In ascending order. Never empty.
     ops: Arc<[Op]>,
+    salt: Salt,
 }
 
 /// All the operations that one replica holds, counted or not. Whatever grows with their number is
@@ -98,7 +90,7 @@ pub struct Graph {
     runs: Paged<Run>,
     run_of_op: Groups,
     singles: Paged<Arc<Single>>,
-    link_sets: Paged<LinkSet>,
+    afters: Paged<StoredAfter>,
     /// The grants that an edit names, for the few that name any.
     claims: OrdMap<Op, Arc<[Op]>>,
 
@@ -109,10 +101,7 @@ pub struct Graph {
 
     branches: Vec<Arc<Branch>>,
     logs: BTreeMap<(Key, Log), Vec<BranchId>>,
-    /// The first few operations of every branch but a log's first. See [`Graph::locate`].
-    fork_starts: OrdMap<name::ShortId, Op>,
-    /// The forks that have ever had more operations than those.
-    long_forks: BTreeSet<BranchId>,
+    locator: locator::Locator,
 
     ledger: Arc<Ledger>,
     op_of_entry: Vec<Op>,
@@ -129,15 +118,14 @@ impl Graph {
             runs: Paged::default(),
             run_of_op: Groups::default(),
             singles: Paged::default(),
-            link_sets: Paged::default(),
+            afters: Paged::default(),
             claims: OrdMap::new(),
             chars: Paged::default(),
             char_runs: Paged::default(),
             char_run_of_char: Groups::default(),
             branches: Vec::new(),
             logs: BTreeMap::new(),
-            fork_starts: OrdMap::new(),
-            long_forks: BTreeSet::new(),
+            locator: locator::Locator::default(),
             ledger: Arc::new(Ledger::new(dossier)),
             op_of_entry: Vec::new(),
             proofs: OrdMap::new(),
@@ -241,6 +229,13 @@ impl Graph {
             Body::Typing { first, .. } => first..first + self.run_ops(index).len() as u32,
             _ => self.chars_of(self.runs[index].first),
         }
+    }
+
+    fn after(&self, id: Option<AfterId>) -> After<'_> {
+        id.map_or(After::NONE, |AfterId(number)| {
+            let stored = &self.afters[number.get() as usize - 1];
+            After { ops: &stored.ops, salt: stored.salt }
+        })
     }
 
     fn run_ops(&self, index: usize) -> Range<u32> {

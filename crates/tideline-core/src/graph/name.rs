@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{BranchId, Graph};
+use super::Graph;
 use crate::{
     Key, Log, Malformed, Op, OpId,
     codec::{Put, Reader},
@@ -14,23 +14,20 @@ use crate::{
 /// 2⁸⁰ hashes to make two of their own collide could stall those two branches, but forge nothing.
 pub(super) type ShortId = [u8; 20];
 
-/// How many operations at the start of a fork are indexed by id.
-pub(super) const INDEXED_FORK_OPS: u32 = 64;
-
-pub(super) fn shorten(id: OpId) -> ShortId {
+fn shorten(id: OpId) -> ShortId {
     std::array::from_fn(|index| id.0[index])
 }
 
 /// Names an operation by where to look for it and what to find there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
-    /// The start of its author's key. Authors who share it merely lengthen the search.
+    /// The start of its author's key.
     pub author: [u8; 4],
     /// Which of the author's logs.
     pub log: Log,
     /// How many operations it reaches by `prev`.
     pub seq: u32,
-    id: ShortId,
+    pub(super) id: ShortId,
 }
 
 impl Name {
@@ -45,7 +42,7 @@ impl Name {
         first_at(seqs.start)..first_at(seqs.end)
     }
 
-    fn hint(author: Key) -> [u8; 4] {
+    pub(super) fn hint(author: Key) -> [u8; 4] {
         std::array::from_fn(|index| author.0[index])
     }
 
@@ -80,38 +77,5 @@ impl Graph {
         let (branch, seq) = self.position(op);
         let branch = self.branch(branch);
         Name::new(branch.author, branch.log, seq, self.id(op))
-    }
-
-    /// The operation with this name, if it is here.
-    ///
-    /// An unforked log has one place to look. The starts of forks are indexed, so a flood of short
-    /// forks does not lengthen the search, and a long one does not fill the index.
-    pub fn locate(&self, name: &Name) -> Option<Op> {
-        if let Some(&op) = self.fork_starts.get(&name.id) {
-            return (self.name(op) == *name).then_some(op);
-        }
-        let first_branches = self.logs_like(name).filter_map(|branches| branches.first());
-        first_branches
-            .chain(&self.long_forks)
-            .map(|&id| self.branch(id))
-            .filter(|branch| (Name::hint(branch.author), branch.log) == (name.author, name.log))
-            .filter(|branch| branch.seqs.contains(&name.seq))
-            .map(|branch| branch.op_at(name.seq))
-            .find(|&op| self.id(op).0.starts_with(&name.id))
-    }
-
-    /// The length of the longest path in the log that `name` belongs to.
-    pub fn longest_log_like(&self, name: &Name) -> u32 {
-        self.logs_like(name).flatten().map(|&id| self.branch(id).seqs.end).max().unwrap_or(0)
-    }
-
-    fn logs_like(&self, name: &Name) -> impl Iterator<Item = &Vec<BranchId>> {
-        let mut lowest = Key([0; 32]);
-        lowest.0[..4].copy_from_slice(&name.author);
-        self.logs
-            .range((lowest, Log::Edits)..)
-            .take_while(|((author, _), _)| Name::hint(*author) == name.author)
-            .filter(|((_, log), _)| *log == name.log)
-            .map(|(_, branches)| branches)
     }
 }

@@ -1,7 +1,7 @@
 //! Walks into the past. They visit runs rather than operations, and never recurse.
 
 use super::{Cut, Graph};
-use crate::{Op, bits::Bits};
+use crate::Op;
 
 impl Graph {
     /// `ops` and their whole past.
@@ -23,14 +23,11 @@ impl Graph {
         for op in ops {
             cut.insert_and(self, op, |branch, seqs| unvisited.push((branch, seqs)));
         }
-        let mut visited_sets = Bits::default();
         while let Some((branch, seqs)) = unvisited.pop() {
             for piece in self.pieces_on(branch, seqs) {
                 let mut reach =
                     |op| cut.insert_and(self, op, |branch, seqs| unvisited.push((branch, seqs)));
-                if piece.after_set().is_some_and(|set| visited_sets.insert(set.number())) {
-                    piece.after().iter().copied().for_each(&mut reach);
-                }
+                piece.after().iter().copied().for_each(&mut reach);
                 piece.for_each_reference(reach);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
-use super::{Body, BranchId, Cut, Graph, Run, SetId, Single};
+use super::{After, Body, BranchId, Cut, Graph, Run, Single};
 use crate::{Anchor, Char, Edit, Op, rule::Entry};
 
 /// One operation, or several keystrokes of one kind that follow one another by `prev`.
@@ -98,11 +98,12 @@ impl<'a> Piece<'a> {
 
     /// The `after` of its first operation. The others have none.
     pub fn after(&self) -> &'a [Op] {
-        self.after_set().map_or(&[], |set| &self.graph.link_sets[set.number() as usize].ops)
+        self.salted_after().ops
     }
 
-    pub(crate) fn after_set(&self) -> Option<SetId> {
-        self.run.after.filter(|_| self.skipped() == 0)
+    /// The same, with its salt.
+    pub fn salted_after(&self) -> After<'a> {
+        self.graph.after(self.run.after.filter(|_| self.skipped() == 0))
     }
 
     /// The grants that its first operation names. The others name none.

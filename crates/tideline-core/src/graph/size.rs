@@ -6,10 +6,8 @@
 //! match. What it cannot include is the signature at the tip of a fork, because a fork is two
 //! operations and neither is in the other's past.
 
-use std::ops::Range;
-
 use super::{Effect, Piece};
-use crate::{Char, Edit, Op, rule::Entry};
+use crate::{Edit, Op, rule::Entry};
 
 /// Typing or erasing one character.
 const KEYSTROKE: u64 = 48;
@@ -20,13 +18,11 @@ const CATALOGUE_EDIT: u64 = 256;
 /// A permission operation with its signature, before its encoding and links are counted.
 const PERMISSION: u64 = 1024;
 /// One range of a deletion.
-const DELETED_RANGE: u64 = 16;
-/// A character deleted twice is counted in a map, though only at the two ragged ends of a range.
-const RAGGED_CHAR: u64 = 4;
-/// The most characters that those two ends can hold.
-const RAGGED_CHARS: u64 = 126;
+const DELETED_RANGE: u64 = 32;
 /// A link in an `after` or a `keep`, which a block may have to spell out as a name.
 const LINK: u64 = 44;
+/// The salt that comes with the `after` of an edit.
+const SALT: u64 = 32;
 /// A claimed grant, which is also recorded for the rest of its log.
 const CLAIM: u64 = 256;
 /// A link in a revocation's `after`, with the signature that it pins in the block and the snapshot.
@@ -41,14 +37,17 @@ impl Piece<'_> {
                 let bytes = self.graph.chars(chars).map(char::len_utf8).sum();
                 TEXT_EDIT + text_size(bytes)
             }
-            Effect::Edit(Edit::Delete { ranges }) => TEXT_EDIT + ranges_size(ranges),
+            Effect::Edit(Edit::Delete { ranges }) => {
+                TEXT_EDIT + ranges.len() as u64 * DELETED_RANGE
+            }
             Effect::NewDocument { name, .. } => CATALOGUE_EDIT + text_size(name.len()),
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {
                 return self.permission_size(entry, kept_edits);
             }
         };
-        content + self.after().len() as u64 * LINK + self.claims().len() as u64 * CLAIM
+        let salt = if self.after().is_empty() { 0 } else { SALT };
+        content + salt + self.after().len() as u64 * LINK + self.claims().len() as u64 * CLAIM
     }
 
     fn permission_size(&self, entry: Entry, kept_edits: &[Op]) -> u64 {
@@ -66,9 +65,4 @@ impl Piece<'_> {
 /// Text is stored in a block and again in the snapshot, which also records its order.
 fn text_size(bytes: usize) -> u64 {
     bytes as u64 * 9 / 4
-}
-
-fn ranges_size(ranges: &[Range<Char>]) -> u64 {
-    let ragged: u64 = ranges.iter().map(|range| RAGGED_CHARS.min(range.len() as u64)).sum();
-    ranges.len() as u64 * DELETED_RANGE + ragged * RAGGED_CHAR
 }

@@ -1,6 +1,6 @@
 //! The graph's part of a snapshot: its runs in local handles, without the ids, which blocks hold.
 
-use super::{Body, BranchId, Graph, Run, SetId, Single};
+use super::{After, Body, BranchId, Graph, Run, Single};
 use crate::{
     Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal,
     codec::{Put, Reader},
@@ -115,12 +115,10 @@ impl Graph {
             out.put(&branch.author.0);
             out.put_option(self.prev(run.first), |prev, out| out.put_number(prev.0));
         }
-        if let Some(id) = run.after {
-            let set = &self.link_sets[id.number() as usize];
-            out.put_number(id.number());
-            if set.first_user == run.first {
-                put_ops(&set.ops, run.first, out);
-            }
+        if run.after.is_some() {
+            let after = self.after(run.after);
+            put_ops(after.ops, run.first, out);
+            out.put(&after.salt);
         }
         if let Some(claims) = claims {
             put_ops(claims, run.first, out);
@@ -185,9 +183,10 @@ impl Regrowth {
             let prev = from.option(Reader::number)?.map(Op);
             graph.start_branch(author, Log::Edits, prev);
         }
-        let after = (tag & tag::HAS_AFTER != 0).then(|| from.number()).transpose()?;
-        if after == Some(graph.link_sets.len() as u32) {
-            graph.store_set(&read_ops(end, from)?);
+        let mut after = None;
+        if tag & tag::HAS_AFTER != 0 {
+            let ops = &read_ops(end, from)?;
+            after = graph.record_after(branch, After { ops, salt: from.array()? });
         }
         if tag & tag::HAS_CLAIMS != 0 {
             graph.record_claims(branch, &read_ops(end, from)?);
@@ -202,7 +201,7 @@ impl Regrowth {
         if self.next_char > first {
             self.graph.start_char_run(first);
         }
-        self.graph.push_run(id, branch, after.map(SetId::from_number), body);
+        self.graph.push_run(id, branch, after, body);
         Ok(count as usize)
     }
 

@@ -1,6 +1,6 @@
 //! An edit's id, and whether it is well formed: both depend on it and its ancestors alone.
 
-use super::{Effect, Graph, Place};
+use super::{Effect, Graph, Links};
 use crate::{
     Anchor, Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Role, Setting, Side, codec::Put,
     error::require, limits, operation::LinkWriter,
@@ -39,19 +39,22 @@ impl LinkWriter for AllTo {
 
 /// The canonical encoding of an edit, in place of whatever `out` held.
 fn encode_edit(
-    place: &Place,
+    links: &Links,
     after: Option<Digest>,
     edit: &Edit,
-    links: &mut impl LinkWriter,
+    writer: &mut impl LinkWriter,
     out: &mut Vec<u8>,
 ) {
     out.clear();
     out.put_byte(Log::Edits as u8);
-    out.put(&place.author.0);
-    out.put_option(place.prev, |op, out| links.op(op, out));
-    out.put_list(place.claims, |&op, out| links.op(op, out));
-    out.put_option(after, |digest, out| out.put(&digest.0));
-    edit.encode(links, out);
+    out.put(&links.author.0);
+    out.put_option(links.prev, |op, out| writer.op(op, out));
+    out.put_list(links.claims, |&op, out| writer.op(op, out));
+    out.put_option(after, |digest, out| {
+        out.put(&digest.0);
+        out.put(&links.after.salt);
+    });
+    edit.encode(writer, out);
 }
 
 /// Collects links instead of writing them.
@@ -72,14 +75,8 @@ impl LinkWriter for Collect<'_> {
 
 impl Graph {
     /// The id of an edit. `scratch` is left holding its canonical encoding.
-    pub(crate) fn edit_id(
-        &self,
-        place: &Place,
-        after: Option<Digest>,
-        edit: &Edit,
-        scratch: &mut Vec<u8>,
-    ) -> OpId {
-        encode_edit(place, after, edit, &mut ById(self), scratch);
+    pub(crate) fn edit_id(&self, links: &Links, edit: &Edit, scratch: &mut Vec<u8>) -> OpId {
+        encode_edit(links, self.digest_of(links.after.ops), edit, &mut ById(self), scratch);
         OpId::of(self.ledger.dossier(), scratch)
     }
 
@@ -92,14 +89,14 @@ impl Graph {
         scratch: &mut Vec<u8>,
     ) -> Vec<[u8; 32]> {
         let last = Op(self.end().0 - 1);
-        let place = Place { author, prev: Some(last), claims: &[] };
-        let mut links = AllTo { id: self.id(last) };
+        let links = Links::following(author, last);
+        let mut writer = AllTo { id: self.id(last) };
         let mut edit = Edit::Insert { anchor: Anchor::after(0), text: String::new() };
         let next_id = |char| {
             edit.retype(char);
-            encode_edit(&place, None, &edit, &mut links, scratch);
-            links.id = OpId::of(self.ledger.dossier(), scratch);
-            links.id.0
+            encode_edit(&links, None, &edit, &mut writer, scratch);
+            writer.id = OpId::of(self.ledger.dossier(), scratch);
+            writer.id.0
         };
         text.chars().map(next_id).collect()
     }
@@ -116,27 +113,27 @@ impl Graph {
         collect.links
     }
 
-    pub(crate) fn check_place(&self, place: &Place) -> Result<(), Malformed> {
-        if let Some(prev) = place.prev {
+    pub(crate) fn check_links(&self, links: &Links) -> Result<(), Malformed> {
+        if let Some(prev) = links.prev {
             require(
-                self.is_edit_by(prev, place.author),
+                self.is_edit_by(prev, links.author),
                 "`prev` must be an edit by the same author",
             )?;
         }
-        if place.claims.len() > limits::CLAIMS {
+        if links.claims.len() > limits::CLAIMS {
             return Err(Malformed::TooLarge("the list of grants claimed"));
         }
-        if !place.claims.is_sorted_by(|&earlier, &later| self.id(earlier) < self.id(later)) {
+        if !links.claims.is_sorted_by(|&earlier, &later| self.id(earlier) < self.id(later)) {
             return Err(Malformed::NotCanonical("the list of grants claimed"));
         }
         let lets_edit = |&claim: &Op| {
-            let seat = self.entry_of(claim).and_then(|it| self.ledger.seat(place.author, it));
+            let seat = self.entry_of(claim).and_then(|it| self.ledger.seat(links.author, it));
             seat.is_some_and(|seat| seat.role >= Role::Editor)
         };
         let rule = "an edit can claim only a grant that names its author as an editor or admin";
-        require(place.claims.iter().all(lets_edit), rule)?;
+        require(links.claims.iter().all(lets_edit), rule)?;
         // "Only named keys sign." Every later edit reaches the claims of its log's first.
-        let is_named = place.prev.is_some() || !place.claims.is_empty();
+        let is_named = links.prev.is_some() || !links.claims.is_empty();
         require(is_named, "the author of an edit must be named as an editor or admin in its past")
     }
 

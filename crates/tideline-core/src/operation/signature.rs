@@ -38,6 +38,13 @@ impl Signer {
         self.secret.sign(message).to_bytes()
     }
 
+    /// Bytes that nobody without the secret key can predict, and that differ for each `id`.
+    pub(crate) fn salt(&self, id: OpId) -> [u8; 16] {
+        let key = blake3::derive_key("tideline 2: the salt of an edit", self.secret.as_ref());
+        let hash = blake3::keyed_hash(&key, &id.0);
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
     /// Signs an operation.
     pub fn prove(&self, id: OpId, claimed_at_s: u32) -> Proof {
         Proof { signature: self.sign(&Proof::message(id)), claimed_at_s }

@@ -6,7 +6,7 @@
 //!
 //! - one for the last edit on each branch;
 //! - one for every permission operation;
-//! - one for each operation in the `after` of a revocation, so that whoever holds a revocation can
+//! - one for each edit in the `after` of a revocation, so that whoever holds a revocation can
 //!   prove exactly its past to the person it removes, without showing them anything later.
 //!
 //! # What one replica accepted, the next accepts

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{LaneStart, Pack, confinement::Confinement, scout::scout, tag, work};
 use crate::{
-    Anchor, Batch, Char, Draft, Edit, Key, LinkSet, Links, Malformed, Op, OpId, Permission,
-    Refusal,
+    After, Anchor, Batch, Char, Draft, Edit, Key, Links, Malformed, Op, OpId, Permission, Refusal,
+    Salt,
     codec::Reader,
     error::require,
     graph::{BranchId, Cut, Graph},
@@ -68,7 +68,6 @@ impl Pack {
             work_left: self.work,
             draft,
             lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
-            sets: Vec::new(),
             typed: &self.typed,
             ids,
             operations_left: self.operations,
@@ -191,7 +190,6 @@ impl LinkReader for Resolver<'_, '_> {
 struct Reading<'a, 'b> {
     draft: &'a mut Draft<'b>,
     lanes: Lanes<'a>,
-    sets: Vec<LinkSet>,
     typed: &'a str,
     ids: Ids<'a>,
     /// The authors and ids that the pack has signatures for, unless those are being ignored.
@@ -211,13 +209,16 @@ impl<'a> Reading<'a, '_> {
         }
         let lane = self.lanes.index(from)?;
         let (author, prev) = self.lanes.next_place(self.draft.graph(), lane)?;
-        let after = if tag & tag::HAS_AFTER == 0 { LinkSet::EMPTY } else { self.after(from)? };
+        let (ops, salt) = if tag & tag::HAS_AFTER == 0 {
+            (Vec::new(), Salt::default())
+        } else {
+            (self.some_ops(from)?, from.array()?)
+        };
         let claims = if tag & tag::HAS_CLAIMS == 0 { Vec::new() } else { self.some_ops(from)? };
-        let links = Links { author, prev, after, claims: &claims };
-        let link_count = self.draft.set_len(after) + claims.len();
+        let links = Links { author, prev, after: After { ops: &ops, salt }, claims: &claims };
         let last = match tag & tag::KIND {
-            tag::TYPING => self.typing(links, link_count, from)?,
-            tag::ERASING => self.erasing(links, link_count, from)?,
+            tag::TYPING => self.typing(links, from)?,
+            tag::ERASING => self.erasing(links, from)?,
             _ => {
                 let edit = Edit::decode(&mut self.resolver(), from)?;
                 let id = self.begin(1)?.map(|ids| OpId(ids[0]));
@@ -247,15 +248,10 @@ impl<'a> Reading<'a, '_> {
         Ok(op)
     }
 
-    fn typing(
-        &mut self,
-        links: Links,
-        link_count: usize,
-        from: &mut Reader,
-    ) -> Result<Op, Refusal> {
+    fn typing(&mut self, links: Links, from: &mut Reader) -> Result<Op, Refusal> {
         let anchor = Anchor::decode(&mut self.resolver(), from)?;
         let count = from.number()?;
-        self.spend(work::of_typing(count, link_count))?;
+        self.spend(work::of_typing(count, links.count()))?;
         let count = count as usize;
         let ids = self.begin(count)?;
         let (start, last) = self.typed.char_indices().nth(count - 1).ok_or(Malformed::Truncated)?;
@@ -265,17 +261,12 @@ impl<'a> Reading<'a, '_> {
     }
 
     /// Erases along one insertion, or else along the log of whoever typed the characters.
-    fn erasing(
-        &mut self,
-        mut links: Links,
-        link_count: usize,
-        from: &mut Reader,
-    ) -> Result<Op, Refusal> {
+    fn erasing(&mut self, mut links: Links, from: &mut Reader) -> Result<Op, Refusal> {
         let (branch, seq) = self.resolver().place(from)?;
         let source = self.draft.graph().op_on_path(branch, seq);
         let first = self.resolver().char_in(source, from)?;
         let count = from.number()?;
-        self.spend(work::of_erasing(count, link_count))?;
+        self.spend(work::of_erasing(count, links.count()))?;
         let ids = self.begin(count as usize)?;
         let backward = count > 1 && from.flag()?;
         let pasted = Some(self.draft.graph().chars_of(source)).filter(|chars| chars.len() > 1);
@@ -300,15 +291,6 @@ impl<'a> Reading<'a, '_> {
             links = Links::following(links.author, self.draft.edit_with_id(links, &edit, id)?);
         }
         Ok(links.prev.ok_or(Malformed::Truncated)?)
-    }
-
-    fn after(&mut self, from: &mut Reader) -> Result<LinkSet, Refusal> {
-        let back = from.count(self.sets.len(), "a reference to an earlier set")?;
-        if back == 0 {
-            let ops = self.some_ops(from)?;
-            self.sets.push(self.draft.link_set(ops)?);
-        }
-        Ok(self.sets[self.sets.len() - back.max(1)])
     }
 
     fn some_ops(&mut self, from: &mut Reader) -> Result<Vec<Op>, Refusal> {

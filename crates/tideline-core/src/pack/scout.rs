@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 
 use super::{read::Head, tag};
 use crate::{
-    Malformed,
+    Malformed, Salt,
     codec::Reader,
     error::require,
     graph::{BranchId, FETCH_LINKS, Graph},
@@ -37,9 +37,9 @@ impl Scout<'_> {
         let kind = tag & !tag::HAS_AFTER;
         require(kind == tag::TYPING || kind == tag::ERASING, "not a keystroke")?;
         let lane = from.number()?;
-        let defines_a_set = tag & tag::HAS_AFTER != 0 && from.number()? == 0;
-        if defines_a_set {
+        if tag & tag::HAS_AFTER != 0 {
             from.list(limits::LINKS, "a set of links", |from| link(from).map(drop))?;
+            let _salt: Salt = from.array()?;
         }
         self.places.extend(self.place_of(link(from)?));
         if kind == tag::TYPING {

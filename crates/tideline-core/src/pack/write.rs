@@ -9,7 +9,7 @@ use super::{Block, LaneStart, VERSION, Witness, tag, work};
 use crate::{
     Char, Log, Op, Unprovable,
     codec::Put,
-    graph::{BranchId, Effect, FETCH_LINKS, Graph, Piece, SetId},
+    graph::{BranchId, Effect, FETCH_LINKS, Graph, Piece},
     operation::LinkWriter,
 };
 
@@ -84,7 +84,6 @@ struct Writer<'a> {
     lane_of_branch: BTreeMap<BranchId, usize>,
     /// A lane for each linked operation that no lane along a branch reaches.
     lane_of_op: BTreeMap<Op, usize>,
-    sets: BTreeMap<SetId, usize>,
     typed: String,
 }
 
@@ -96,7 +95,6 @@ impl<'a> Writer<'a> {
             lanes: Vec::new(),
             lane_of_branch: BTreeMap::new(),
             lane_of_op: BTreeMap::new(),
-            sets: BTreeMap::new(),
             typed: String::new(),
         }
     }
@@ -153,21 +151,17 @@ impl<'a> Writer<'a> {
     }
 
     fn header(&mut self, kind: u8, piece: &Piece, out: &mut Vec<u8>) -> usize {
-        let (after, claims) = (piece.after_set(), piece.claims());
+        let (after, claims) = (piece.salted_after(), piece.claims());
         let flag = |present: bool, flag: u8| if present { flag } else { 0 };
         out.put_byte(
-            kind | flag(after.is_some(), tag::HAS_AFTER)
+            kind | flag(!after.ops.is_empty(), tag::HAS_AFTER)
                 | flag(!claims.is_empty(), tag::HAS_CLAIMS),
         );
         let lane = self.lane_along(piece.branch());
         out.put_count(lane);
-        if let Some(set) = after {
-            let defined = self.sets.len();
-            let number = *self.sets.entry(set).or_insert(defined);
-            out.put_count(defined - number);
-            if number == defined {
-                self.ops(piece.after(), out);
-            }
+        if !after.ops.is_empty() {
+            self.ops(after.ops, out);
+            out.put(&after.salt);
         }
         if !claims.is_empty() {
             self.ops(claims, out);

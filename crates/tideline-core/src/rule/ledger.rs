@@ -398,6 +398,16 @@ impl Ledger {
         BTreeSet::from_iter(entries).into_iter().rev().filter(is_head).collect()
     }
 
+    /// The numbers of `entries`, and of every entry in their past.
+    pub(crate) fn history(&self, entries: impl IntoIterator<Item = Entry>) -> Bits {
+        let mut history = Bits::default();
+        for entry in entries {
+            history.insert(entry.0);
+            self.sets.copy_to(self.record(entry).history, &mut history);
+        }
+        history
+    }
+
     /// Whether a revocation that names the holder of `seat` closes it.
     pub fn closes(&self, revocation: Entry, seat: &Seat) -> bool {
         !self.in_past(revocation, seat.grant)

@@ -10,7 +10,7 @@ use tideline_model::{
     text::{Anchor, CharacterId, OperationId},
 };
 
-use crate::record::DOCUMENT;
+use crate::record::{DOCUMENT, Quote};
 
 const SET_KEY: &[u8; 32] = b"tideline 1: a set of operations.";
 
@@ -29,7 +29,7 @@ pub fn bytes(id: &str) -> OperationId {
 /// The content of every edit that can be worked out. `listed` begins with the `create`.
 pub fn decipher(
     listed: &[&Operation],
-    quoted: &HashMap<&str, &str>,
+    quoted: &HashMap<&str, &Quote>,
 ) -> HashMap<OperationId, Content> {
     let Some(dossier) = listed.first().map(|create| bytes(&create.id)) else {
         return HashMap::new();
@@ -42,9 +42,12 @@ pub fn decipher(
             other => matches!(other, Some(Act::Create(_))),
         };
         let seats: Vec<_> = edit.after.iter().filter(is_seat).map(|link| bytes(link)).collect();
-        let text = quoted.get(edit.id.as_str()).copied().unwrap_or_default();
-        let found = guesses(edit, text, &contents).into_iter().find(|(_, anchor, body)| {
-            let mut heads = headers(edit, &seats, *anchor).into_iter();
+        let Quote { text, salt } =
+            quoted.get(edit.id.as_str()).copied().cloned().unwrap_or_default();
+        let (text, salt) = (text.unwrap_or_default(), salt.and_then(|it| hex::decode(it).ok()));
+        let found = guesses(edit, &text, &contents).into_iter().find(|(_, anchor, body)| {
+            let mut heads =
+                headers(edit, &seats, *anchor, salt.as_deref().unwrap_or_default()).into_iter();
             heads.any(|head| hash(&dossier, &[&head[..], body].concat()) == bytes(&edit.id))
         });
         contents.extend(found.map(|(content, ..)| (bytes(&edit.id), content)));
@@ -85,7 +88,12 @@ fn guesses(
 
 /// Every encoding of what comes before the content. The log's `after` merges the edit's own with
 /// its `prev`, claims and anchor, any of which may or may not have been in the edit's own too.
-fn headers(edit: &Operation, seats: &[OperationId], anchor: Option<OperationId>) -> Vec<Vec<u8>> {
+fn headers(
+    edit: &Operation,
+    seats: &[OperationId],
+    anchor: Option<OperationId>,
+    salt: &[u8],
+) -> Vec<Vec<u8>> {
     let prev = edit.prev.as_deref().map(bytes);
     let mut links: Vec<_> = edit.after.iter().map(|link| bytes(link)).collect();
     links.sort();
@@ -98,7 +106,8 @@ fn headers(edit: &Operation, seats: &[OperationId], anchor: Option<OperationId>)
             let digest = (!after.is_empty()).then(|| hash(SET_KEY, after.as_flattened()));
             let claims = [&number(claims.len()), claims.as_flattened()].concat();
             let author = bytes(&edit.by);
-            headers.push([&[0], &author[..], &option(prev), &claims, &option(digest)].concat());
+            headers
+                .push([&[0], &author[..], &option(prev), &claims, &option(digest), salt].concat());
         }
     }
     headers

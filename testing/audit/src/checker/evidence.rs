@@ -43,7 +43,7 @@ impl<'a> Evidence<'a> {
             match &entry.event {
                 Event::Started => honest.extend([entry.peer.as_str()]),
                 Event::Read(reading) => readings.push((entry, reading)),
-                Event::Quoted(id, Some(text)) => quoted.extend([(id.as_str(), text.as_str())]),
+                Event::Quoted(id, quote) => quoted.extend([(id.as_str(), quote)]),
                 Event::Listed(operation) if !operations.contains_key(short(&operation.id)) => {
                     operations.insert(short(&operation.id), operation);
                     listed.push(operation);

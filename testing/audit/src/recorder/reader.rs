@@ -26,11 +26,6 @@ struct LogLine {
     excluded: bool,
 }
 
-#[derive(Deserialize)]
-struct Explanation {
-    text: Option<String>,
-}
-
 impl Laptop<'_> {
     pub fn read_while(&self, goes_on: impl Fn() -> bool, mut dice: impl Rng) -> Result<()> {
         while goes_on() {
@@ -83,8 +78,8 @@ impl Laptop<'_> {
             }
             if operation.act == Act::Edit {
                 let from = now();
-                match api.get::<Explanation>(&format!("operations/{}", operation.id)) {
-                    Ok(why) => self.span(from, Event::Quoted(operation.id.clone(), why.text))?,
+                match api.get(&format!("operations/{}", operation.id)) {
+                    Ok(quote) => self.span(from, Event::Quoted(operation.id.clone(), quote))?,
                     Err(failure) => return self.failed(from, failure).map(|()| false),
                 }
             }

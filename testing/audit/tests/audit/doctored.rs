@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
-    record::{Alert, Entry, Event, Fault, Reading, Request, short},
+    record::{Alert, Entry, Event, Fault, Quote, Reading, Request, short},
 };
 use tideline_model::scenario::{Act, Operation, Removal, Role};
 
@@ -203,7 +203,7 @@ fn an_edit_that_its_author_never_asked_for_is_caught() {
 fn a_false_account_of_what_an_edit_says_is_caught() {
     let misquote = |stage: &mut Stage| {
         for entry in &mut stage.0 {
-            if let Event::Quoted(_, Some(text)) = &mut entry.event {
+            if let Event::Quoted(_, Quote { text: Some(text), .. }) = &mut entry.event {
                 text.push('!');
             }
         }

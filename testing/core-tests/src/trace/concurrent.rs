@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use tideline_core::{
-    Dossier, Edit, Footing, Log, Op, Setting, Signer,
+    Dossier, Edit, Log, NextLinks, Op, Setting, Signer,
     graph::{Cut, Graph},
 };
 
@@ -76,14 +76,16 @@ impl Version {
 
     /// What the signer's next edit links. It continues a branch of theirs that is wholly in this
     /// version, or else begins another, as an agent may be at work on several branches at once.
-    fn footing(&self, graph: &Graph, signer: &Signer) -> Footing {
+    fn next_links(&self, graph: &Graph, signer: &Signer) -> NextLinks {
         let mut branches = graph.branches_of(signer.key(), Log::Edits).iter();
         let whole = branches.rfind(|&&id| self.cut.end(id) == graph.branch(id).seqs.end);
         let last_edit = whole.and_then(|&branch| self.cut.last(graph, branch));
         let seats = graph.ledger().seats_of(signer.key()).iter();
         let grants = seats.map(|seat| graph.op_of(seat.grant));
         let claims = if last_edit.is_none() { grants.collect() } else { Vec::new() };
-        Footing { last_edit, heads: self.heads.clone(), claims, ..Footing::default() }
+        // A trace records what each patch saw, so that is what it links.
+        let after = self.heads.iter().copied().filter(|&head| Some(head) != last_edit).collect();
+        NextLinks { last_edit, after, claims, ..NextLinks::default() }
     }
 }
 
@@ -105,13 +107,13 @@ impl Desk<'_> {
             return Ok(());
         }
 
-        let footing = version.footing(graph, signer);
+        let links = version.next_links(graph, signer);
         // Two branches that began with the same patch on the same version would be one branch.
-        let distinction = footing.last_edit.is_none().then(|| Edit::Set {
+        let distinction = links.last_edit.is_none().then(|| Edit::Set {
             setting: Setting::Title(format!("branch {}", graph.branches().len())),
             replaces: None,
         });
-        let mut author = self.dossier.author_on(footing, signer, 0);
+        let mut author = self.dossier.author_on(links, signer, 0);
         if let Some(edit) = distinction {
             author.edit(&edit)?;
         }

@@ -4,8 +4,8 @@
 use anyhow::{Result, ensure};
 use proptest::prelude::*;
 use tideline_core::{
-    Anchor, Block, Deed, Digest, Dossier, Edit, Links, Log, Malformed, Op, Pack, PackOptions,
-    Refusal, Signer, Unprovable,
+    After, Anchor, Block, Deed, Digest, Dossier, Edit, Links, Log, Malformed, Op, Pack,
+    PackOptions, Refusal, Signer, Unprovable,
     graph::{Cut, Name},
     limits,
 };
@@ -162,7 +162,7 @@ fn write(dossier: &mut Dossier, signer: &Signer, typed: &[Op], step: &Step) -> R
             draft.edit(following(tip), &Edit::Delete { ranges })?;
         }
         Step::Link(count) => {
-            let after = draft.link_set(typed[..count].to_vec())?;
+            let after = After::unsalted(&typed[..count]);
             draft.edit(Links { after, ..following(tip) }, &paste(limits::INSERT_BYTES))?;
         }
         Step::Revoke(count) => {

@@ -7,6 +7,7 @@ mod collisions;
 mod content;
 mod lapsed;
 mod limits;
+mod links;
 mod names;
 mod office;
 mod people;

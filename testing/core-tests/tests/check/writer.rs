@@ -119,7 +119,7 @@ impl Writer {
         self.act(&self.dossier.now().plan_grant(self.signer.key(), other.signer.key(), role)?)
     }
 
-    fn act(&mut self, act: &Act) -> Result<()> {
+    pub fn act(&mut self, act: &Act) -> Result<()> {
         let mut author = self.dossier.author(&self.signer, 0);
         author.act(act)?;
         author.seal()?.commit();

@@ -31,6 +31,8 @@ enum Benchmark {
     Churn(engine::churn::Arguments),
     /// The core takes in hostile shapes of text, at two sizes
     Shapes(engine::shapes::Arguments),
+    /// The core takes in the fullest packs of each kind of operation
+    Packs(History),
     /// The main job: two real peers that are 1% apart reconnect
     CatchUp(peers::catch_up::Arguments),
     /// A real peer joins, and fetches and verifies everything
@@ -59,6 +61,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Revocation(arguments) => engine::revocation::run(arguments),
         Benchmark::Churn(arguments) => engine::churn::run(arguments),
         Benchmark::Shapes(arguments) => engine::shapes::run(arguments),
+        Benchmark::Packs(history) => engine::packs::run(history),
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
         Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
         Benchmark::Start(arguments) => peers::start::run(arguments),

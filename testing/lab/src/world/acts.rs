@@ -19,9 +19,9 @@ impl World {
         let base = self.base(who, base)?.clone();
         // A revocation links only signed operations, and must not look beyond the view for them.
         self.prove(&base)?;
-        let footing = self.seen(&base).footing(who);
+        let links = self.seen(&base).next_links(who);
         let (_, signer) = self.keyring.person(who)?;
-        let mut author = self.dossier.author_on(footing, signer, self.keyring.clock_s);
+        let mut author = self.dossier.author_on(links, signer, self.keyring.clock_s);
         let written = write(&mut author)?;
         let added = author.seal()?.commit().added;
         let mut view = self.graph().cut_of((added.start.0..added.end.0).map(Op));

@@ -169,9 +169,7 @@ impl<'a> Session<'a> {
         }
         self.pages.clear();
         if is_first {
-            self.scribe.read_views(self.world, self.authors);
-        } else {
-            self.scribe.pool();
+            self.scribe = Scribe::new(self.world, self.authors);
         }
         Ok(())
     }

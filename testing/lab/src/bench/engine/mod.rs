@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod churn;
+pub mod packs;
 pub mod revocation;
 pub mod shapes;
 

@@ -1,0 +1,76 @@
+//! Finding an operation by its [`Name`] in bounded time, with no index of two million ids.
+//!
+//! A name gives a log and a seq, so each branch of that log has one place to look. The first few
+//! branches are searched in that way, which is all that an ordinary dossier ever needs. Every
+//! operation on any further branch is indexed by id, so neither a flood of forks nor a crowd of keys
+//! that begin alike can lengthen the search.
+
+use arrayvec::ArrayVec;
+use imbl::{OrdMap, OrdSet};
+
+use super::{Branch, BranchId, Graph, Name};
+use crate::{Log, Op, OpId};
+
+/// How many branches are searched, among those whose authors' keys begin alike.
+const SEARCHED_BRANCHES: usize = 8;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Locator {
+    searched: OrdMap<([u8; 4], Log), ArrayVec<BranchId, SEARCHED_BRANCHES>>,
+    /// The operations of all other branches, each after the first eight bytes of its id.
+    indexed: OrdSet<([u8; 8], Op)>,
+}
+
+fn start_of(id: &[u8]) -> [u8; 8] {
+    std::array::from_fn(|index| id[index])
+}
+
+impl Locator {
+    /// Notes a new branch, and says whether its operations must be [indexed](Locator::index).
+    pub fn add_branch(&mut self, id: BranchId, branch: &Branch) -> bool {
+        let searched = self.searched.entry((Name::hint(branch.author), branch.log)).or_default();
+        searched.try_push(id).is_err()
+    }
+
+    /// Forgets the latest branch.
+    pub fn remove_branch(&mut self, id: BranchId, branch: &Branch) {
+        let log = (Name::hint(branch.author), branch.log);
+        let Some(searched) = self.searched.get_mut(&log) else { return };
+        searched.retain(|other| *other != id);
+        if searched.is_empty() {
+            self.searched.remove(&log);
+        }
+    }
+
+    pub fn index(&mut self, id: OpId, op: Op) {
+        self.indexed.insert((start_of(&id.0), op));
+    }
+
+    pub fn unindex(&mut self, id: OpId, op: Op) {
+        self.indexed.remove(&(start_of(&id.0), op));
+    }
+}
+
+impl Graph {
+    /// The operation with this name, if it is here.
+    pub fn locate(&self, name: &Name) -> Option<Op> {
+        let searched = self.searched_for(name).filter(|branch| branch.seqs.contains(&name.seq));
+        let mut at_seq = searched.map(|branch| branch.op_at(name.seq));
+        at_seq.find(|&op| self.id(op).0.starts_with(&name.id)).or_else(|| {
+            let start = start_of(&name.id);
+            let alike = self.locator.indexed.range((start, Op(0))..=(start, Op(u32::MAX)));
+            alike.map(|&(_, op)| op).find(|&op| self.name(op) == *name)
+        })
+    }
+
+    /// About the length of the longest path in the log that `name` belongs to. It may be too low for
+    /// a log with many forks.
+    pub fn longest_log_like(&self, name: &Name) -> u32 {
+        self.searched_for(name).map(|branch| branch.seqs.end).max().unwrap_or(0)
+    }
+
+    fn searched_for(&self, name: &Name) -> impl Iterator<Item = &Branch> {
+        let ids = self.locator.searched.get(&(name.author, name.log));
+        ids.into_iter().flatten().map(|&id| self.branch(id))
+    }
+}
