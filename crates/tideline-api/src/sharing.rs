@@ -2,7 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, Op};
+use serde::Deserialize;
+use tideline_core::{Key, Op, graph::Graph};
+use utoipa::IntoParams;
+
+/// How long a list may be.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Limit {
+    /// At most so many, shared out among their authors. By default, all.
+    limit: Option<usize>,
+}
+
+impl Limit {
+    /// Cuts a list of things that operations made.
+    pub fn cut<T>(self, graph: &Graph, items: Vec<T>, made_by: impl Fn(&T) -> Op) -> Vec<T> {
+        let origin = |item: &T| (graph.author(made_by(item)), made_by(item));
+        share_out(items, self.limit.unwrap_or(usize::MAX), origin)
+    }
+}
 
 /// At most `limit` of `items`, in their order. Every author's first is taken before anyone's second,
 /// and so on. `origin` gives an item's author, and an operation that says how old it is.

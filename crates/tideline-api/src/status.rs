@@ -28,7 +28,7 @@ pub struct Status {
     pub excluded: usize,
     /// How many more are held, and not applied, for want of an ancestor.
     pub held: usize,
-    /// What in the text is waiting for a person. Like the digest, it is left out on request.
+    /// What in the text is waiting for a person. It is given only on request.
     pub review: Option<Review>,
     /// The dossier's id.
     pub dossier: String,
@@ -98,7 +98,7 @@ pub enum SyncState {
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Detail {
-    /// `false` leaves out the digest, and whatever else reads all of the text.
+    /// `false` leaves out the digest.
     digest: Option<bool>,
 }
 
@@ -108,13 +108,22 @@ impl Detail {
     }
 }
 
+/// A review reads the whole history, which is too slow for a caller who polls.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Reviewing {
+    /// `true` asks for the review.
+    review: Option<bool>,
+}
+
 /// How a dossier stands.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/status",
-    params(("dossier" = String, Path), Detail), responses((status = OK, body = Status)))]
+    params(("dossier" = String, Path), Detail, Reviewing), responses((status = OK, body = Status)))]
 pub(crate) async fn status(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(detail): Query<Detail>,
+    Query(reviewing): Query<Reviewing>,
 ) -> Answer<Status> {
     let (me, online) = (service.peer.key(), service.activity.is_online());
     let records = service.records(&dossier).await?;
@@ -127,7 +136,7 @@ pub(crate) async fn status(
         ))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
-    service.aside(move || Json(survey(&copy, circumstances, detail))).await
+    service.aside(move || Json(survey(&copy, circumstances, detail, reviewing))).await
 }
 
 /// What a status says beyond the dossier itself.
@@ -139,7 +148,12 @@ struct Circumstances {
     records: Records,
 }
 
-fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> Status {
+fn survey(
+    dossier: &Dossier,
+    circumstances: Circumstances,
+    detail: Detail,
+    reviewing: Reviewing,
+) -> Status {
     let Circumstances { me, online, is_removal_expected, report, records } = circumstances;
     let view = dossier.now();
     let mut alerts = alerts::of_permissions(&view, me);
@@ -152,7 +166,7 @@ fn survey(dossier: &Dossier, circumstances: Circumstances, detail: Detail) -> St
         operations: view.graph().end().0,
         excluded: view.excluded_count(),
         held: report.held,
-        review: detail.wants_digest().then(|| Review {
+        review: (reviewing.review == Some(true)).then(|| Review {
             collisions: collisions::find(dossier).len(),
             excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
         }),

@@ -117,13 +117,26 @@ pub enum Request {
     #[command(subcommand)]
     Bundle(Bundle),
     /// Say what is saved, which peers hold it, and what needs attention
-    Status { dossier: String },
+    Status {
+        dossier: String,
+        /// With --json, also count what is waiting for you, which reads the whole history
+        #[arg(long)]
+        review: bool,
+    },
     /// Print every operation as a line of JSON, ancestors first
     Log { dossier: String },
     /// Explain why an operation counts, or does not
     Why { dossier: String, op: String },
     /// Read excluded work in its context
-    Excluded { dossier: String },
+    Excluded {
+        dossier: String,
+        /// Only this person's
+        #[arg(long, value_name = "WHO")]
+        by: Option<String>,
+        /// Leave out the first so many passages
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        skip: usize,
+    },
     /// Bring excluded work back, as your own
     Restore(Passages),
     /// Stop counting excluded work as waiting for you; it can still be read and restored

@@ -160,6 +160,12 @@ impl Attack {
                 let chars = (0..count).filter_map(|_| picker.char(place, graph));
                 Edit::Delete { ranges: chars.map(|char| graph.origin(char).1).collect() }
             }
+            Step::Settle(which, count) => {
+                let edits = &self.people[self.signing].edits;
+                let count = count.at(self.scale).min(limits::SETTLED_SIDES);
+                let sides = (0..count).filter_map(|_| picker.among(which, edits)).collect();
+                Edit::Settle { sides, at: picker.char(which, graph)? }
+            }
             Step::Document(namesake) => Edit::NewDocument { name: self.name(namesake, graph)? },
             Step::Comment(first, last) => Edit::Comment {
                 first: picker.char(first, graph)?,
@@ -181,6 +187,7 @@ impl Attack {
         let name = self.letters(4);
         let picker = &mut self.picker;
         Some(match subject {
+            Subject::Room => Setting::Room(Person::Colleague.key(), picker.dice.random()),
             Subject::Title => Setting::Title(name),
             Subject::PersonName(who) => {
                 let people = [Person::Colleague, Person::Victim, Person::Attacker];

@@ -78,6 +78,7 @@ fn step(dice: &mut impl Rng) -> Step {
             Subject::DocumentName(one),
             Subject::DocumentDeleted(one, dice.random()),
             Subject::Resolved(one),
+            Subject::Room,
         ],
         dice,
     );
@@ -86,6 +87,7 @@ fn step(dice: &mut impl Rng) -> Step {
         Step::Paste(one, amount),
         Step::Erase(one),
         Step::Delete(one, amount),
+        Step::Settle(one, amount),
         Step::Document(perhaps),
         Step::Comment(one, other),
         Step::Reply(one),

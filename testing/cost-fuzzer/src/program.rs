@@ -36,6 +36,8 @@ pub(crate) enum Step {
     Erase(Pick),
     /// One deletion, which names all of each of so many insertions.
     Delete(Pick, Amount),
+    /// Settles a collision at a character, naming so many of the signer's edits as its sides.
+    Settle(Pick, Amount),
     /// Makes a document, under a new name or one that was used before.
     Document(Option<Pick>),
     /// Comments from one character to another.
@@ -74,6 +76,7 @@ pub(crate) enum Subject {
     DocumentName(Pick),
     DocumentDeleted(Pick, bool),
     Resolved(Pick),
+    Room,
 }
 
 /// Which of a list of things.

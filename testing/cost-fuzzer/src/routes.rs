@@ -57,11 +57,19 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("name", json!({"who": colleague, "name": "Cy"})),
         ("preview", json!({"revoke": {"who": attacker}})),
         ("preview-dismissal", json!({"who": colleague})),
+        ("room", json!({"who": colleague})),
+        ("choose", json!({"collision": "", "wording": 0})),
+        ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
         ("contest", json!({})),
         ("confirm", json!({"who": leaver})),
         ("grant", json!({"who": leaver, "role": "reader"})),
+        ("vote", json!({"op": history.last_attack.to_string()})),
+        ("repair", json!({})),
         ("revoke", json!({"who": attacker})),
+        ("vote-out", json!({"who": attacker})),
+        ("replace-key", json!({"who": colleague, "key": leaver})),
+        ("propose", json!({"trustees": [Person::Deputy.key().to_string()]})),
     ]
 }
 

@@ -19,6 +19,9 @@ const STATUS_PAUSE_MS = 400;
 /** Finding what waits for review reads the whole history, so it is done less often. */
 const REVIEW_PAUSE_MS = 1000;
 
+/** A flood of documents or comments must not freeze the page. The peer shares these among authors. */
+const LISTED_AT_FIRST = 3000;
+
 const PREFIX = "dossiers/{dossier}/";
 type Full<R extends string> = `${typeof PREFIX}${R}`;
 /** The parameters of one of a dossier's routes, apart from the dossier. */
@@ -36,6 +39,7 @@ export class Dossier {
   readonly collisions = signal<Collision[]>([]);
   /** How many excluded passages are neither restored nor dismissed. */
   readonly excludedPassages = signal(0);
+  private readonly limit = signal(LISTED_AT_FIRST);
   readonly isReachable = signal(true);
   readonly failure = signal("");
   readonly notices = new Notices();
@@ -60,6 +64,13 @@ export class Dossier {
       !this.isWritingPaused.value &&
       (this.isAdmin.value || this.standing.value === "editor"),
   );
+
+  /** Whether there may be more documents or comments than have been fetched. */
+  readonly isCutShort = computed(() => {
+    const remarks = this.threads.value.flatMap((thread) => thread.remarks);
+    const lists = [this.documents.value ?? [], this.deleted.value, remarks];
+    return lists.some((list) => list.length >= this.limit.value);
+  });
 
   /** The listed documents and the deleted ones. */
   readonly everyDocument = computed(() => [...(this.documents.value ?? []), ...this.deleted.value]);
@@ -116,8 +127,17 @@ export class Dossier {
     return this.everyDocument.value.find((document) => document.id === id);
   }
 
+  listMore() {
+    this.limit.value *= 3;
+    this.refreshCatalogue();
+  }
+
   async readDocuments() {
-    const [listed, deleted] = await Promise.all([this.get("documents"), this.get("filing")]);
+    const limit = this.limit.value;
+    const [listed, deleted] = await Promise.all([
+      this.get("documents", { limit }),
+      this.get("filing", { limit }),
+    ]);
     batch(() => {
       this.documents.value = listed;
       this.deleted.value = deleted;
@@ -178,7 +198,7 @@ export class Dossier {
     this.people.value = now;
     // Changes of name are in the permission history.
     if (JSON.stringify(before) !== JSON.stringify(now)) this.refreshPermissions();
-    this.threads.value = await this.get("comments");
+    this.threads.value = await this.get("comments", { limit: this.limit.value });
   });
 
   private readonly refreshPermissions = coalesce(async () => {

@@ -172,7 +172,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The comments of every document. */
+        /** The comments of every document. A limit counts comments and replies together. */
         get: operations["threads"];
         put?: never;
         /** Comments, replies, resolves or reopens. */
@@ -1367,12 +1367,21 @@ export interface components {
         };
         /** @description All that does not count. */
         Excluded: {
+            /** @description The people whose passages are so long that they are read only if asked for with `by`. */
+            left_out: components["schemas"]["Person"][];
+            /** @description How many passages come after those. */
+            more: number;
             /** @description How many operations that is. */
             operations: number;
-            /** @description The first thousand that are not text: grants, revocations, comments and names. */
+            /** @description A thousand at most of those that are not text: grants, revocations, comments and names. */
             others: components["schemas"]["Explanation"][];
-            /** @description What they would change in the text, by author and then in reading order. */
+            /**
+             * @description A thousand at most of the places where they would change the text. Those that are waiting
+             *     come first; then they are by author, from whoever has least, and in reading order.
+             */
             passages: components["schemas"]["Passage"][];
+            /** @description How many of all the passages are neither restored nor dismissed. */
+            waiting: number;
         };
         /** @description An operation and its verdict. */
         Explanation: {
@@ -1746,7 +1755,7 @@ export interface components {
             /** @description How many passages. */
             passages: number;
         };
-        /** @description Which passages to restore or dismiss. With neither field, all of them. */
+        /** @description Which passages to restore or dismiss. With neither field, all that are not left out of the list. */
         PassageFilter: {
             /**
              * @description Only this person's.
@@ -2627,7 +2636,10 @@ export interface operations {
     };
     threads: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description At most so many, shared out among their authors. By default, all. */
+                limit?: number;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -2795,7 +2807,10 @@ export interface operations {
     };
     documents: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description At most so many, shared out among their authors. By default, all. */
+                limit?: number;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -2922,8 +2937,10 @@ export interface operations {
     excluded: {
         parameters: {
             query?: {
-                /** @description The key of the one person whose passages are wanted. */
+                /** @description The one person whose passages are wanted. */
                 by?: string;
+                /** @description How many passages to leave out at the start. */
+                skip?: number;
             };
             header?: never;
             path: {
@@ -2984,7 +3001,10 @@ export interface operations {
     };
     deleted: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description At most so many, shared out among their authors. By default, all. */
+                limit?: number;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -3763,8 +3783,10 @@ export interface operations {
     status: {
         parameters: {
             query?: {
-                /** @description `false` leaves out the digest, and whatever else reads all of the text. */
+                /** @description `false` leaves out the digest. */
                 digest?: boolean;
+                /** @description `true` asks for the review. */
+                review?: boolean;
             };
             header?: never;
             path: {
@@ -3858,7 +3880,7 @@ export interface operations {
     sync: {
         parameters: {
             query?: {
-                /** @description `false` leaves out the digest, and whatever else reads all of the text. */
+                /** @description `false` leaves out the digest. */
                 digest?: boolean;
             };
             header?: never;
@@ -3955,7 +3977,7 @@ export interface operations {
     tips: {
         parameters: {
             query?: {
-                /** @description `false` leaves out the digest, and whatever else reads all of the text. */
+                /** @description `false` leaves out the digest. */
                 digest?: boolean;
             };
             header?: never;

@@ -15,17 +15,18 @@ type Act = (route: "restore" | "dismiss", ops: string[]) => void;
 export function Excluded({ dossier }: Within) {
   const [restorations, setRestorations] = useState(0);
   const [shown, setShown] = useState(SHOWN_AT_FIRST);
+  const [{ by, skip }, setPage] = useState<{ by?: string; skip: number }>({ skip: 0 });
   const survey = useAnswer(
-    () => dossier.get("excluded"),
-    [dossier.status.value?.excluded, dossier.excludedPassages.value, restorations],
+    () => dossier.get("excluded", { by, skip }),
+    [dossier.status.value?.excluded, dossier.excludedPassages.value, restorations, by, skip],
   );
-  const { passages, others } = survey.value ?? { passages: [], others: [] };
+  const { passages = [], others = [], more = 0, left_out = [] } = survey.value ?? {};
   const waiting = passages.filter(({ is_dismissed }) => !is_dismissed);
   const dismissed = passages.filter(({ is_dismissed }) => is_dismissed);
   const { isBusy, failure, run } = useAction();
   const act: Act = (route, ops) =>
     run(async () => {
-      await dossier.post(route, { ops });
+      await dossier.post(route, { ops, by });
       if (route === "restore") setRestorations(restorations + 1);
       await dossier.readReview();
     });
@@ -47,7 +48,7 @@ export function Excluded({ dossier }: Within) {
       <p role="status" class="settled-note">
         {restorations > 0 && `Restored ${count(restorations, "passage")}.`}
       </p>
-      {survey.value && !waiting.length && (
+      {survey.value?.waiting === 0 && (
         <p>
           {survey.value.operations ? "Nothing is waiting for you." : "Nothing has been excluded."}
         </p>
@@ -56,7 +57,7 @@ export function Excluded({ dossier }: Within) {
       {waiting.length > 1 && (
         <div class="buttons start">
           <button disabled={isBusy} onClick={() => act("dismiss", [])}>
-            Dismiss all {count(waiting.length, "passage")}
+            Dismiss all {count(survey.value?.waiting ?? 0, "passage")}
           </button>
         </div>
       )}
@@ -85,6 +86,18 @@ export function Excluded({ dossier }: Within) {
       {Math.max(passages.length, others.length) > shown && (
         <button onClick={() => setShown(shown * 3)}>Show more</button>
       )}
+      {more > 0 && passages.length <= shown && (
+        <button onClick={() => setPage({ by, skip: skip + passages.length })}>
+          Go on to the other {count(more, "passage")}
+        </button>
+      )}
+      {left_out.slice(0, shown).map((person) => (
+        <p>
+          The passages of <Name person={person} withKey /> are too long to list here.{" "}
+          <button onClick={() => setPage({ by: person.key, skip: 0 })}>Read them</button>
+        </p>
+      ))}
+      {(by || skip > 0) && <button onClick={() => setPage({ skip: 0 })}>Back to the start</button>}
     </div>
   );
 }

@@ -136,7 +136,12 @@ export function Removed({ dossier }: Within) {
 
 /** All that this person wrote: what is excluded, what was never saved, and what still counts. */
 async function ownWork(dossier: Dossier): Promise<string> {
-  const { passages, others } = await dossier.get("excluded", { by: dossier.me });
+  let page = await dossier.get("excluded", { by: dossier.me });
+  const { passages, others } = page;
+  while (page.more) {
+    page = await dossier.get("excluded", { by: dossier.me, skip: passages.length });
+    passages.push(...page.passages);
+  }
   const sections: [title: string, passages: string[]][] = passages
     .filter((passage) => passage.text)
     .map(({ document, text }) => [`Excluded from ${document}`, [text]]);

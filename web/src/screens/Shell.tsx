@@ -102,6 +102,12 @@ function Documents({ dossier }: Within) {
   return (
     <div class="nav-group documents">
       <Links dossier={dossier} documents={dossier.documents.value ?? []} label="Documents" />
+      {dossier.isCutShort.value && (
+        <p class="soft">
+          Some documents or comments are not shown.{" "}
+          <button onClick={() => dossier.listMore()}>Show more</button>
+        </p>
+      )}
       {dossier.canEdit.value && (
         <div class="nav-actions">
           <button class="quiet" onClick={() => newDocument(dossier)}>

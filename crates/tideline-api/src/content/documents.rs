@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{ActError, Anchor, Author, Char, Dossier, Op, Refusal, Role, Splice};
 use utoipa::ToSchema;
 
-use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk};
+use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk, sharing::Limit};
 
 /// A document that is shown.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -88,14 +88,15 @@ pub struct Imported {
 
 /// The documents, by name.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/documents",
-    responses((status = OK, body = Vec<Document>)))]
+    params(("dossier" = String, Path), Limit), responses((status = OK, body = Vec<Document>)))]
 pub(crate) async fn documents(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(limit): Query<Limit>,
 ) -> Result<Response, Problem> {
-    let list = |dossier: &Dossier| {
-        let describe = |document| Document::of(dossier, document);
-        Ok(Json(Vec::from_iter(dossier.now().documents().into_iter().map(describe))))
+    let list = move |dossier: &Dossier| {
+        let listed = limit.cut(dossier.graph(), dossier.now().documents(), |it| it.op);
+        Ok(Json(Vec::from_iter(listed.into_iter().map(|it| Document::of(dossier, it)))))
     };
     service.view(&dossier, list).await
 }
@@ -161,26 +162,28 @@ pub(crate) async fn import(
     Path(dossier): Path<String>,
     Json(request): Json<Import>,
 ) -> Answer<Imported> {
-    service.with(&dossier, move |desk| request.carry_out(desk).map(Json)).await
+    let sign = |desk: &mut Desk, (plans, imported): (Vec<Plan>, Imported)| {
+        desk.sign(|author| plans.iter().try_for_each(|plan| plan.sign(author).map(drop)))?;
+        Ok(Json(imported))
+    };
+    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
 }
 
 impl Import {
-    fn carry_out(self, desk: &mut Desk) -> Result<Imported, Problem> {
-        desk.require(Role::Editor)?;
-        let (view, total) = (desk.dossier().now(), self.documents.len());
+    fn plan(self, dossier: &Dossier) -> Result<(Vec<Plan>, Imported), Problem> {
+        let (view, total) = (dossier.now(), self.documents.len());
         let roots = BTreeMap::from_iter(view.documents().into_iter().map(|it| (it.name, it.root)));
         let (mut plans, mut changed) = (Vec::new(), Vec::new());
         for (name, text) in self.documents {
             let root = roots.get(&name).copied();
             let old = root.map(|root| view.text(root)).unwrap_or_default();
             let edit = Edit::between(name.clone(), &old, &text);
-            if let Some(plan) = edit.plan(desk.dossier(), root)? {
+            if let Some(plan) = edit.plan(dossier, root)? {
                 plans.push(plan);
                 changed.push(name);
             }
         }
-        desk.sign(|author| plans.iter().try_for_each(|plan| plan.sign(author).map(drop)))?;
-        Ok(Imported { unchanged: total - changed.len(), changed })
+        Ok((plans, Imported { unchanged: total - changed.len(), changed }))
     }
 }
 

@@ -8,7 +8,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Dossier, Edit, Key, Op, graph::Effect};
+use tideline_core::{self as core, Dossier, Edit, Key, Op, View, graph::Effect};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{dismissed::Dismissed, surroundings::surroundings};
@@ -17,8 +17,16 @@ use crate::{
     history::why::{self, Explanation, Ground},
     lookup,
     service::Desk,
+    sharing::share_out,
 };
 
+/// The passages in one answer. The rest are reached by skipping these.
+const PASSAGES_LISTED: usize = 1000;
+/// Honest people mention a character about twice: to write it, and to delete it. But any number of
+/// puppets can each delete the whole text, so one request reads only this many times as much.
+const READINGS_OF_THE_TEXT: usize = 4;
+/// So that a short text is never a reason to leave anyone out.
+const LEAST_CHARS_READ: usize = 1 << 16;
 /// A flood must not make the list unreadable. The log has the rest.
 const OTHERS_LISTED: usize = 1000;
 
@@ -27,9 +35,16 @@ const OTHERS_LISTED: usize = 1000;
 pub struct Excluded {
     /// How many operations that is.
     pub operations: usize,
-    /// What they would change in the text, by author and then in reading order.
+    /// A thousand at most of the places where they would change the text. Those that are waiting
+    /// come first; then they are by author, from whoever has least, and in reading order.
     pub passages: Vec<Passage>,
-    /// The first thousand that are not text: grants, revocations, comments and names.
+    /// How many passages come after those.
+    pub more: usize,
+    /// How many of all the passages are neither restored nor dismissed.
+    pub waiting: usize,
+    /// The people whose passages are so long that they are read only if asked for with `by`.
+    pub left_out: Vec<Person>,
+    /// A thousand at most of those that are not text: grants, revocations, comments and names.
     pub others: Vec<Explanation>,
 }
 
@@ -58,15 +73,17 @@ pub struct Passage {
     pub is_dismissed: bool,
 }
 
-/// Each author's passages take a walk through all the text, which a caller in a hurry can forgo.
+/// Which passages to list.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct Whose {
-    /// The key of the one person whose passages are wanted.
+pub(crate) struct Listing {
+    /// The one person whose passages are wanted.
     by: Option<String>,
+    /// How many passages to leave out at the start.
+    skip: Option<usize>,
 }
 
-/// Which passages to restore or dismiss. With neither field, all of them.
+/// Which passages to restore or dismiss. With neither field, all that are not left out of the list.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PassageFilter {
@@ -85,15 +102,14 @@ pub struct PassageCount {
 
 /// The excluded work, in its context and with the reasons.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/excluded",
-    params(("dossier" = String, Path), Whose), responses((status = OK, body = Excluded)))]
+    params(("dossier" = String, Path), Listing), responses((status = OK, body = Excluded)))]
 pub(crate) async fn excluded(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-    Query(Whose { by }): Query<Whose>,
+    Query(listing): Query<Listing>,
 ) -> Result<Response, Problem> {
-    let by = by.as_deref().map(lookup::key).transpose()?;
     let records = service.records(&dossier).await?;
-    service.view(&dossier, move |it| Ok(Json(survey(it, by, &Dismissed::load(&records))))).await
+    service.view(&dossier, move |it| listing.survey(it, &Dismissed::load(&records)).map(Json)).await
 }
 
 /// How many excluded passages are neither restored nor dismissed.
@@ -152,17 +168,12 @@ impl PassageFilter {
         let by = self.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
         let ops = self.ops.iter().map(|op| lookup::operation(graph, op));
         let ops = ops.collect::<Result<Vec<Op>, _>>()?;
-        let is_part = |op: Op, passage: &core::Passage| {
-            let mut chars = graph.piece(op).chars();
-            graph.author(op) == passage.author
-                && chars.any(|chars| {
-                    passage.inserted.iter().chain(&passage.deleted).any(|it| chars.contains(it))
-                })
+        let passages = if ops.is_empty() {
+            Vec::from_iter(Authors::of(dossier, by).passages(dossier))
+        } else {
+            let named = dossier.excluded_passages_of(&ops).into_iter();
+            named.filter(|passage| by.is_none_or(|by| by == passage.author)).collect()
         };
-        let is_wanted = |passage: &core::Passage| {
-            ops.is_empty() || ops.iter().any(|&op| op == passage.op || is_part(op, passage))
-        };
-        let passages = Vec::from_iter(passages(dossier, by).filter(is_wanted));
         if passages.is_empty() {
             let hint = "`tideline excluded` lists the passages";
             return Err(Kind::NotFound.because("no such passage is excluded", hint));
@@ -171,49 +182,95 @@ impl PassageFilter {
     }
 }
 
+/// How many passages are neither restored nor dismissed, leaving out those that a list would.
 pub(crate) fn waiting(dossier: &Dossier, dismissed: &Dismissed) -> usize {
-    passages(dossier, None).filter(|passage| !dismissed.contains(dossier, passage)).count()
+    let passages = Authors::of(dossier, None).passages(dossier);
+    passages.filter(|passage| !dismissed.contains(dossier, passage)).count()
 }
 
-/// The excluded passages of one person, or of everyone.
-fn passages(dossier: &Dossier, by: Option<Key>) -> impl Iterator<Item = core::Passage> {
-    let wanted = authors(dossier).filter(move |&author| by.is_none_or(|by| by == author));
-    wanted.flat_map(|author| dossier.excluded_passages(author))
+/// The people who have excluded text, from whoever has least.
+struct Authors {
+    read: Vec<Key>,
+    left_out: Vec<Key>,
+}
+
+impl Authors {
+    fn of(dossier: &Dossier, by: Option<Key>) -> Self {
+        let wanted = authors(dossier).filter(|&author| by.is_none_or(|by| by == author));
+        let mut sizes = Vec::from_iter(wanted.map(|it| (dossier.excluded_chars(it), it)));
+        sizes.retain(|&(chars, _)| chars > 0);
+        sizes.sort_unstable();
+        let limit = READINGS_OF_THE_TEXT * dossier.graph().char_count() as usize;
+        let (mut authors, mut total) = (Self { read: Vec::new(), left_out: Vec::new() }, 0);
+        for (chars, author) in sizes {
+            total += chars;
+            let fits = total <= limit.max(LEAST_CHARS_READ);
+            if fits { authors.read.push(author) } else { authors.left_out.push(author) }
+        }
+        authors
+    }
+
+    fn passages<'a>(&self, dossier: &'a Dossier) -> impl Iterator<Item = core::Passage> + use<'a> {
+        self.read.clone().into_iter().flat_map(|author| dossier.excluded_passages(author))
+    }
 }
 
 fn authors(dossier: &Dossier) -> impl Iterator<Item = Key> {
     BTreeSet::from_iter(dossier.graph().branches().map(|(_, branch)| branch.author)).into_iter()
 }
 
-fn survey(dossier: &Dossier, by: Option<Key>, dismissed: &Dismissed) -> Excluded {
+impl Listing {
+    fn survey(&self, dossier: &Dossier, dismissed: &Dismissed) -> Result<Excluded, Problem> {
+        let view = dossier.now();
+        let by = self.by.as_ref().map(|by| lookup::person(&view, by)).transpose()?;
+        let authors = Authors::of(dossier, by);
+        let (read, waiting): (Vec<_>, Vec<_>) =
+            authors.passages(dossier).partition(|passage| dismissed.contains(dossier, passage));
+        let all = waiting.iter().map(|it| (it, false)).chain(read.iter().map(|it| (it, true)));
+        let mut rest = all.skip(self.skip.unwrap_or(0));
+        let listed = rest.by_ref().take(PASSAGES_LISTED);
+        Ok(Excluded {
+            operations: view.excluded_count(),
+            passages: listed.map(|(it, is_read)| in_context(dossier, &view, it, is_read)).collect(),
+            more: rest.count(),
+            waiting: waiting.len(),
+            left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
+            others: others(dossier, by).into_iter().map(|op| why::explain(dossier, op)).collect(),
+        })
+    }
+}
+
+/// Some of the excluded operations that are not text.
+fn others(dossier: &Dossier, by: Option<Key>) -> Vec<Op> {
     let (view, graph) = (dossier.now(), dossier.graph());
     let permissions = view.ledger().entries().map(|entry| graph.op_of(entry));
     let edits = authors(dossier).flat_map(|author| view.excluded_edits(author)).filter(|piece| {
         matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
     });
-    let others = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
-    Excluded {
-        operations: view.excluded_count(),
-        passages: passages(dossier, by).map(|it| in_context(dossier, &it, dismissed)).collect(),
-        others: others.take(OTHERS_LISTED).map(|op| why::explain(dossier, op)).collect(),
-    }
+    let all = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
+    let wanted = all.filter(|&op| by.is_none_or(|by| by == graph.author(op)));
+    share_out(wanted.collect(), OTHERS_LISTED, |&op| (graph.author(op), op))
 }
 
-fn in_context(dossier: &Dossier, passage: &core::Passage, dismissed: &Dismissed) -> Passage {
-    let view = dossier.now();
+fn in_context(
+    dossier: &Dossier,
+    view: &View,
+    passage: &core::Passage,
+    is_dismissed: bool,
+) -> Passage {
     let at = dossier.position_of(passage.first);
     let end = dossier.position_of(passage.last) + u32::from(view.shows(passage.last));
     let (before, after) = surroundings(dossier, passage.root, &(at..end));
     Passage {
         op: dossier.graph().id(passage.op).to_string(),
-        author: Person::of(&view, passage.author),
+        author: Person::of(view, passage.author),
         document: view.document_name(passage.root).into(),
         at,
         before,
         deleted: dossier.spell(&passage.deleted),
         text: dossier.spell(&passage.inserted),
         after,
-        grounds: why::grounds(&view, passage.op),
-        is_dismissed: dismissed.contains(dossier, passage),
+        grounds: why::grounds(view, passage.op),
+        is_dismissed,
     }
 }

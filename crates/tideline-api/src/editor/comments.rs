@@ -1,16 +1,18 @@
 //! Comments on stretches of text, with replies.
 
+use std::collections::BTreeSet;
+
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Dossier, Edit, Role, Setting, View};
+use tideline_core::{self as core, Dossier, Edit, Setting, View};
 use utoipa::ToSchema;
 
 use super::{claimed_times::ClaimedTimes, find_document, position_after, view_after};
-use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk};
+use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk, sharing::Limit};
 
 const QUOTE_CHARS: u32 = 160;
 
@@ -54,18 +56,24 @@ pub(super) enum Commentary {
     },
 }
 
-/// The comments of every document.
+/// The comments of every document. A limit counts comments and replies together.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/comments",
-    responses((status = OK, body = Vec<Thread>)))]
+    params(("dossier" = String, Path), Limit), responses((status = OK, body = Vec<Thread>)))]
 pub(super) async fn threads(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(limit): Query<Limit>,
 ) -> Result<Response, Problem> {
-    let list = |dossier: &Dossier| {
-        let times = ClaimedTimes::in_graph(dossier.graph());
-        Ok(Json(Vec::from_iter(
-            dossier.now().threads().iter().map(|it| describe(dossier, &times, it)),
-        )))
+    let list = move |dossier: &Dossier| {
+        let (graph, mut threads) = (dossier.graph(), dossier.now().threads());
+        let remarks = threads.iter().flat_map(|thread| &thread.remarks).map(|remark| remark.op);
+        let listed = BTreeSet::from_iter(limit.cut(graph, remarks.collect(), |&op| op));
+        threads.retain_mut(|thread| {
+            thread.remarks.retain(|remark| listed.contains(&remark.op));
+            !thread.remarks.is_empty()
+        });
+        let times = ClaimedTimes::in_graph(graph);
+        Ok(Json(Vec::from_iter(threads.iter().map(|thread| describe(dossier, &times, thread)))))
     };
     service.view(&dossier, list).await
 }
@@ -78,13 +86,11 @@ pub(super) async fn remark(
     Path(dossier): Path<String>,
     Json(request): Json<Commentary>,
 ) -> Answer<Signed> {
-    let carry_out = move |desk: &mut Desk| {
-        desk.require(Role::Editor)?;
-        let edit = request.plan(desk.dossier())?;
+    let sign = |desk: &mut Desk, edit: Edit| {
         let op = desk.sign(|author| author.edit(&edit))?;
         Ok(Json(desk.signed(op)))
     };
-    service.with(&dossier, carry_out).await
+    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
 }
 
 impl Commentary {

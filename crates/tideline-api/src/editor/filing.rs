@@ -2,7 +2,7 @@
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
 use serde::Deserialize;
@@ -10,7 +10,9 @@ use tideline_core::{Anchor, Dossier, Op, Role, Setting, View};
 use utoipa::ToSchema;
 
 use super::find_document;
-use crate::{Answer, Document, Kind, Problem, Service, Signed, lookup, service::Desk};
+use crate::{
+    Answer, Document, Kind, Problem, Service, Signed, lookup, service::Desk, sharing::Limit,
+};
 
 /// A change to the list of documents, which are given by id.
 #[derive(Deserialize, ToSchema)]
@@ -37,13 +39,15 @@ pub(super) enum Filing {
 
 /// The documents that have been deleted, and can be recovered.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/filing",
-    responses((status = OK, body = Vec<Document>)))]
+    params(("dossier" = String, Path), Limit), responses((status = OK, body = Vec<Document>)))]
 pub(super) async fn deleted(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(limit): Query<Limit>,
 ) -> Result<Response, Problem> {
-    let list = |dossier: &Dossier| {
-        let documents = dossier.now().deleted_documents().into_iter().map(|it| Document {
+    let list = move |dossier: &Dossier| {
+        let listed = limit.cut(dossier.graph(), dossier.now().deleted_documents(), |it| it.op);
+        let documents = listed.into_iter().map(|it| Document {
             id: it.id.to_string(),
             name: it.name,
             length: dossier.length(it.root),

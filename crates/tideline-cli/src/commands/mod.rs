@@ -98,10 +98,10 @@ impl Context {
                 self.write_bundle(&dossier, &file).await
             }
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,
-            Request::Status { dossier } => self.status(&dossier).await,
+            Request::Status { dossier, review } => self.status(&dossier, review).await,
             Request::Log { dossier } => self.log(&dossier).await,
             Request::Why { dossier, op } => self.why(&dossier, &op).await,
-            Request::Excluded { dossier } => self.excluded(&dossier).await,
+            Request::Excluded { dossier, by, skip } => self.excluded(&dossier, by, skip).await,
             Request::Restore(passages) => self.restore(passages).await,
             Request::Dismiss(passages) => self.dismiss_passages(passages).await,
             Request::Collisions { dossier } => self.collisions(&dossier).await,

@@ -6,8 +6,9 @@ use super::{Context, Outcome};
 use crate::client::within;
 
 impl Context {
-    pub async fn status(&self, dossier: &str) -> Outcome {
-        let status = self.client.get(&within(dossier, "status")).await?;
+    pub async fn status(&self, dossier: &str, review: bool) -> Outcome {
+        let path = format!("status?review={}", review || !self.console.json);
+        let status = self.client.get(&within(dossier, &path)).await?;
         self.console
             .report(&status, |status| [saved(status), peers(status), alerts(status)].concat())
     }

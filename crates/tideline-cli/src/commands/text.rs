@@ -33,15 +33,26 @@ impl Context {
         self.console.write_text(&self.client.get_bytes(&document_path(dossier, document)).await?)
     }
 
-    pub async fn excluded(&self, dossier: &str) -> Outcome {
-        let excluded = self.client.get(&within(dossier, "excluded")).await?;
-        self.console.report(&excluded, |Excluded { operations, passages, others }| {
-            let waiting = passages.iter().filter(|passage| !passage.is_dismissed).count();
+    pub async fn excluded(&self, dossier: &str, by: Option<String>, skip: usize) -> Outcome {
+        let whose = by.map(|by| format!("&by={}", segment(&by))).unwrap_or_default();
+        let path = within(dossier, &format!("excluded?skip={skip}{whose}"));
+        self.console.report(&self.client.get(&path).await?, |excluded| {
+            let Excluded { operations, passages, more, waiting, left_out, others } = excluded;
             let mut lines = Vec::from_iter(passages.iter().flat_map(in_context));
             lines.extend(
                 others.iter().map(|it| format!("{:.12}  {} {}", it.op, it.author, it.summary)),
             );
-            let (waiting, all) = (count(waiting, "passage"), count(*operations, "operation"));
+            if *more > 0 {
+                let (more, next) = (count(*more, "more passage"), skip + passages.len());
+                lines.push(format!("For {more}, add --skip {next}."));
+            }
+            lines.extend(left_out.iter().map(|who| {
+                format!(
+                    "The passages of {who} are too long to list. For those, add --by {:.8}.",
+                    who.key
+                )
+            }));
+            let (waiting, all) = (count(*waiting, "passage"), count(*operations, "operation"));
             lines.push(format!("Waiting for you: {waiting}. Excluded in all: {all}."));
             if !passages.is_empty() {
                 lines.push(

@@ -33,7 +33,7 @@ fn concurrent_replacements_are_reported_alike_and_settled_in_one_step() -> Resul
     assert!(refusal(&ann, &format!("choose d {id:.12} 1"))?.contains("has been settled"));
     ben.receive("d", &ann)?;
     assert_eq!(ben.run("cat d notes")?, "The quay");
-    assert_eq!(ben.json("status d")?["review"]["collisions"], 0);
+    assert_eq!(ben.json("status d --review")?["review"]["collisions"], 0);
     Ok(())
 }
 
@@ -47,7 +47,7 @@ fn the_count_of_excluded_passages_falls_as_they_are_restored_or_dismissed() -> R
     ann.run("revoke d Dee --yes")?;
     ann.receive("d", &dee)?;
     let counts = || {
-        let status = ann.json("status d")?;
+        let status = ann.json("status d --review")?;
         anyhow::Ok(json!([status["excluded"], status["review"]["excluded_passages"]]))
     };
     assert_eq!(counts()?, json!([3, 2]));
@@ -60,5 +60,29 @@ fn the_count_of_excluded_passages_falls_as_they_are_restored_or_dismissed() -> R
     assert_eq!(counts()?, json!([3, 0]));
     ann.run(&format!("restore d {remark}"))?;
     assert_eq!(ann.run("cat d notes")?, "Hm. The pier");
+    Ok(())
+}
+
+#[test]
+fn a_long_list_of_excluded_passages_comes_in_pages_that_miss_none() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    std::fs::create_dir(sandbox.path().join("in"))?;
+    for number in 0..1005 {
+        std::fs::write(sandbox.path().join(format!("in/{number}.md")), number.to_string())?;
+    }
+    dee.run("import d in")?;
+    ann.run("revoke d Dee --yes")?;
+    ann.receive("d", &dee)?;
+
+    assert!(ann.run("excluded d")?.contains("For 5 more passages, add --skip 1000."));
+    let pages = [ann.json("excluded d")?, ann.json("excluded d --by Dee --skip 1000")?];
+    let passages = pages.iter().flat_map(|page| page["passages"].as_array()).flatten();
+    let texts = std::collections::BTreeSet::from_iter(passages.map(|it| it["text"].as_str()));
+    assert_eq!(
+        (texts.len(), &pages[1]["more"], &pages[1]["waiting"]),
+        (1005, &json!(0), &json!(1005))
+    );
     Ok(())
 }

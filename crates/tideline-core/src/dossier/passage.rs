@@ -1,13 +1,17 @@
 //! Excluded work as a reader meets it: what each author's edits would change if they counted.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{Author, Dossier, Splice, View};
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, Refusal,
-    bits::{Bits, stretches},
+    bits::{masks, stretches},
     graph::{Effect, Piece},
     ranges::{covers, union},
+    text::Visibility,
 };
 
 /// What one author's excluded edits would change at one place: text that they wrote, text that they
@@ -37,9 +41,8 @@ pub struct Passage {
 
 /// Characters that some edits insert or delete, with no other shown text between them.
 struct Place {
-    /// The character before them, shown or not.
-    left: Char,
-    chars: Vec<Char>,
+    /// In reading order. Never empty.
+    chars: Vec<Range<Char>>,
 }
 
 impl<'a> View<'a> {
@@ -66,20 +69,38 @@ impl Dossier {
         if pieces.is_empty() {
             return Vec::new();
         }
-        let (changed, deleters) = (self.would_change(&pieces), deleters(&pieces));
-        let mut mentioned = Bits::default();
-        for chars in union(pieces.iter().flat_map(Piece::chars)) {
-            mentioned.fill(chars, true);
-        }
-        let roots = self.catalogue.documents.iter().map(|&op| self.graph.chars_of(op).start);
-        let places = Vec::from_iter(roots.flat_map(|root| self.places(root, &mentioned)));
+        let (visibility, deleters) = (self.visibility_with(&pieces), deleters(&pieces));
+        let places = self.places(union(pieces.iter().flat_map(Piece::chars)));
         let continues = self.continuations(&pieces, &places);
         let numbered = Vec::from_iter(places.iter().enumerate());
         let groups = numbered.chunk_by(|_, &(next, _)| covers(&continues, next as u32));
         let passages = groups.filter_map(|group| {
-            self.passage(author, group.iter().map(|&(_, place)| place), &changed, &deleters)
+            self.passage(author, group.iter().map(|&(_, place)| place), &visibility, &deleters)
         });
         passages.collect()
+    }
+
+    /// The passages that these edits began, or wrote or deleted part of.
+    pub fn excluded_passages_of(&self, ops: &[Op]) -> Vec<Passage> {
+        let mut by_author = BTreeMap::<Key, BTreeSet<Op>>::new();
+        for &op in ops {
+            by_author.entry(self.graph.author(op)).or_default().insert(op);
+        }
+        let passages = by_author.into_iter().flat_map(|(author, ops)| {
+            let named = union(ops.iter().flat_map(|&op| self.graph.piece(op).chars()));
+            self.excluded_passages(author).into_iter().filter(move |passage| {
+                let mut chars = passage.inserted.iter().chain(&passage.deleted);
+                ops.contains(&passage.op) || chars.any(|&char| covers(&named, char))
+            })
+        });
+        passages.collect()
+    }
+
+    /// How many characters one author's excluded edits insert or delete. The cost of their passages
+    /// follows this, and one small deletion can make it the whole text.
+    pub fn excluded_chars(&self, author: Key) -> usize {
+        let pieces = self.now().excluded_edits(author);
+        union(pieces.iter().flat_map(Piece::chars)).iter().map(|chars| chars.len()).sum()
     }
 
     /// The passage that neighbouring places make, unless nothing there would change.
@@ -87,25 +108,28 @@ impl Dossier {
         &self,
         author: Key,
         places: impl Iterator<Item = &'a Place>,
-        changed: &Bits,
+        visibility: &Visibility,
         deleters: &BTreeMap<Char, Op>,
     ) -> Option<Passage> {
         let (mut inserted, mut deleted, mut also_deleted) = (Vec::new(), Vec::new(), Vec::new());
         let (mut parts, mut ends) = (Vec::new(), None);
         for place in places {
             let start = inserted.len();
-            for &char in &place.chars {
-                match (changed.contains(char), self.text.shown().contains(char)) {
-                    (true, false) => inserted.push(char),
-                    (true, true) => deleted.push(char),
-                    (false, _) if self.text.visibility.is_inserted(char) => also_deleted.push(char),
-                    (false, _) => {}
-                }
-                if changed.contains(char) {
-                    ends.get_or_insert((char, char)).1 = char;
+            for (word, mask) in place.chars.iter().cloned().flat_map(masks) {
+                let shown = self.text.shown().word(word);
+                let changed = mask & (shown ^ visibility.word(word));
+                let chars = |bits| stretches(bits, word * 64).flatten();
+                inserted.extend(chars(changed & !shown));
+                deleted.extend(chars(changed & shown));
+                let unchanged = chars(mask & !changed);
+                also_deleted.extend(unchanged.filter(|&it| self.text.visibility.is_inserted(it)));
+                for stretch in stretches(changed, word * 64) {
+                    ends.get_or_insert((stretch.start, 0)).1 = stretch.end - 1;
                 }
             }
-            parts.extend((inserted.len() > start).then_some((place.left, start..inserted.len())));
+            if inserted.len() > start {
+                parts.push((self.text.previous(place.chars[0].start), start..inserted.len()));
+            }
         }
         let (first, last) = ends?;
         let op = match inserted.first() {
@@ -161,49 +185,32 @@ impl Dossier {
         Restoration { deletion, insertions: insertions.collect() }
     }
 
-    /// The characters that would appear or vanish if these edits counted.
-    fn would_change(&self, pieces: &[Piece]) -> Bits {
+    /// Which characters would be shown if these edits counted.
+    fn visibility_with(&self, pieces: &[Piece]) -> Visibility {
         let mut visibility = self.text.visibility.clone();
-        let mut changed = Bits::default();
-        for piece in pieces {
-            visibility.set(&piece.effect(), true);
-        }
-        for word in visibility.take_touched() {
-            *changed.word_mut(word) = visibility.word(word) ^ self.text.shown().word(word);
-        }
-        changed
+        pieces.iter().for_each(|piece| visibility.set(&piece.effect(), true));
+        visibility
     }
 
-    /// Groups the `mentioned` characters of a document into places, in reading order.
-    fn places(&self, root: Char, mentioned: &Bits) -> Vec<Place> {
-        let (mut places, mut is_open, mut left) = (Vec::<Place>::new(), false, root);
-        for span in self.text.following(root) {
-            let window = |bits: &Bits| bits.window(span.start, span.len() as u32);
-            let relevant = window(self.text.shown()) | window(mentioned);
-            for char in stretches(relevant, span.start).flatten() {
-                let was_open = std::mem::replace(&mut is_open, mentioned.contains(char));
-                match places.last_mut() {
-                    _ if !is_open => {}
-                    Some(place) if was_open => place.chars.push(char),
-                    _ => {
-                        let left = if char == span.start { left } else { char - 1 };
-                        places.push(Place { left, chars: vec![char] });
-                    }
-                }
-            }
-            left = span.end - 1;
-        }
-        places
+    /// Groups characters into places, in reading order.
+    fn places(&self, mentioned: Vec<Range<Char>>) -> Vec<Place> {
+        let stretches = self.text.sort(mentioned);
+        let groups = stretches.chunk_by(|one, next| self.text.touches(one.end - 1, next.start));
+        groups.map(|chars| Place { chars: chars.into() }).collect()
     }
 
     /// The places that carry on the passage of the place before, by index. Other people's text may
     /// have come between a deletion and what replaced it, or into the middle of either, and the
     /// author's change must still be restored whole.
     fn continuations(&self, pieces: &[Piece], places: &[Place]) -> Vec<Range<u32>> {
-        let chars = (0..)
-            .zip(places)
-            .flat_map(|(index, it)| it.chars.iter().map(move |&char| (char, index)));
-        let place_of = BTreeMap::<Char, u32>::from_iter(chars);
+        let stretches = places.iter().zip(0..).flat_map(|(place, index)| {
+            place.chars.iter().map(move |chars| (chars.start, (chars.end, index)))
+        });
+        let stretches = BTreeMap::<Char, (Char, u32)>::from_iter(stretches);
+        let place_of = |char: Char| {
+            let (_, &(end, index)) = stretches.range(..=char).next_back()?;
+            (char < end).then_some(index)
+        };
         let spans = pieces.iter().filter_map(|piece| {
             let mut ends = piece.chars().flat_map(|chars| [chars.start, chars.end - 1]);
             let first = ends.next()?;
@@ -215,7 +222,7 @@ impl Dossier {
             };
             let root = self.root_of(first);
             let others = ends.chain(follower).filter(|&char| self.root_of(char) == root);
-            let indexes = others.chain([first]).filter_map(|char| place_of.get(&char).copied());
+            let indexes = others.chain([first]).filter_map(place_of);
             let indexes = Vec::from_iter(indexes);
             Some(indexes.iter().min()? + 1..indexes.iter().max()? + 1)
         });

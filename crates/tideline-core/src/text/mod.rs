@@ -230,6 +230,31 @@ impl Text {
         self.order.following(from)
     }
 
+    /// Some characters in reading order, as stretches of adjacent ones. This visits no others.
+    pub fn sort(&self, ranges: impl IntoIterator<Item = Range<Char>>) -> Vec<Range<Char>> {
+        let mut stretches = Vec::new();
+        for mut chars in ranges {
+            while !chars.is_empty() {
+                let adjacent = self.order.adjacent(&chars);
+                chars.start = adjacent.end;
+                stretches.push(adjacent);
+            }
+        }
+        stretches.sort_by_cached_key(|chars| self.order.address(chars.start));
+        stretches
+    }
+
+    /// Whether `later` is in the same document as `earlier`, with nothing shown between them.
+    pub fn touches(&self, earlier: Char, later: Char) -> bool {
+        let after_earlier = self.order.rank(earlier) + u32::from(self.shown().contains(earlier));
+        after_earlier == self.order.rank(later) && self.root_of(earlier) == self.root_of(later)
+    }
+
+    /// The character before another, shown or not, which may be their document's root.
+    pub fn previous(&self, char: Char) -> Char {
+        self.order.previous(char).unwrap_or(char)
+    }
+
     pub fn length(&self, root: Char) -> u32 {
         self.after_subtree(root).map_or(self.order.total(), |next| self.order.rank(next))
             - self.order.rank(root)
@@ -270,7 +295,8 @@ impl Text {
     /// An anchor on one of two characters that puts text somewhere between them.
     pub fn anchor_between(&self, left: Char, right: Option<Char>) -> Anchor {
         let is_below = |&right: &Char| {
-            self.after_subtree(left).is_none_or(|end| self.order.precedes(right, end))
+            self.after_subtree(left)
+                .is_none_or(|end| self.order.address(right) < self.order.address(end))
         };
         right.filter(is_below).map_or(Anchor::after(left), Anchor::before)
     }

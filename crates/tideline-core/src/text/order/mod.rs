@@ -168,15 +168,19 @@ impl Order {
         span.chars().filter(|&char| self.shown.contains(char)).nth(rank as usize)
     }
 
-    /// Whether `one` comes before `other`, shown or not.
-    pub fn precedes(&self, one: Char, other: Char) -> bool {
-        let address = |char| {
-            let (leaf, slot) = self.locate(char);
-            let mut slots: Vec<usize> = self.path(leaf).map(|(_, slot)| slot).collect();
-            slots.reverse();
-            (slots, slot, char)
-        };
-        address(one) < address(other)
+    /// A number that sorts as `char` does in reading order, until the next character is placed.
+    pub fn address(&self, char: Char) -> u64 {
+        let (leaf, slot) = self.locate(char);
+        let offset = u64::from(char - self.spans(leaf)[slot].start);
+        let slots = [slot].into_iter().chain(self.path(leaf).map(|(_, slot)| slot));
+        let shifts = (SPAN_CHARS.ilog2()..).step_by(FANOUT.ilog2() as usize);
+        slots.zip(shifts).fold(offset, |address, (slot, shift)| address | (slot as u64) << shift)
+    }
+
+    /// The start of `chars`, for as long as they are sure to be adjacent in reading order.
+    pub fn adjacent(&self, chars: &Range<Char>) -> Range<Char> {
+        let (leaf, slot) = self.locate(chars.start);
+        chars.start..chars.end.min(self.spans(leaf)[slot].chars().end)
     }
 
     /// The character after `from`, shown or not.
