@@ -5,6 +5,8 @@ mod catalogue;
 mod closure;
 mod collisions;
 mod content;
+mod council;
+mod incremental;
 mod lapsed;
 mod limits;
 mod links;
@@ -17,6 +19,7 @@ mod signatures;
 mod staging;
 mod text;
 mod traces;
+mod trustees;
 mod writer;
 
 use std::ops::Range;
