@@ -22,6 +22,7 @@ fn the_benchmarks_of_the_core_pass_their_own_checks() -> Result<()> {
     assert!(bench(&format!("revocation {SMALL} --excluded 600"))?["worst_ms"].is_number());
     assert!(bench(&format!("churn {SMALL} --changes 120"))?["ms"].is_number());
     assert!(bench(&format!("packs {SMALL}"))?["worst_ms"].is_number());
+    assert!(bench("ledger --size 400")?["worst_ms"].is_number());
     assert!(bench("shapes --size 400")?["worst_growth"].is_number());
     Ok(())
 }

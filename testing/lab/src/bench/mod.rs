@@ -29,6 +29,8 @@ enum Benchmark {
     Revocation(engine::revocation::Arguments),
     /// The core decides thousands of revocations and re-grants
     Churn(engine::churn::Arguments),
+    /// The core decides hostile shapes of permission operations
+    Ledger(engine::ledger::Arguments),
     /// The core takes in hostile shapes of text, at two sizes
     Shapes(engine::shapes::Arguments),
     /// The core takes in the fullest packs of each kind of operation
@@ -60,6 +62,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Load(history) => engine::apply::run(history, true),
         Benchmark::Revocation(arguments) => engine::revocation::run(arguments),
         Benchmark::Churn(arguments) => engine::churn::run(arguments),
+        Benchmark::Ledger(arguments) => engine::ledger::run(arguments),
         Benchmark::Shapes(arguments) => engine::shapes::run(arguments),
         Benchmark::Packs(history) => engine::packs::run(history),
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),

@@ -3,6 +3,7 @@
 pub mod apply;
 pub mod churn;
 pub mod packs;
+pub mod ledger;
 pub mod revocation;
 pub mod shapes;
 
