@@ -285,6 +285,9 @@ impl Fleet {
 
     /// Fills a peer's pipes, and sets its alarm.
     fn flush(&mut self, who: Key) -> Result<()> {
+        if let Some(laptop) = self.laptops.get_mut(&who) {
+            laptop.endorse_adoption(self.now);
+        }
         while let Some(event) = self.laptops.get_mut(&who).and_then(|it| it.replica.poll_event()) {
             match event {
                 // What is in a pipe is on the wire, so there is nothing to take back from anyone.

@@ -104,6 +104,12 @@ impl Laptop {
         self.sign(now, |author| author.replace(&splice, text).map(drop))
     }
 
+    /// Signs the second endorsement of a charter if one is due, as a running peer does unasked. If the
+    /// disk refuses, it is still due next time.
+    pub fn endorse_adoption(&mut self, now: Millis) {
+        _ = self.replica.endorse_adoption(&self.signer, self.clock_skew_s, now);
+    }
+
     /// Signs the act that `plan` finds for this person.
     pub fn act(
         &mut self,

@@ -1,12 +1,12 @@
 //! The second sweep, for edits. Along a branch, a seat is held from some edit on and a revocation
 //! keeps up to some edit, so what a seat covers is one range, found without visiting any edit.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use imbl::OrdMap;
 
 use crate::{
-    Role,
+    Op, Role,
     graph::{BranchId, Cut, Effect, Graph},
     rule::{Entry, Roster, Seat},
 };
@@ -29,6 +29,20 @@ impl Windows {
         Self(ranges)
     }
 
+    /// These windows and `more`.
+    fn with(&self, more: impl Iterator<Item = Range<u32>>) -> Self {
+        Self::union(self.0.iter().cloned().chain(more).collect())
+    }
+
+    /// The part of these windows before `end`.
+    fn before(&self, end: u32) -> Self {
+        Self(self.within(0..end).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn contains(&self, seq: u32) -> bool {
         self.0
             .get(self.0.partition_point(|range| range.end <= seq))
@@ -44,13 +58,27 @@ impl Windows {
 
     /// The seqs before `end` whose verdict differs, each with its new verdict.
     pub fn changes(old: &Self, new: &Self, end: u32) -> Vec<(Range<u32>, bool)> {
-        let edges = old.0.iter().chain(&new.0).flat_map(|range| [range.start, range.end]);
+        // Usually only the last window differs.
+        let same = old.0.iter().zip(&new.0).take_while(|(old, new)| old == new).count();
+        let edges =
+            old.0[same..].iter().chain(&new.0[same..]).flat_map(|range| [range.start, range.end]);
         let mut edges = Vec::from_iter(edges.map(|edge| edge.min(end)));
         edges.sort_unstable();
         edges.dedup();
         let stretches = edges.windows(2).map(|pair| (pair[0]..pair[1], new.contains(pair[0])));
         stretches.filter(|(seqs, counts)| old.contains(seqs.start) != *counts).collect()
     }
+}
+
+/// What has happened to a branch since its windows were worked out.
+#[derive(Clone, Debug, Default)]
+pub(super) struct News {
+    /// Whether it is new, or an earlier grant or revocation of its author has another verdict.
+    pub is_upheaval: bool,
+    /// The new revocations of its author that stand.
+    pub revocations: Vec<Entry>,
+    /// The grants that its new edits claim.
+    pub claims: Vec<Op>,
 }
 
 /// The past of each grant that has been asked for. It takes a walk and never changes, so it is kept.
@@ -77,30 +105,57 @@ impl<'a> Coverage<'a> {
 
     /// The edits that an admin seat covers, or `None` if there can be none.
     pub fn admin_windows(&mut self, branch: BranchId) -> Option<Windows> {
-        Some(self.covered_by(Role::Admin, branch)).filter(|windows| !windows.0.is_empty())
+        Some(self.covered_by(Role::Admin, branch)).filter(|windows| !windows.is_empty())
+    }
+
+    /// The edits on a branch that seats of at least this role cover, given what they covered before.
+    pub fn revised(
+        &mut self,
+        least: Role,
+        branch: BranchId,
+        old: &Windows,
+        news: &News,
+    ) -> Windows {
+        if news.is_upheaval {
+            return self.covered_by(least, branch);
+        }
+        let (graph, author) = (self.graph, self.graph.branch(branch).author);
+        // A new revocation is in the past of no seat that an earlier edit holds, so it closes them all.
+        let end =
+            news.revocations.iter().map(|&revocation| self.kept_end(revocation, branch)).min();
+        let claimed =
+            news.claims.iter().filter_map(|&it| graph.ledger().seat(author, graph.entry_of(it)?));
+        old.before(end.unwrap_or(u32::MAX)).with(self.covered(claimed, least, branch).into_iter())
     }
 
     fn covered_by(&mut self, least: Role, branch: BranchId) -> Windows {
         let seats = self.graph.ledger().seats_of(self.graph.branch(branch).author);
-        let writing = seats.iter().filter(|seat| seat.role >= least);
-        Windows::union(writing.filter_map(|seat| self.covered(seat, branch)).collect())
+        Windows::union(self.covered(seats.iter(), least, branch))
     }
 
-    /// "A seat covers x if its grant stands, the author of x held it, and x is kept by every
-    /// standing revocation that closes it."
-    fn covered(&mut self, seat: &Seat, branch: BranchId) -> Option<Range<u32>> {
-        let (graph, roster) = (self.graph, self.roster);
-        if !roster.stands(seat.grant) {
-            return None;
-        }
-        let mut seqs = self.held_from(seat, branch)?..u32::MAX;
-        for revocation in roster.closers(graph.ledger(), seat) {
-            seqs.end = seqs.end.min(self.kept_end(revocation, branch));
-            if seqs.is_empty() {
-                break;
-            }
-        }
-        Some(seqs)
+    /// What each of `seats` covers on a branch, if it has at least this role. "A seat covers x if its
+    /// grant stands, the author of x held it, and x is kept by every standing revocation that closes it."
+    fn covered<'s>(
+        &mut self,
+        seats: impl Iterator<Item = &'s Seat>,
+        least: Role,
+        branch: BranchId,
+    ) -> Vec<Range<u32>> {
+        let (ledger, roster) = (self.graph.ledger(), self.roster);
+        let standing = seats.filter(|seat| seat.role >= least && roster.stands(seat.grant));
+        let held =
+            Vec::from_iter(standing.filter_map(|it| Some((it, self.held_from(it, branch)?))));
+        let Some(&(first, _)) = held.first() else { return Vec::new() };
+
+        // Of the revocations that close a seat, only the one that keeps least matters.
+        let closes_any = |&it: &Entry| held.iter().any(|(seat, _)| ledger.closes(it, seat));
+        let revocations = ledger.revocations_of(first.holder).iter().copied();
+        let closers =
+            revocations.filter(|&revocation| roster.stands(revocation)).filter(closes_any);
+        let mut ends = Vec::from_iter(closers.map(|it| (self.kept_end(it, branch), Reverse(it))));
+        ends.sort_unstable();
+        let end_for = |seat| ends.iter().find(|(_, Reverse(it))| ledger.closes(*it, seat));
+        held.iter().map(|&(seat, from)| from..end_for(seat).map_or(u32::MAX, |it| it.0)).collect()
     }
 
     /// The first seq on a branch whose author held `seat`.

@@ -1,5 +1,5 @@
-//! Deciding a batch: one sweep if it holds a permission operation, then only the ranges of edits
-//! whose verdict changed.
+//! Deciding a batch: the roster catches up with its permission operations, and then only the ranges
+//! of edits whose verdict changed are visited.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,14 +8,14 @@ use std::{
 
 use super::{
     Dossier, Update,
-    coverage::{Coverage, Pasts, Windows},
+    coverage::{Coverage, News, Pasts, Windows},
     names::NameWarnings,
     reindex::Revised,
 };
 use crate::{
-    Key, Log,
+    Key, Log, Role,
     graph::{BranchId, Effect, Mark, Piece},
-    rule::Affected,
+    rule::{Affected, Entry},
     text::Visibility,
 };
 
@@ -37,6 +37,8 @@ pub(super) struct Verdicts {
     pub admin_windows: BTreeMap<BranchId, Windows>,
     /// Worked out when first asked for, and forgotten when people or their names change.
     pub name_warnings: OnceLock<NameWarnings>,
+    /// Worked out when first asked for, and forgotten when a permission operation arrives.
+    pub essential_entries: OnceLock<Vec<Entry>>,
     loads: Vec<Load>,
     pub pasts: Pasts,
 }
@@ -80,14 +82,11 @@ impl Dossier {
             restored: BTreeMap::new(),
         };
 
-        let mut affected = self.take_in(since, &mut update);
+        let mut news = self.take_in(since, &mut update);
         if permissions {
-            let ledger = self.graph.ledger();
-            let Affected { revocations, people } = self.roster.catch_up(ledger);
-            affected
-                .extend(revocations.iter().filter_map(|&it| ledger.get(it).who()).chain(people));
+            self.decide_permissions(&mut news);
         }
-        let revised = self.revise(affected, &mut update);
+        let revised = self.revise(news, &mut update);
         self.count_new(&update);
         if permissions || update.catalogue || self.graph.branches().len() > since.branches {
             self.verdicts.name_warnings.take();
@@ -95,14 +94,30 @@ impl Dossier {
         (update, revised)
     }
 
-    /// Does what no verdict affects, and returns the authors who have new branches or new seats.
-    fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeSet<Key> {
+    /// Brings the roster up to date, and adds what that means for each branch to `news`.
+    fn decide_permissions(&mut self, news: &mut BTreeMap<BranchId, News>) {
+        let ledger = self.graph.ledger();
+        let Affected { revocations, people } = self.roster.catch_up(ledger);
+        self.verdicts.essential_entries.take();
+        let branches_of = |who: Key| self.graph.branches_of(who, Log::Edits).iter().copied();
+        for branch in people.into_iter().flat_map(branches_of) {
+            news.entry(branch).or_default().is_upheaval = true;
+        }
+        for revocation in revocations {
+            for branch in ledger.get(revocation).who().into_iter().flat_map(branches_of) {
+                news.entry(branch).or_default().revocations.push(revocation);
+            }
+        }
+    }
+
+    /// Does what no verdict affects, and returns the branches of edits that are new or claim grants.
+    fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeMap<BranchId, News> {
         let Self { graph, verdicts, catalogue, pinned, .. } = self;
         verdicts.windows.resize_with(graph.branches().len(), Windows::default);
         verdicts.loads.resize_with(graph.branches().len(), Load::default);
-        let mut affected = BTreeSet::from_iter(
-            graph.branches().skip(since.branches).map(|(_, branch)| branch.author),
-        );
+        let added = graph.branches().skip(since.branches).filter(|(_, it)| it.log == Log::Edits);
+        let unknown = News { is_upheaval: true, ..News::default() };
+        let mut news = BTreeMap::from_iter(added.map(|(branch, _)| (branch, unknown.clone())));
         for piece in graph.pieces(update.added.clone()) {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.size();
@@ -113,43 +128,36 @@ impl Dossier {
                     pinned.insert(op.0);
                 }
             } else if !piece.claims().is_empty() {
-                affected.insert(graph.branch(piece.branch()).author);
+                news.entry(piece.branch()).or_default().claims.extend(piece.claims());
             }
         }
-        affected
+        news
     }
 
-    /// Works out these authors' windows afresh, and flips the earlier edits whose verdict changed.
-    fn revise(&mut self, affected: BTreeSet<Key>, update: &mut Update) -> Revised {
+    /// Revises the windows of these branches, and flips the earlier edits whose verdict changed.
+    fn revise(&mut self, news: BTreeMap<BranchId, News>, update: &mut Update) -> Revised {
         let Self { graph, roster, verdicts, text, .. } = self;
         let mut coverage = Coverage::new(graph, roster, &mut verdicts.pasts);
         let mut revised = Revised::new();
-        for author in affected {
-            for &branch in graph.branches_of(author, Log::Edits) {
-                let old = &mut verdicts.windows[branch.index()];
-                let new = coverage.windows(branch);
-                let end = graph.branch(branch).end_before(update.added.start);
-                for (seqs, counts) in Windows::changes(old, &new, end) {
-                    let tally = if counts { &mut update.restored } else { &mut update.excluded };
-                    *tally.entry(author).or_default() += seqs.len() as u64;
-                    revised.push((branch, seqs.clone()));
-                    for piece in graph.pieces_on(branch, seqs) {
-                        flip(&piece, counts, &mut verdicts.loads, &mut text.visibility);
-                    }
+        for (branch, news) in news {
+            let old = &mut verdicts.windows[branch.index()];
+            let new = coverage.revised(Role::Editor, branch, old, &news);
+            let end = graph.branch(branch).end_before(update.added.start);
+            for (seqs, counts) in Windows::changes(old, &new, end) {
+                let tally = if counts { &mut update.restored } else { &mut update.excluded };
+                *tally.entry(graph.branch(branch).author).or_default() += seqs.len() as u64;
+                revised.push((branch, seqs.clone()));
+                for piece in graph.pieces_on(branch, seqs) {
+                    flip(&piece, counts, &mut verdicts.loads, &mut text.visibility);
                 }
-                *old = new;
-
-                let new = coverage.admin_windows(branch);
-                let old = verdicts.admin_windows.remove(&branch);
-                update.catalogue |= update.permissions && old != new;
-                let changes = Windows::changes(
-                    &old.unwrap_or_default(),
-                    &new.clone().unwrap_or_default(),
-                    end,
-                );
-                revised.extend(changes.into_iter().map(|(seqs, _)| (branch, seqs)));
-                verdicts.admin_windows.extend(new.map(|windows| (branch, windows)));
             }
+            *old = new;
+
+            let old = verdicts.admin_windows.remove(&branch).unwrap_or_default();
+            let new = coverage.revised(Role::Admin, branch, &old, &news);
+            update.catalogue |= update.permissions && old != new;
+            revised.extend(Windows::changes(&old, &new, end).into_iter().map(|it| (branch, it.0)));
+            verdicts.admin_windows.extend((!new.is_empty()).then_some((branch, new)));
         }
         update.catalogue |= !update.excluded.is_empty() || !update.restored.is_empty();
         revised

@@ -148,7 +148,7 @@ impl<'a> View<'a> {
             + permissions.filter(|&op| self.holds(op) && self.is_excluded(op)).count()
     }
 
-    /// What every member must hold: the edits that count, the [essential](Roster::is_essential)
+    /// What every member must hold: the edits that count, the [essential](Roster::essential_by)
     /// permission operations, and what those reach by `prev`. With their past, these decide all that
     /// is shown, and nobody is obliged to fetch the rest.
     pub fn essentials(&self) -> Cut {
@@ -168,11 +168,20 @@ impl<'a> View<'a> {
 
     /// The essential permission operations, leaving out most that others reach by `prev`.
     pub(super) fn essential_entries(&self) -> Vec<Entry> {
+        let find = || self.find_essential_entries();
+        match self.version {
+            Some(_) => find(),
+            None => self.dossier.verdicts.essential_entries.get_or_init(find).clone(),
+        }
+    }
+
+    fn find_essential_entries(&self) -> Vec<Entry> {
         let (graph, ledger) = (self.graph(), self.ledger());
         let last_on = |id: BranchId| {
-            let mut entries =
-                self.seqs(id).rev().filter_map(|seq| graph.entry_of(graph.branch(id).op_at(seq)));
-            entries.find(|&entry| self.roster.is_essential(ledger, entry))
+            let (branch, seqs) = (graph.branch(id), self.seqs(id));
+            let last = graph.entry_of(branch.op_at(seqs.clone().last()?))?;
+            let mut entries = ledger.prev_chain(last).take(seqs.len());
+            entries.find(self.roster.essential_by(ledger, branch.author))
         };
         let logs = graph.branches().filter(|(_, branch)| branch.log == Log::Permissions);
         let mut entries = Vec::from_iter(logs.filter_map(|(id, _)| last_on(id)));

@@ -9,20 +9,18 @@ use super::{Entry, Ledger, Roster};
 use crate::Key;
 
 impl Roster {
-    /// Whether an operation is essential whatever else there is. It is if it passed; if it is a vote
-    /// of a member or of a trustee in force; or if it could show that a trustee is not loose.
-    pub fn is_essential(&self, ledger: &Ledger, entry: Entry) -> bool {
-        let author = ledger.get(entry).author;
-        let is_endorsement = ledger.motion(entry).is_some();
-        match self.role(author) {
-            _ if self.passed(entry) => true,
-            Some(_) => is_endorsement || self.line.trustees.contains(&author),
-            None => is_endorsement && self.trustees().contains(&author),
-        }
+    /// A test of whether an operation by `author` is essential whatever else there is. It is if it
+    /// passed; if it is a vote of a member or of a trustee in force; or if it could show that a trustee
+    /// is not loose.
+    pub fn essential_by(&self, ledger: &Ledger, author: Key) -> impl Fn(&Entry) -> bool {
+        let is_member = self.role(author).is_some();
+        let is_voter = is_member || self.trustees().contains(&author);
+        let is_witness = is_member && self.line.trustees.contains(&author);
+        move |&entry| is_witness || self.passed(entry) || is_voter && ledger.motion(entry).is_some()
     }
 
     /// The further votes that are essential because the line rests on them, given the `heads` of what
-    /// [is essential anyway](Roster::is_essential). There are none once a member has built on an
+    /// [is essential anyway](Roster::essential_by). There are none once a member has built on an
     /// adoption. Until then they are one for each voter, the lowest in id of those that are `present`.
     pub fn adopting_votes(
         &self,
