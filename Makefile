@@ -31,6 +31,7 @@ SIM_SEEDS ?= 0..100000
 .PHONY: sim
 sim:
 	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS)
+	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS) --charters
 
 # Fuzzes each of the engine's decoders, guided by coverage. The engine has no unsafe code, so there
 # is no need for a sanitizer, nor for the nightly compiler that one takes.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
-use tideline_sim::story::{self, Outcome};
+use tideline_sim::story::{self, Day, Outcome};
 
 use crate::output::print_line;
 
@@ -20,6 +20,9 @@ pub struct Arguments {
     /// `A..B` for the seeds from A up to B, or one seed to be told its story.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
+    /// Days on which the trustees also propose charters, vote, and vote one another out.
+    #[arg(long)]
+    charters: bool,
     /// How many to run at once. By default, one on each core.
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -49,14 +52,15 @@ struct Summary {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let jobs = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     let is_alone = arguments.seeds.start + 1 == arguments.seeds.end;
+    let day = if arguments.charters { Day::OfCharters } else { Day::Ordinary };
     let began = Instant::now();
     let shared = Mutex::new((arguments.seeds.clone(), Summary::default()));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     let next_seed = || lock().0.next();
     let work = || {
         std::iter::from_fn(next_seed).try_for_each(|seed| {
-            let outcome =
-                catch_unwind(|| story::run(seed)).unwrap_or_else(|_| Err(anyhow!("a panic")));
+            let outcome = catch_unwind(|| story::run_day(seed, day))
+                .unwrap_or_else(|_| Err(anyhow!("a panic")));
             lock().1.count(seed, outcome, is_alone)
         })
     };

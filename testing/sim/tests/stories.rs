@@ -1,11 +1,21 @@
 //! A short run of the simulator, and every seed that has ever failed. For more, `make sim`.
 
 use anyhow::Result;
-use tideline_sim::story::run;
+use tideline_sim::story::{Day, run, run_day};
 
 #[test]
 fn every_promise_holds_through_random_faults_and_attacks() -> Result<()> {
     (0..400).try_for_each(|seed| run(seed).map(drop))
+}
+
+#[test]
+fn every_promise_holds_while_the_trustees_change() -> Result<()> {
+    let mut changed = 0;
+    for seed in 0..200 {
+        changed += usize::from(run_day(seed, Day::OfCharters)?.charters > 1);
+    }
+    assert!(changed > 40, "the trustees changed on only {changed} days");
+    Ok(())
 }
 
 #[test]

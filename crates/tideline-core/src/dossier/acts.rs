@@ -13,6 +13,10 @@ use crate::{
     rule::{Entry, Removal, Seat, Standing},
 };
 
+/// How many revocations of one person are examined for confirming, since each takes a walk of its
+/// past. If none of those will do, a fresh revocation does as well.
+const MOST_CONSIDERED: usize = 16;
+
 /// The permission operations that carry out one intention.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Act {
@@ -293,8 +297,10 @@ impl View<'_> {
                     || live.iter().any(|it| ledger.closes(motion, it)))
         });
         doubtful.sort_by_cached_key(|&motion| {
-            let votes = roster.voters(motion);
-            (Reverse(votes.count()), !roster.stands(motion), signer_rank(motion), ledger.id(motion))
+            // Someone who revokes themselves chooses what stays, so their word counts least.
+            let is_own = ledger.get(motion).author == who;
+            let votes = roster.voters(motion).filter(|&voter| voter != who).count();
+            (Reverse(votes), is_own, !roster.stands(motion), signer_rank(motion), ledger.id(motion))
         });
         doubtful
     }
@@ -313,7 +319,7 @@ impl View<'_> {
     /// The revocations of `who` that would settle the matter if they were confirmed, the likeliest first.
     pub(super) fn settling_revocations(&self, who: Key) -> impl Iterator<Item = Entry> {
         let is_member = self.roster().role(who).is_some();
-        let doubtful = self.doubtful_revocations(who).into_iter();
+        let doubtful = self.doubtful_revocations(who).into_iter().take(MOST_CONSIDERED);
         doubtful.filter(move |&motion| self.would_settle(motion, who, is_member))
     }
 

@@ -97,9 +97,12 @@ impl Ledger {
 
     /// Checks a new operation against its ancestors, and places it among them.
     fn place(&mut self, id: OpId, permission: Permission) -> Result<Record, Refusal> {
-        let parents = self.resolve(permission.links())?;
+        let mut parents = self.resolve(permission.links())?;
         let links = self.check_links(&permission)?;
         let arena_length = self.sets.len();
+        // The latest parent usually reaches most of the others, which then need not be merged.
+        let latest = parents.iter().copied().max().unwrap_or(Entry::CREATE);
+        parents.retain(|&parent| !self.in_past(parent, latest));
         let past = self.union(&parents, |parent| parent.history);
         self.check_naming(&permission, past)?;
 

@@ -104,6 +104,18 @@ fn confirming_a_removal_never_votes_for_a_charter_that_does_more() -> Result<()>
 }
 
 #[test]
+fn confirming_a_removal_does_not_carry_the_one_that_its_subject_wrote() -> Result<()> {
+    let mut council = Council::found(3, [0; 32])?;
+    let honest = council.remove(BEN, ANN)?;
+    let own = council.deed(ANN, Deed::Revoke(council.key(ANN), vec![Op(0)]))?;
+    council.vote(ANN, own)?;
+    council.tell(ANN, BEN)?;
+    council.confirm(BEN, ANN)?;
+    assert_eq!(council.view(BEN).proposals()[0].upholds, [council.op(BEN, honest)?]);
+    Ok(())
+}
+
+#[test]
 fn a_charter_upholds_what_is_carried_unless_that_needed_someone_whom_it_leaves_out() -> Result<()> {
     let mut council = Council::found(3, [0; 32])?;
     let [doubtful, sound] = [council.remove(BEN, EVE)?, council.remove(BEN, FAY)?];

@@ -7,6 +7,7 @@
 mod faults;
 mod promises;
 mod sieges;
+mod trustees;
 
 use std::{
     cell::RefCell,
@@ -37,6 +38,15 @@ const PROMISED: Millis = 10_000;
 /// How often a host dials the peers to which it has no stream.
 const REDIAL: Millis = 500;
 
+/// What kind of day it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Day {
+    /// People type and administer.
+    Ordinary,
+    /// The trustees also propose charters, vote, and vote one another out.
+    OfCharters,
+}
+
 /// What a story came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outcome {
@@ -44,6 +54,8 @@ pub struct Outcome {
     pub operations: usize,
     /// How many of them were excluded.
     pub excluded: usize,
+    /// How many charters were on the line, the create included.
+    pub charters: usize,
     /// How many honest people were members.
     pub members: usize,
     /// How long after the last fault one of them last gained something essential.
@@ -55,9 +67,14 @@ pub struct Outcome {
 /// Lives through the day that `seed` stands for. An error names the broken promise, after the steps
 /// that led to it.
 pub fn run(seed: u64) -> Result<Outcome> {
+    run_day(seed, Day::Ordinary)
+}
+
+/// As [`run`], for a day of either kind.
+pub fn run_day(seed: u64, day: Day) -> Result<Outcome> {
     let mut story = Story::begin(seed)?;
     story
-        .live()
+        .live(day)
         .with_context(|| format!("seed {seed}:\n{}\n{}", story.steps.join("\n"), story.describe()))
 }
 
@@ -135,13 +152,14 @@ impl Story {
         })
     }
 
-    fn live(&mut self) -> Result<Outcome> {
+    fn live(&mut self, day: Day) -> Result<Outcome> {
         // Some days are all typing and some all trouble.
         let weights: [u32; 6] =
             [24, 10, 18, 8, 10, 5].map(|most| self.dice.random_range(most / 4..=most));
         for _ in 0..self.dice.random_range(10..80) {
             let (who, kinds) = (self.anyone(), [0, 1, 2, 3, 4, 5]);
             let told = match kinds.choose_weighted(&mut self.dice, |&kind| weights[kind])? {
+                0 | 1 if day == Day::OfCharters && self.dice.random() => self.govern()?,
                 0 => self.write(who)?,
                 1 => self.administer(who)?,
                 2 => self.dial(who)?,

@@ -55,6 +55,7 @@ impl Story {
         let within_reach = self.pool(&self.on_speaking_terms(&all))?;
         let members = self.served_members(&within_reach, &HONEST);
         self.check_convergence(&within_reach, &members)?;
+        self.check_second_endorsements(&members)?;
         self.check_outcasts_work(&all)?;
         let held = self.fleet.laptops().values().flat_map(|laptop| laptop.dossier().graph().ids());
         let survivors = BTreeSet::from_iter(held);
@@ -68,6 +69,7 @@ impl Story {
         Ok(Outcome {
             operations: survivors.len(),
             excluded: all.now().excluded_count(),
+            charters: all.roster().line().len(),
             members: members.len(),
             settled: members.iter().map(|name| settled[&self.key(name)]).max().unwrap_or(0),
             steps: self.steps.clone(),
