@@ -130,7 +130,6 @@ impl<D: Disk> Replica<D> {
             graph: self.dossier.graph(),
             essentials: &self.essentials,
             permissions: self.outlook.enforced(&self.dossier),
-            lineage: &self.lineage,
             copy: self.copy_state(),
             no_room_for: &self.no_room_for,
             partners: self.sessions.len(),
@@ -248,7 +247,7 @@ impl<D: Disk> Replica<D> {
         let is_chained = chain_leads_to(id, &hello.credentials, peer);
         let is_heard =
             (if knows_nobody { session.is_source } else { session.access() == Access::Member })
-                || self.lineage.names(peer)
+                || self.dossier.graph().ledger().names(peer)
                 || is_chained;
         let introducer =
             is_chained.then(|| introducer(self.dossier.roster(), &hello.credentials, peer));

@@ -9,8 +9,8 @@ use tideline_core::{
 
 use crate::{
     Access, CopyState, Decline, Disk, Hello, Loader, Millis,
-    access::{Lineage, credentials},
-    admission::Offer,
+    access::credentials,
+    admission::{Offer, sponsor_of},
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
@@ -96,7 +96,6 @@ pub struct Replica<D> {
     lists_changes: bool,
 
     pub(crate) essentials: Essentials,
-    pub(crate) lineage: Lineage,
     pub(crate) outlook: Outlook,
 
     pub(crate) sessions: BTreeMap<Key, Session>,
@@ -120,7 +119,6 @@ impl<D: Disk> Replica<D> {
             lists_changes: false,
             shared: dossier.graph().end(),
             essentials: Essentials::new(dossier.now().essentials()),
-            lineage: Lineage::of(dossier.graph().ledger(), dossier.roster()),
             dossier,
             disk,
             index,
@@ -177,7 +175,7 @@ impl<D: Disk> Replica<D> {
 
     /// Everyone whom a chain of admin grants has ever named.
     pub fn named(&self) -> impl Iterator<Item = Key> {
-        self.lineage.people()
+        self.dossier.graph().ledger().named()
     }
 
     /// What we say first to a member. An incomplete or damaged copy has no digest: a closed dossier
@@ -206,8 +204,7 @@ impl<D: Disk> Replica<D> {
     }
 
     pub(crate) fn sponsor(&self, peer: Key) -> Option<Key> {
-        let known =
-            self.lineage.sponsor(self.dossier.graph().ledger(), self.dossier.roster(), peer);
+        let known = sponsor_of(self.dossier.graph().ledger(), self.dossier.roster(), peer);
         known.or_else(|| self.sessions.get(&peer)?.introducer)
     }
 }
@@ -357,7 +354,6 @@ impl<D: Disk> Replica<D> {
         self.essentials = Essentials::new(self.dossier.now().essentials());
         // First, so that nobody hears of operations that came along with their own removal.
         if update.permissions {
-            self.lineage = Lineage::of(self.dossier.graph().ledger(), self.dossier.roster());
             self.no_room_for.clear();
             self.review_access(now);
         }

@@ -68,8 +68,8 @@ impl<D: Disk> Replica<D> {
 
     /// Whether a peer is bringing our first copy, and is not known to be a former member.
     pub(crate) fn is_copying_from(&self, peer: Key) -> bool {
-        let is_fit =
-            |session: &Session| session.access() == Access::Member || !self.lineage.names(peer);
+        let is_named = self.dossier.graph().ledger().names(peer);
+        let is_fit = |session: &Session| session.access() == Access::Member || !is_named;
         !self.is_complete
             && self.sessions.get(&peer).is_some_and(|session| session.is_source && is_fit(session))
     }

@@ -148,7 +148,7 @@ impl<'a> View<'a> {
             + permissions.filter(|&op| self.holds(op) && self.is_excluded(op)).count()
     }
 
-    /// What every member must hold: the edits that count, the [essential](Roster::essential_by)
+    /// What every member must hold: the edits that count, the [essential](Roster::is_essential)
     /// permission operations, and what those reach by `prev`. With their past, these decide all that
     /// is shown, and nobody is obliged to fetch the rest.
     pub fn essentials(&self) -> Cut {

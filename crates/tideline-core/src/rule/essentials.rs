@@ -9,10 +9,14 @@ use super::{Entry, Ledger, Roster};
 use crate::Key;
 
 impl Roster {
-    /// A test of whether an operation by `author` is essential whatever else there is. It is if it
-    /// passed; if it is a vote of a member or of a trustee in force; or if it could show that a trustee
-    /// is not loose.
-    pub fn essential_by(&self, ledger: &Ledger, author: Key) -> impl Fn(&Entry) -> bool {
+    /// Whether an operation is essential whatever else there is. It is if it passed; if it is a vote
+    /// of a member or of a trustee in force; or if it could show that a trustee is not loose.
+    pub fn is_essential(&self, ledger: &Ledger, entry: Entry) -> bool {
+        self.essential_by(ledger, ledger.get(entry).author)(&entry)
+    }
+
+    /// [`Roster::is_essential`], for many operations by one author.
+    pub(crate) fn essential_by(&self, ledger: &Ledger, author: Key) -> impl Fn(&Entry) -> bool {
         let is_member = self.role(author).is_some();
         let is_voter = is_member || self.trustees().contains(&author);
         let is_witness = is_member && self.line.trustees.contains(&author);
@@ -20,7 +24,7 @@ impl Roster {
     }
 
     /// The further votes that are essential because the line rests on them, given the `heads` of what
-    /// [is essential anyway](Roster::essential_by). There are none once a member has built on an
+    /// [is essential anyway](Roster::is_essential). There are none once a member has built on an
     /// adoption. Until then they are one for each voter, the lowest in id of those that are `present`.
     pub fn adopting_votes(
         &self,

@@ -362,6 +362,11 @@ impl Ledger {
         self.people.keys().copied()
     }
 
+    /// Whether `who` is among those [named](Ledger::named).
+    pub fn names(&self, who: Key) -> bool {
+        self.people.contains_key(&who)
+    }
+
     /// The permission operations that `who` signed.
     pub fn authored_by(&self, who: Key) -> &[Entry] {
         self.people.get(&who).map_or(&[], |person| &person.authored)

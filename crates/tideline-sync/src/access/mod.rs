@@ -2,13 +2,11 @@
 
 mod credentials;
 mod deciding;
-mod lineage;
 mod readable;
 
 pub(crate) use credentials::{chain_leads_to, introducer};
 pub use credentials::{credentials, is_genuine_chain};
 pub(crate) use deciding::deciding;
-pub(crate) use lineage::Lineage;
 pub(crate) use readable::ReadablePast;
 
 /// How a peer is treated.

@@ -33,6 +33,11 @@ impl Account {
     }
 }
 
+/// Who answers for what `who` signs. Nobody does for a stranger.
+pub(crate) fn sponsor_of(ledger: &Ledger, roster: &Roster, who: Key) -> Option<Key> {
+    ledger.names(who).then(|| Account::of(ledger, roster, who).sponsor())
+}
+
 /// The account of each of `keys`. A long chain of puppets is walked only once.
 pub(super) fn accounts_of(
     ledger: &Ledger,

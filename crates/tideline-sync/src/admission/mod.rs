@@ -12,8 +12,8 @@ mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use account::Account;
 use account::accounts_of;
+pub(crate) use account::{Account, sponsor_of};
 pub use room::RoomUse;
 use room::Totals;
 use tideline_core::{

@@ -7,7 +7,7 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
-use crate::{CopyState, Millis, access::Lineage, notice::Permissions};
+use crate::{CopyState, Millis, admission::sponsor_of, notice::Permissions};
 
 /// The local replica at one moment.
 #[derive(Clone, Copy)]
@@ -16,7 +16,6 @@ pub(crate) struct Local<'a> {
     pub graph: &'a Graph,
     pub essentials: &'a Essentials,
     pub permissions: Permissions<'a>,
-    pub lineage: &'a Lineage,
     pub copy: CopyState,
     /// The sponsors for whose excluded work there is no more room here.
     pub no_room_for: &'a [Key],
@@ -33,7 +32,7 @@ impl Local<'_> {
 
     /// Who answers for what `author` signs.
     pub fn sponsor(&self, author: Key) -> Option<Key> {
-        self.lineage.sponsor(self.graph.ledger(), self.permissions.applied_roster, author)
+        sponsor_of(self.graph.ledger(), self.permissions.applied_roster, author)
     }
 }
 
