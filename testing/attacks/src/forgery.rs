@@ -140,7 +140,7 @@ impl Forge<'_> {
     /// After any edit of the attacker's own, having seen anything at all.
     fn anywhere(&mut self) -> NextLinks {
         let (roll, graph) = (self.dice.random::<u32>(), self.draft.graph());
-        let last_edit = self.some_edit_by(self.me, |seqs| roll % seqs.end);
+        let last_edit = self.some_edit_by(self.me, |seqs| roll % seqs.end).or(self.links.last_edit);
         let seen = Op(self.dice.random_range(0..self.draft.added().start.0));
         let after = Vec::from_iter(Some(seen).filter(|&op| self.base.contains(graph, op)));
         NextLinks { last_edit, after, ..self.links.clone() }

@@ -2,8 +2,8 @@
 
 pub mod apply;
 pub mod churn;
-pub mod packs;
 pub mod ledger;
+pub mod packs;
 pub mod revocation;
 pub mod shapes;
 
