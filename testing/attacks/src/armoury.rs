@@ -51,8 +51,10 @@ impl Armoury {
         let (anchor, notices, bombs) = (Anchor::after(0), Vec::new(), Vec::new());
         let mut armoury =
             Self { signer, plan, dossier, base, links, anchor, hellos, notices, bombs };
-        armoury.get_named()?;
-        armoury.anchor = Anchor::after(armoury.root()?);
+        if !matches!(armoury.plan.attack, Attack::Demand | Attack::Bombs) {
+            armoury.get_named()?;
+            armoury.anchor = Anchor::after(armoury.root()?);
+        }
         match armoury.plan.attack.clone() {
             Attack::Withhold { writes, .. } => armoury.write_withheld(writes)?,
             Attack::BackdateRevoke { who, grind, .. } => {
@@ -76,7 +78,6 @@ impl Armoury {
         let (me, graph) = (self.signer.key(), self.dossier.graph());
         let needed = match self.plan.attack {
             Attack::Puppets { .. } | Attack::BackdateRevoke { .. } => Role::Admin,
-            Attack::Demand | Attack::Bombs => return Ok(()),
             _ => Role::Editor,
         };
         let seats = graph.ledger().seats_of(me).iter().filter(|seat| seat.role >= needed);
