@@ -52,10 +52,13 @@ pub use history::{
 };
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
 pub use permissions::{
-    acts::{Grant, Granted, Intention, Revoke, Revoked, Subject},
+    acts::{Acted, Granted},
     alerts::{Alert, Concern},
-    consequences::{Change, Consequences, LastSeen, Work},
+    charters::{Charter, Charters, Proposal, Trustees},
+    consequences::{Change, Consequences, Effects, LastSeen, Work},
     dismissal::{Dismissal, Prospect},
+    history::{CharterFate, CharterMention, Deed, DeedKind},
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
     names::{IdentityCheck, Naming},
     people::{Members, People, Profile},
     room::{Room, RoomRequest},
@@ -64,7 +67,7 @@ pub use problem::{Kind, Problem};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Review, Status, SyncState};
-pub use terms::{NameWarning, Person, Removal, Role, Standing, count, excerpt};
+pub use terms::{NameWarning, Person, Removal, Role, Standing, count, excerpt, list};
 
 /// What a handler returns.
 type Answer<T> = Result<axum::Json<T>, Problem>;

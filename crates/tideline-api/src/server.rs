@@ -26,7 +26,7 @@ use crate::{
     damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
     metrics, network,
-    permissions::{acts, dismissal, names, people, room},
+    permissions::{acts, charters, dismissal, history, names, people, room},
     problem, service, status,
 };
 
@@ -74,6 +74,14 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(acts::revoke))
         .routes(routes!(acts::confirm))
         .routes(routes!(acts::contest))
+        .routes(routes!(acts::vote_out))
+        .routes(routes!(acts::replace_key))
+        .routes(routes!(acts::propose))
+        .routes(routes!(acts::vote))
+        .routes(routes!(acts::repair))
+        .routes(routes!(charters::trustees))
+        .routes(routes!(charters::charters))
+        .routes(routes!(history::permissions))
         .routes(routes!(dismissal::preview_dismissal))
         .routes(routes!(log::log))
         .routes(routes!(why::why))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Role, graph::Name};
+use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Role, graph::Name};
 use tideline_node::{Error, OpenDossier, Peer};
 use tideline_store::Records;
 use tokio::sync::{Mutex, Semaphore};
@@ -168,10 +168,6 @@ impl Desk<'_> {
     pub fn require(&self, role: Role) -> Result<(), Problem> {
         self.require_complete()?;
         Ok(self.dossier().now().require(self.me, role)?)
-    }
-
-    pub fn preview(&mut self, act: &Act) -> Result<Preview, Problem> {
-        Ok(self.open.preview(act)?)
     }
 
     pub fn sign<T>(

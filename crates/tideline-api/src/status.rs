@@ -11,9 +11,9 @@ use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Concern, Damage, Person, Service, Standing,
+    Alert, Answer, Damage, Person, Service, Standing,
     content::{collisions, dismissed::Dismissed, excluded},
-    permissions::{alerts, room},
+    permissions::{alerts::Alerts, room},
     service::Desk,
 };
 
@@ -156,9 +156,10 @@ fn survey(
 ) -> Status {
     let Circumstances { me, online, is_removal_expected, report, records } = circumstances;
     let view = dossier.now();
-    let mut alerts = alerts::of_permissions(&view, me);
+    let describe = Alerts { view: &view, me };
+    let mut alerts = describe.of_permissions();
     if is_removal_expected {
-        alerts.push(Concern::RemovalExpected.about(&view, me));
+        alerts.push(describe.removal_expected());
     }
     alerts.extend(room::alerts(dossier, me));
     Status {

@@ -182,3 +182,15 @@ pub fn excerpt(text: impl IntoIterator<Item = char>) -> String {
     let start = String::from_iter(chars.by_ref().take(EXCERPT_CHARS));
     format!("“{start}{}”", if chars.next().is_some() { "…" } else { "" })
 }
+
+/// `Ann`, `Ann and Ben`, `Ann, Ben and Cat`. A long list is cut short.
+pub fn list(items: &[impl fmt::Display], conjunction: &str) -> String {
+    const LISTED: usize = 12;
+    let mut words = Vec::from_iter(items.iter().take(LISTED).map(ToString::to_string));
+    words.extend((items.len() > LISTED).then(|| count(items.len() - LISTED, "other")));
+    match words.split_last() {
+        None => "nobody".into(),
+        Some((only, [])) => only.clone(),
+        Some((last, others)) => format!("{} {conjunction} {last}", others.join(", ")),
+    }
+}

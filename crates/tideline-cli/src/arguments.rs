@@ -48,7 +48,7 @@ pub enum Request {
     /// Make a dossier
     ///
     /// Trustees are founding admins whose majority can settle any removal for good, even the
-    /// founder's. They can never be changed.
+    /// founder's. Name three or five: a sole trustee owns the dossier for ever.
     New(New),
     /// Give someone a role, and print the ticket with which they join
     Grant(Grant),
@@ -79,7 +79,7 @@ pub enum Request {
     #[command(override_usage = "tideline revoke [OPTIONS] <DOSSIER> <WHO>\n       \
         tideline revoke [OPTIONS] --everywhere <WHO>")]
     Revoke(Revoke),
-    /// Confirm someone's removal, or adopt one that lapsed
+    /// Take the next step toward making someone's removal final, or adopt one that lapsed
     Confirm {
         dossier: String,
         who: String,
@@ -92,6 +92,62 @@ pub enum Request {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Show the trustees, and the charters that await their votes
+    Trustees { dossier: String },
+    /// Remove someone, even a trustee, for good; each trustee runs this once
+    VoteOut {
+        dossier: String,
+        who: String,
+        /// Also exclude this operation, and all of theirs that did not come before it
+        #[arg(long, value_name = "OP")]
+        since: Option<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Give someone's role and name to their new key, and remove the old one
+    ///
+    /// If the old key is a trustee's, each other trustee runs this once.
+    ReplaceKey {
+        dossier: String,
+        who: String,
+        /// What `tideline id` prints on their new computer
+        key: String,
+        /// If the old key was stolen, the first of its operations that you do not trust
+        #[arg(long, value_name = "OP")]
+        since: Option<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Write a charter that names other trustees, and vote for it
+    Propose {
+        dossier: String,
+        /// An admin who is to be a trustee; list them all, yourself included
+        #[arg(long = "trustee", value_name = "KEY", required = true, num_args = 1..)]
+        trustees: Vec<String>,
+        /// How many trustees carry a motion [default: a majority]
+        #[arg(long, value_name = "N")]
+        quorum: Option<u32>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Vote, as a trustee, for a charter, a grant or a revocation
+    Vote {
+        dossier: String,
+        op: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Stop former trustees from undoing a charter; each trustee of that time runs this once
+    Repair {
+        dossier: String,
+        /// Instead, stop upholding this grant or revocation
+        #[arg(long, value_name = "OP")]
+        undo: Option<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// List the changes of roles, trustees and names, oldest first
+    Permissions { dossier: String },
     /// Change a document, making it if need be; positions count Unicode code points
     Edit(Edit),
     /// Print a document

@@ -9,7 +9,7 @@ use tideline_core::{
 
 /// The times beside the signatures that are kept. A signature may be thousands of operations further
 /// along its branch, so a list cannot afford to walk to one from each of its items.
-pub(super) struct ClaimedTimes<'a> {
+pub(crate) struct ClaimedTimes<'a> {
     graph: &'a Graph,
     by_position: BTreeMap<(BranchId, u32), u32>,
 }

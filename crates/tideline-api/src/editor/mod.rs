@@ -4,7 +4,7 @@
 //! and [`protocol`] says how the two are kept in step with the peer.
 
 mod assets;
-mod claimed_times;
+pub(crate) mod claimed_times;
 mod comments;
 mod crossing;
 mod filing;
@@ -13,7 +13,6 @@ mod live;
 mod marks;
 mod news;
 mod own_work;
-mod permissions;
 mod presence;
 mod protocol;
 mod receipts;
@@ -41,7 +40,6 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(history::version))
         .routes(routes!(history::comparison))
         .routes(routes!(history::evidence))
-        .routes(routes!(permissions::permissions))
         .routes(routes!(own_work::own_work))
         .routes(routes!(stints::stints))
         .routes(routes!(stints::last_excluded))

@@ -1,60 +1,19 @@
-//! Granting, removing, confirming and contesting: "A person's act" in `docs/RULE.md`.
+//! Previewing and signing what a person intends.
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Act, Op, Preview, Refusal, Setting, rule::Standing};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{consequences::Consequences, names::IdentityCheck};
-use crate::{Answer, Kind, Person, Problem, Removal, Role, Service, Signed, lookup, service::Desk};
-
-/// Gives someone exactly this role. To lower a role is to revoke, then grant.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Grant {
-    /// Their key; or if the dossier knows them, the start of it or their name. A promotion needs
-    /// either the whole key or the outline of a preview, which says whose key that is.
-    #[serde(alias = "key")]
-    pub who: String,
-    /// The role.
-    pub role: Role,
-    /// What to call them.
-    pub name: Option<String>,
-}
-
-/// Removes someone, keeping what this peer holds of their work.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Revoke {
-    /// Their key, the start of it, or their name.
-    pub who: String,
-    /// Keep only what is in the past of this operation, and so not the operation itself.
-    pub since: Option<String>,
-}
-
-/// Someone who is to be acted on.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Subject {
-    /// Their key, the start of it, or their name.
-    pub who: String,
-}
-
-/// Any of the acts, to be previewed.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Intention {
-    /// See [`Grant`].
-    Grant(Grant),
-    /// See [`Revoke`].
-    Revoke(Revoke),
-    /// Confirms someone's removal, or adopts one that lapsed.
-    Confirm(Subject),
-    /// Contests one's own removal.
-    Contest,
-}
+use super::{
+    consequences::Consequences,
+    finality,
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
+    plan::Plan,
+};
+use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
 
 /// What the person agreed to, if they were asked.
 #[derive(Deserialize, IntoParams)]
@@ -64,24 +23,29 @@ pub(crate) struct Agreement {
     shown: Option<String>,
 }
 
+/// An act that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Acted {
+    /// The charter that it wrote, if any, since that is what others vote for. Otherwise its first
+    /// operation, or the grant of a demotion.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// Whether the person whom it removes, or whose removal it confirms, can still undo that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removal: Option<Removal>,
+    /// Whose steps are still missing, in sentences.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_steps: Vec<String>,
+}
+
 /// A grant that is durable.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Granted {
     /// The grant.
     #[serde(flatten)]
-    pub signed: Signed,
+    pub acted: Acted,
     /// What its holder needs to join.
     pub ticket: String,
-}
-
-/// A revocation that is durable.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Revoked {
-    /// The revocation.
-    #[serde(flatten)]
-    pub signed: Signed,
-    /// Whether the person can undo it.
-    pub removal: Removal,
 }
 
 /// What an act would change. Nothing is signed.
@@ -92,7 +56,7 @@ pub(crate) async fn preview(
     Path(dossier): Path<String>,
     Json(intention): Json<Intention>,
 ) -> Answer<Consequences> {
-    service.with(&dossier, move |desk| intention.foresee(desk).map(Json)).await
+    service.foresee(&dossier, intention).await.map(Json)
 }
 
 /// Gives someone a role.
@@ -105,139 +69,172 @@ pub(crate) async fn grant(
     Query(agreement): Query<Agreement>,
     Json(request): Json<Grant>,
 ) -> Answer<Granted> {
-    let ticket = service.peer.ticket(service.find(&dossier).await?).to_string();
-    let carry_out = move |desk: &mut Desk| {
-        let is_sure = lookup::is_whole_key(&request.who) || agreement.shown.is_some();
-        let act = Intention::Grant(request.clone()).agreed_act(desk, agreement)?;
-        let view = desk.dossier().now();
-        let who = lookup::person(&view, &request.who)?;
-        // A further seat of the same role can outlive the first, so it is a promotion too.
-        if !is_sure && view.roster().role(who) <= Some(request.role.into()) {
-            let cause =
-                format!("nothing was signed, since nobody checked who {:?} is", request.who);
-            let hint = format!(
-                "if you mean {}, add --yes or give their key, {who}",
-                Person::of(&view, who)
-            );
-            return Err(Kind::Conflict.because(cause, hint));
-        }
-        let naming = request.name.map(|name| view.set(Setting::PersonName(who, name)));
-        let op = desk.sign(|author| {
-            author.act(&act)?;
-            let grant = Op(author.graph().end().0 - 1);
-            naming.iter().try_for_each(|naming| author.edit(naming).map(drop))?;
-            Ok::<_, Refusal>(grant)
-        })?;
-        Ok(Json(Granted { signed: desk.signed(op), ticket }))
-    };
-    service.with(&dossier, carry_out).await
+    service.act_and_invite(&dossier, Intention::Grant(request), agreement).await.map(Json)
 }
 
 /// Removes someone.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/revoke",
     params(("dossier" = String, Path), Agreement),
-    request_body = Revoke, responses((status = OK, body = Revoked)))]
+    request_body = Revoke, responses((status = OK, body = Acted)))]
 pub(crate) async fn revoke(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
     Json(request): Json<Revoke>,
-) -> Answer<Revoked> {
-    let carry_out = move |desk: &mut Desk| {
-        // Their name may be among the work that is about to be excluded.
-        let who = lookup::person(&desk.dossier().now(), &request.who)?;
-        let signed = Intention::Revoke(request).sign(desk, agreement)?;
-        let removal = match desk.dossier().roster().standing(who) {
-            Some(Standing::Removed(removal)) => removal.into(),
-            Some(Standing::Member(_)) => Removal::Contestable,
-            None => Removal::Final,
-        };
-        Ok(Json(Revoked { signed, removal }))
-    };
-    service.with(&dossier, carry_out).await
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::Revoke(request), agreement).await.map(Json)
 }
 
-/// Confirms a removal, or adopts one that lapsed.
+/// Takes the next step toward making a removal final, or adopts one that lapsed.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/confirm",
     params(("dossier" = String, Path), Agreement),
-    request_body = Subject, responses((status = OK, body = Signed)))]
+    request_body = Subject, responses((status = OK, body = Acted)))]
 pub(crate) async fn confirm(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
     Json(request): Json<Subject>,
-) -> Answer<Signed> {
-    service.with(&dossier, |desk| Intention::Confirm(request).sign(desk, agreement).map(Json)).await
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::Confirm(request), agreement).await.map(Json)
 }
 
 /// Contests one's own removal.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/contest",
     params(("dossier" = String, Path), Agreement),
-    responses((status = OK, body = Signed)))]
+    responses((status = OK, body = Acted)))]
 pub(crate) async fn contest(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
-) -> Answer<Signed> {
-    service.with(&dossier, |desk| Intention::Contest.sign(desk, agreement).map(Json)).await
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::Contest, agreement).await.map(Json)
 }
 
-impl Intention {
-    pub(crate) fn foresee(&self, desk: &mut Desk) -> Result<Consequences, Problem> {
-        let (act, preview) = self.plan(desk)?;
-        let view = desk.dossier().now();
-        let mut consequences = Consequences::of(&view, desk.me(), &act, &preview);
-        if let Self::Grant(Grant { who, name, .. }) = self {
-            let who = lookup::person(&view, who)?;
-            consequences.subjects = vec![IdentityCheck::of(&view, who, name.as_deref())];
+/// Removes someone if they are still a member, and casts a trustee's vote to make that final.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/vote-out",
+    params(("dossier" = String, Path), Agreement),
+    request_body = Revoke, responses((status = OK, body = Acted)))]
+pub(crate) async fn vote_out(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
+    Json(request): Json<Revoke>,
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::VoteOut(request), agreement).await.map(Json)
+}
+
+/// Replaces a lost key.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/replace-key",
+    params(("dossier" = String, Path), Agreement),
+    request_body = ReplaceKey, responses((status = OK, body = Granted)))]
+pub(crate) async fn replace_key(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
+    Json(request): Json<ReplaceKey>,
+) -> Answer<Granted> {
+    service.act_and_invite(&dossier, Intention::ReplaceKey(request), agreement).await.map(Json)
+}
+
+/// Writes a new charter, and votes for it.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/propose",
+    params(("dossier" = String, Path), Agreement),
+    request_body = Propose, responses((status = OK, body = Acted)))]
+pub(crate) async fn propose(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
+    Json(request): Json<Propose>,
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::Propose(request), agreement).await.map(Json)
+}
+
+/// Votes for a charter, or for a grant or revocation.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/vote",
+    params(("dossier" = String, Path), Agreement),
+    request_body = Vote, responses((status = OK, body = Acted)))]
+pub(crate) async fn vote(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
+    Json(request): Json<Vote>,
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::Vote(request), agreement).await.map(Json)
+}
+
+/// Votes for the charter that would repair the line, writing it if nobody has.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/repair",
+    params(("dossier" = String, Path), Agreement),
+    request_body = Repair, responses((status = OK, body = Acted)))]
+pub(crate) async fn repair(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
+    Json(request): Json<Repair>,
+) -> Answer<Acted> {
+    service.act(&dossier, Intention::Repair(request), agreement).await.map(Json)
+}
+
+impl Service {
+    /// Works out on a copy what an act would change.
+    pub(crate) async fn foresee(
+        &self,
+        dossier: &str,
+        intention: Intention,
+    ) -> Result<Consequences, Problem> {
+        let copy = |desk: &mut Desk| desk.require_complete().map(|()| desk.dossier().clone());
+        let (copy, peer) = (self.with(dossier, copy).await?, self.peer.clone());
+        self.aside(move || Consequences::of(&Plan::make(&intention, &copy, peer.signer())?)).await?
+    }
+
+    /// Plans afresh and signs in one job, so that nothing can arrive between the check and the act.
+    async fn act(
+        &self,
+        dossier: &str,
+        intention: Intention,
+        agreement: Agreement,
+    ) -> Result<Acted, Problem> {
+        let peer = self.peer.clone();
+        let carry_out = move |desk: &mut Desk| {
+            desk.require_complete()?;
+            let before = desk.dossier().clone();
+            let plan = Plan::make(&intention, &before, peer.signer())?;
+            agreement.check(&plan)?;
+            desk.sign(|author| plan.sign(author))?;
+            let view = desk.dossier().now();
+            Ok(Acted {
+                signed: desk.signed(plan.principal()),
+                removal: plan.removed.and_then(|who| finality::removal(&view, who)),
+                missing_steps: plan.missing_steps(),
+            })
+        };
+        self.with(dossier, carry_out).await
+    }
+
+    async fn act_and_invite(
+        &self,
+        dossier: &str,
+        intention: Intention,
+        agreement: Agreement,
+    ) -> Result<Granted, Problem> {
+        let ticket = self.peer.ticket(self.find(dossier).await?).to_string();
+        Ok(Granted { acted: self.act(dossier, intention, agreement).await?, ticket })
+    }
+}
+
+impl Agreement {
+    fn check(&self, plan: &Plan) -> Result<(), Problem> {
+        match (&self.shown, &plan.unchecked_promotion) {
+            (Some(shown), _) if *shown != Consequences::of(plan)?.outline => Err(Kind::Conflict
+                .because(
+                    "the dossier has changed, and this would no longer do what you were shown",
+                    "nothing was signed; ask again to see anew",
+                )),
+            (None, Some(person)) => Err(Kind::Conflict.because(
+                "nothing was signed, since a promotion by name must be checked first",
+                format!("if you mean {person}, add --yes or give their key, {}", person.key),
+            )),
+            _ => Ok(()),
         }
-        Ok(consequences)
-    }
-
-    fn agreed_act(&self, desk: &mut Desk, agreement: Agreement) -> Result<Act, Problem> {
-        let (act, preview) = self.plan(desk)?;
-        let now = || Consequences::of(&desk.dossier().now(), desk.me(), &act, &preview).outline;
-        if agreement.shown.is_some_and(|shown| shown != now()) {
-            let cause = "the dossier has changed, and this would no longer do what you were shown";
-            return Err(Kind::Conflict.because(cause, "nothing was signed; ask again to see anew"));
-        }
-        Ok(act)
-    }
-
-    fn sign(&self, desk: &mut Desk, agreement: Agreement) -> Result<Signed, Problem> {
-        let act = self.agreed_act(desk, agreement)?;
-        let first = desk.dossier().graph().end();
-        desk.sign(|author| author.act(&act))?;
-        Ok(desk.signed(first))
-    }
-
-    fn plan(&self, desk: &mut Desk) -> Result<(Act, Preview), Problem> {
-        desk.require_complete()?;
-        let act = self.act(desk)?;
-        let preview = desk.preview(&act)?;
-        let has_admin = preview.roster.members().any(|(_, role)| Role::from(role) == Role::Admin);
-        if !has_admin && matches!(self, Self::Revoke(_)) {
-            let cause = "that would remove the last admin, and nobody could ever be invited again";
-            return Err(Kind::Conflict.because(cause, "first make someone else an admin"));
-        }
-        Ok((act, preview))
-    }
-
-    fn act(&self, desk: &Desk) -> Result<Act, Problem> {
-        let (view, me) = (desk.dossier().now(), desk.me());
-        Ok(match self {
-            Self::Grant(Grant { who, role, name }) => {
-                name.as_deref().map_or(Ok(()), lookup::new_person_name)?;
-                view.plan_grant(me, lookup::person(&view, who)?, (*role).into())?
-            }
-            Self::Revoke(Revoke { who, since }) => {
-                let since = since.as_ref().map(|op| lookup::operation(view.graph(), op));
-                view.plan_removal(me, lookup::person(&view, who)?, since.transpose()?)?
-            }
-            Self::Confirm(Subject { who }) => {
-                view.plan_confirmation(me, lookup::person(&view, who)?)?
-            }
-            Self::Contest => view.plan_contest(me)?,
-        })
     }
 }

@@ -4,12 +4,20 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Key, Reason, View,
+    Key, Obstacle, Op, Proposal, Reason, View,
     rule::{Removal, Standing},
 };
 use utoipa::ToSchema;
 
+use super::{
+    charters::{deciders, motion_in_words},
+    finality,
+    intention::{Intention, Repair, Subject, Vote},
+};
 use crate::Person;
+
+/// How many alerts of each kind are given. A removed admin can cause any number, with puppets.
+const LISTED: usize = 10;
 
 /// Something that needs a person's attention.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -20,8 +28,10 @@ pub struct Alert {
     pub person: Person,
     /// What is the matter.
     pub message: String,
-    /// What can be done.
+    /// What can be done, and by whom.
     pub hint: String,
+    /// The step that this peer's own person can take, if there is one that would help.
+    pub remedy: Option<Intention>,
 }
 
 /// What an alert is about.
@@ -40,85 +50,180 @@ pub enum Concern {
     CanStillRevoke,
     /// The votes of removed trustees could carry a motion.
     VoteShort,
+    /// A charter that someone wrote awaits this person's vote.
+    Proposal,
+    /// A motion was carried while the trustees were changing, and is carried no more.
+    Dropped,
     /// Someone has used most of their room, or all of it.
     LittleRoom,
 }
 
-impl Concern {
-    pub(crate) fn about(self, view: &View, who: Key) -> Alert {
-        let person = Person::of(view, who);
-        let confirm = format!("`tideline confirm {:.8} {who:.8}`", view.ledger().dossier());
-        let is_trustee = view.roster().trustees().contains(&who);
-        let deciders =
-            if is_trustee { "a quorum of trustees" } else { "a more senior admin or the trustees" };
-        let is_final = view.roster().standing(who) == Some(Standing::Removed(Removal::Final));
-        let (message, hint) = match self {
-            Self::Removed => (
-                "You have been removed from this dossier. Your copy stops here.".into(),
-                if is_final {
-                    "`tideline excluded` still shows your excluded work".into()
-                } else {
-                    "`tideline contest` shows what contesting it would change".into()
-                },
-            ),
-            Self::RemovalExpected => (
-                "A removal of you has been seen, and is held until its ancestors arrive.".into(),
-                "what you write now may be excluded; sync with another member to learn more".into(),
-            ),
-            Self::Contestable => (
-                format!("{person} is removed, but can still contest that."),
-                format!("{deciders} can make it final with {confirm}"),
-            ),
-            Self::Lapsed => (
-                format!("A removal of {person} lapsed, because its author was removed."),
-                format!("an admin can adopt it with {confirm}"),
-            ),
-            Self::CanStillRevoke => (
-                format!("{person} has a former admin seat that can still remove people."),
-                format!("{deciders} can close it for good with {confirm}"),
-            ),
-            Self::VoteShort => (
-                format!("Removed trustees could carry a motion about {person} with their votes."),
-                "a charter that leaves them out makes those votes lapse".into(),
-            ),
-            Self::LittleRoom => (
-                format!(
-                    "{person} has used most of their room. Work beyond it stays on their laptop."
-                ),
-                format!(
-                    "an admin can give more with `tideline room {:.8} {who:.8}`, or remove them \
-                     if it is junk",
-                    view.ledger().dossier()
-                ),
-            ),
-        };
-        Alert { concern: self, person, message, hint }
-    }
+/// Works out the alerts for one reader.
+pub(crate) struct Alerts<'a> {
+    pub view: &'a View<'a>,
+    pub me: Key,
 }
 
-/// The alerts that follow from the permission state.
-pub(crate) fn of_permissions(view: &View, me: Key) -> Vec<Alert> {
-    let (ledger, roster) = (view.ledger(), view.roster());
-    if matches!(roster.standing(me), Some(Standing::Removed(_))) {
-        return vec![Concern::Removed.about(view, me)];
+impl Alerts<'_> {
+    /// The alerts that follow from the permission state.
+    pub fn of_permissions(&self) -> Vec<Alert> {
+        let (view, roster) = (self.view, self.view.roster());
+        if let Some(Standing::Removed(removal)) = roster.standing(self.me) {
+            return vec![self.removed(removal)];
+        }
+        let members = || roster.members().map(|(who, _)| who);
+        let contestable = roster.removed().filter(|&(_, it)| it == Removal::Contestable);
+        let mut contestable = Vec::from_iter(contestable.map(|(who, _)| who));
+        // Settling the most senior often settles those whom they appointed.
+        contestable
+            .sort_by_cached_key(|&who| view.ledger().seats_of(who).iter().map(|it| it.rank).min());
+        contestable.truncate(LISTED);
+        let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
+        let lingering = members().filter(|&who| finality::can_strike_back(view, who));
+        let mut proposals = view.proposals();
+        let explained =
+            BTreeSet::from_iter(contestable.iter().flat_map(|&who| self.charters_about(who)));
+        proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !explained.contains(&it.op));
+
+        let mut alerts = Vec::from_iter(contestable.into_iter().map(|who| self.contestable(who)));
+        alerts.extend(lapsed.take(LISTED).map(|who| self.lapsed(who)));
+        alerts.extend(lingering.take(LISTED).map(|who| self.can_still_revoke(who)));
+        alerts.extend(within_reach_of_outsiders(view).take(LISTED).map(|who| self.vote_short(who)));
+        alerts.extend(proposals.iter().filter_map(|it| self.proposal(it)).take(LISTED));
+        alerts.extend(
+            view.dropped_motions().into_iter().filter_map(|it| self.dropped(it)).take(LISTED),
+        );
+        alerts
     }
-    let mut concerns = Vec::new();
-    for (who, standing) in roster.people() {
-        let is_member = matches!(standing, Standing::Member(_));
-        let seats = || ledger.seats_of(who).iter();
-        let lingers = |seat| roster.can_revoke(ledger, seat) && !roster.is_open(ledger, seat);
-        if standing == Standing::Removed(Removal::Contestable) {
-            concerns.push((Concern::Contestable, who));
-        }
-        if is_member && who != me && has_lapsed_removal(view, who) {
-            concerns.push((Concern::Lapsed, who));
-        }
-        if is_member && seats().any(lingers) {
-            concerns.push((Concern::CanStillRevoke, who));
+
+    pub fn removal_expected(&self) -> Alert {
+        let message = "A removal of you has been seen, and is held until its ancestors arrive.";
+        let hint = "What you write now may be excluded. Sync with another member to learn more.";
+        self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint)
+    }
+
+    pub fn little_room(&self, who: Key) -> Alert {
+        let message = |it: &Person| {
+            format!("{it} has used most of their room. Work beyond it stays on their laptop.")
+        };
+        let hint = "An admin can give them more if it is real work, or remove them if it is junk.";
+        self.alert(Concern::LittleRoom, who, message, hint)
+    }
+
+    fn removed(&self, removal: Removal) -> Alert {
+        let message = "You have been removed from this dossier. Your copy stops here.";
+        let hint = match removal {
+            Removal::Final => "`tideline excluded` still shows your excluded work.",
+            Removal::Contestable => "That is not final.",
+        };
+        let remedy = self.view.plan_contest(self.me).is_ok().then_some(Intention::Contest);
+        Alert { remedy, ..self.alert(Concern::Removed, self.me, |_| message.into(), hint) }
+    }
+
+    fn contestable(&self, who: Key) -> Alert {
+        let message = |it: &Person| format!("{it} is removed, but that is not final.");
+        let hint = finality::missing_steps(self.view, self.me, who).join(" ");
+        Alert {
+            remedy: self.next_step(who),
+            ..self.alert(Concern::Contestable, who, message, hint)
         }
     }
-    concerns.extend(within_reach_of_outsiders(view).map(|who| (Concern::VoteShort, who)));
-    concerns.into_iter().map(|(concern, who)| concern.about(view, who)).collect()
+
+    /// A junior's confirmation would change nothing but whom a contest removes, so it is no remedy.
+    fn next_step(&self, who: Key) -> Option<Intention> {
+        let (view, me) = (self.view, self.me);
+        let obstacles = view.obstacles(who);
+        if obstacles.iter().any(|it| matches!(it, Obstacle::NeedsRepair { .. })) {
+            return view.plan_repair(me).is_ok().then_some(Intention::Repair(Repair::default()));
+        }
+        if let Some(proposal) = finality::proposal_without(view, who) {
+            return self.vote(proposal.op);
+        }
+        let is_mine = |obstacle: &Obstacle| match obstacle {
+            Obstacle::SeatCanRevoke { seniors, ballot } => {
+                seniors.contains(&me) || ballot.awaited.contains(&me)
+            }
+            Obstacle::StillTrustee { ballot, .. } => ballot.awaited.contains(&me),
+            Obstacle::AdoptionUnseen { awaited, .. } => awaited.contains(&me),
+            Obstacle::NeedsRepair { .. } | Obstacle::BeyondRepair { .. } => false,
+        };
+        self.confirmation(who).filter(|_| obstacles.iter().any(is_mine))
+    }
+
+    /// The charters whose votes the alert about the removal of `who` already asks for.
+    fn charters_about(&self, who: Key) -> impl Iterator<Item = Op> {
+        let repairs = self.view.obstacles(who).into_iter().filter_map(|obstacle| match obstacle {
+            Obstacle::NeedsRepair { proposal, .. } => proposal,
+            _ => None,
+        });
+        repairs.chain(finality::proposal_without(self.view, who).map(|it| it.op))
+    }
+
+    fn lapsed(&self, who: Key) -> Alert {
+        let message =
+            |it: &Person| format!("A removal of {it} lapsed, because its author was removed.");
+        let hint = "If they should still be out, an admin can adopt the removal.";
+        Alert { remedy: self.confirmation(who), ..self.alert(Concern::Lapsed, who, message, hint) }
+    }
+
+    fn can_still_revoke(&self, who: Key) -> Alert {
+        let message =
+            |it: &Person| format!("{it} has a former admin seat that can still remove people.");
+        let hint = "A more senior admin, or the trustees, can close it for good.";
+        let remedy = self.confirmation(who).filter(|_| who != self.me);
+        Alert { remedy, ..self.alert(Concern::CanStillRevoke, who, message, hint) }
+    }
+
+    fn vote_short(&self, who: Key) -> Alert {
+        let message = |it: &Person| {
+            format!("Removed trustees could carry a motion about {it} with their votes.")
+        };
+        let hint = "A charter that leaves them out makes the votes lapse.";
+        self.alert(Concern::VoteShort, who, message, hint)
+    }
+
+    fn proposal(&self, proposal: &Proposal) -> Option<Alert> {
+        let remedy = Some(self.vote(proposal.op)?);
+        let deciders = deciders(self.view, self.view.graph().entry_of(proposal.op)?);
+        let message = |it: &Person| {
+            format!("{it} proposes a charter that gives the last word to {deciders}.")
+        };
+        let hint = finality::progress(self.view, self.me, &proposal.ballot);
+        Some(Alert { remedy, ..self.alert(Concern::Proposal, proposal.author, message, hint) })
+    }
+
+    fn dropped(&self, motion: Op) -> Option<Alert> {
+        let entry = self.view.graph().entry_of(motion)?;
+        let (who, what) = (self.view.ledger().get(entry).who()?, motion_in_words(self.view, entry));
+        let message =
+            format!("The trustees carried {what}, but a new charter was adopted without it.");
+        let hint = "It is carried no more, unless the present trustees vote for it.";
+        Some(Alert {
+            remedy: self.vote(motion),
+            ..self.alert(Concern::Dropped, who, |_| message, hint)
+        })
+    }
+
+    fn confirmation(&self, who: Key) -> Option<Intention> {
+        self.view.plan_confirmation(self.me, who).ok()?;
+        Some(Intention::Confirm(Subject { who: who.to_string() }))
+    }
+
+    fn vote(&self, motion: Op) -> Option<Intention> {
+        self.view.plan_vote(self.me, motion).ok()?;
+        Some(Intention::Vote(Vote { op: self.view.graph().id(motion).to_string() }))
+    }
+
+    fn alert(
+        &self,
+        concern: Concern,
+        who: Key,
+        message: impl FnOnce(&Person) -> String,
+        hint: impl Into<String>,
+    ) -> Alert {
+        let person = Person::of(self.view, who);
+        Alert { concern, message: message(&person), person, hint: hint.into(), remedy: None }
+    }
 }
 
 /// The loser's half of a duel did not lapse: it lost.

@@ -3,35 +3,54 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tideline_core::{
-    Act, Deed, Key, Log, Preview, View,
+    Key, Log, Preview, View,
     graph::{BranchId, Effect},
 };
 use utoipa::ToSchema;
 
-use super::names::IdentityCheck;
-use crate::{Person, Standing, excerpt};
-
-/// A contest can name any number of puppets, and checking each means comparing every name.
-const SUBJECTS_CHECKED: usize = 16;
+use super::{
+    charters::{Charter, motions_in_words},
+    finality,
+    names::IdentityCheck,
+    plan::Plan,
+};
+use crate::{Person, Problem, Standing, excerpt, list};
 
 /// What an act would change, as far as this peer knows.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Consequences {
     /// Whom it names, so that the signer can make sure of them.
     pub subjects: Vec<IdentityCheck>,
-    /// Everyone whom it names, or whose standing it would change.
+    /// The charter that it writes or votes for.
+    pub charter: Option<Charter>,
+    /// What would change at once.
+    #[serde(flatten)]
+    pub at_once: Effects,
+    /// What else would be so once enough other trustees had voted likewise, if anything.
+    pub after_votes: Option<Effects>,
+    /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
+    pub revoked: Vec<LastSeen>,
+    /// Whose steps would still be missing, in sentences.
+    pub missing_steps: Vec<String>,
+    /// Risks that the signer might not expect, in sentences.
+    pub cautions: Vec<String>,
+    /// Stands for whose standing and whose work would change, and for the charter. Given as `shown`
+    /// with the act, it keeps anything else from being signed. It leaves out how much work, or a
+    /// vandal could put off their removal by typing.
+    pub outline: String,
+}
+
+/// Changes to people and to their work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Effects {
+    /// Everyone who is named, or whose standing would change.
     pub people: Vec<Change>,
     /// The edits here that would no longer count.
     pub excluded: Vec<Work>,
     /// Those that would count again.
     pub restored: Vec<Work>,
-    /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
-    pub revoked: Vec<LastSeen>,
-    /// Stands for whose standing and whose work would change. Given as `shown` with the act, it
-    /// keeps anything else from being signed. It leaves out how much work, or a vandal could put
-    /// off their removal by typing.
-    pub outline: String,
 }
 
 /// Someone's standing before and after.
@@ -48,7 +67,7 @@ pub struct Change {
 }
 
 /// Some of one person's edits.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Work {
     /// Whose.
     pub author: Person,
@@ -73,44 +92,124 @@ pub struct LastSeen {
 type Edits = [(BranchId, std::ops::Range<u32>)];
 
 impl Consequences {
-    pub(crate) fn of(view: &View, me: Key, act: &Act, preview: &Preview) -> Self {
+    pub(crate) fn of(plan: &Plan) -> Result<Self, Problem> {
+        // The names are those of now, since the act may exclude the ones by which people are known.
+        let (view, after, me) = (plan.before.now(), plan.after.now(), plan.me());
+        let (preview, with_quorum) = plan.previews()?;
+        let subjects = plan.subjects();
+        let at_once = Effects::of(&view, me, &subjects, &preview);
+        let after_votes = with_quorum.as_ref().map(|it| Effects::of(&view, me, &subjects, it));
+        let after_votes = after_votes.and_then(|effects| effects.beyond(&at_once));
+        let charter = plan.charter().map(|charter| Charter::of(&after, charter));
+
+        let revocations = plan.entries().filter(|&entry| after.ledger().is_revocation(entry));
+        let revoked = revocations.filter_map(|entry| after.ledger().get(entry).who());
+        let terms = charter.as_ref().map(|it| json!([it.trustees, it.quorum, it.upholds]));
+        let outline = json!([at_once.outline(), after_votes.as_ref().map(Effects::outline), terms]);
+        Ok(Self {
+            subjects: identities(plan),
+            revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
+            missing_steps: plan.missing_steps(),
+            cautions: cautions(plan, with_quorum.as_ref().unwrap_or(&preview)),
+            outline: blake3::hash(outline.to_string().as_bytes()).to_string(),
+            charter,
+            at_once,
+            after_votes,
+        })
+    }
+}
+
+impl Effects {
+    fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
         let (before, after) = (view.roster(), &preview.roster);
         let everyone = before.people().chain(after.people()).map(|(who, _)| who);
         let changed = everyone.filter(|&who| before.standing(who) != after.standing(who));
-        let named = BTreeSet::from_iter(act.deeds.iter().filter_map(|deed| subject(view, deed)));
-        let others = named.iter().filter(|&&who| who != me).take(SUBJECTS_CHECKED);
-        let subjects = others.map(|&who| IdentityCheck::of(view, who, None)).collect();
         let change = |who| Change {
             person: Person::of(view, who),
             is_you: who == me,
             before: before.standing(who).map(Standing::from),
             after: after.standing(who).map(Standing::from),
         };
-        let revoked = act.deeds.iter().filter_map(|deed| match deed {
-            Deed::Revoke(who, _) if *who != me => Some(last_seen(view, *who)),
-            _ => None,
-        });
-        let people =
-            Vec::from_iter(BTreeSet::from_iter(changed.chain(named)).into_iter().map(change));
-        let [excluded, restored] =
-            [&preview.excluded, &preview.restored].map(|it| by_author(view, it));
-        let outline = outline(&people, [&excluded, &restored]);
-        Self { subjects, people, excluded, restored, revoked: revoked.collect(), outline }
+        let people = BTreeSet::from_iter(changed.chain(subjects.iter().copied()));
+        Self {
+            people: people.into_iter().map(change).collect(),
+            excluded: by_author(view, &preview.excluded),
+            restored: by_author(view, &preview.restored),
+        }
+    }
+
+    /// What these add to `earlier`, or undo of it.
+    fn beyond(mut self, earlier: &Self) -> Option<Self> {
+        let known = BTreeMap::from_iter(earlier.people.iter().map(|it| (&it.person.key, it)));
+        let named = BTreeSet::from_iter(self.people.iter().map(|it| it.person.key.clone()));
+        let undone = earlier.people.iter().filter(|it| !named.contains(&it.person.key));
+        self.people.extend(undone.map(|it| Change { after: it.before, ..it.clone() }));
+        for change in &mut self.people {
+            change.before = known.get(&change.person.key).map_or(change.before, |it| it.after);
+        }
+        self.people.retain(|change| change.before != change.after);
+        self.excluded.retain(|work| !earlier.excluded.contains(work));
+        self.restored.retain(|work| !earlier.restored.contains(work));
+        let is_empty =
+            self.people.is_empty() && self.excluded.is_empty() && self.restored.is_empty();
+        (!is_empty).then_some(self)
+    }
+
+    fn outline(&self) -> serde_json::Value {
+        let standings = Vec::from_iter(self.people.iter().map(|it| (&it.person.key, &it.after)));
+        let works = [&self.excluded, &self.restored];
+        json!([standings, works.map(|works| Vec::from_iter(works.iter().map(|it| &it.author.key)))])
     }
 }
 
-fn outline(people: &[Change], works: [&[Work]; 2]) -> String {
-    let standings = Vec::from_iter(people.iter().map(|it| (&it.person.key, &it.after)));
-    let authors = works.map(|works| Vec::from_iter(works.iter().map(|it| &it.author.key)));
-    blake3::hash(serde_json::json!([standings, authors]).to_string().as_bytes()).to_string()
+/// The checks for the act's subjects, and for those whom it would make trustees.
+fn identities(plan: &Plan) -> Vec<IdentityCheck> {
+    let (view, ledger) = (plan.before.now(), plan.after.graph().ledger());
+    let mut people = plan.subjects();
+    let trustees = plan.charter().into_iter().flat_map(|charter| ledger.trustees_of(charter));
+    let joining =
+        trustees.filter(|who| !view.roster().trustees().contains(who) && !people.contains(who));
+    people.extend(Vec::from_iter(joining.take(Plan::SUBJECTS_LISTED)));
+    people.into_iter().map(|who| IdentityCheck::of(&view, who, &plan.names)).collect()
 }
 
-fn subject(view: &View, deed: &Deed) -> Option<Key> {
-    match *deed {
-        Deed::Grant(who, _) | Deed::Revoke(who, _) => Some(who),
-        Deed::Charter { .. } => None,
-        Deed::Endorse(motion) => view.ledger().get(view.graph().entry_of(motion)?).who(),
+fn cautions(plan: &Plan, outcome: &Preview) -> Vec<String> {
+    let (view, after, me) = (plan.before.now(), plan.after.now(), plan.me());
+    let mut cautions = Vec::new();
+    let is_opposed =
+        |&who: &Key| who != me && plan.opposes(who) && finality::can_strike_back(&after, who);
+    cautions.extend(plan.subjects().into_iter().filter(is_opposed).map(|who| {
+        let person = Person::of(&view, who);
+        format!(
+            "You cannot make this final yourself, as you are not senior to {person}. If they contest \
+             it first, that removes you too, unless a senior or the trustees then side with you."
+        )
+    }));
+
+    let ledger = view.ledger();
+    let is_dropped = |&it: &_| view.roster().is_carried(it) && !outcome.roster.is_carried(it);
+    let dropped = Vec::from_iter(ledger.entries().filter(is_dropped));
+    if !dropped.is_empty() {
+        let motions = list(&motions_in_words(&view, &dropped), "and");
+        cautions.push(format!("The trustees' backing would lapse for {motions}."));
     }
+
+    let followed = plan.charter().and_then(|charter| after.ledger().follows(charter));
+    if followed.is_some() && followed != view.roster().charter() {
+        cautions.push(
+            "This charter would replace the one in force. From its first vote until it is adopted, \
+             former trustees may be able to cast the deciding vote, so see it through."
+                .into(),
+        );
+    }
+
+    let charter = plan.charter().map(|charter| after.graph().op_of(charter));
+    let rival = view.proposals().into_iter().find(|it| charter.is_some_and(|op| op != it.op));
+    cautions.extend(rival.map(|rival| {
+        let (id, author) = (view.graph().id(rival.op), Person::of(&view, rival.author));
+        format!("Another charter, {id:.12} by {author}, awaits votes. Only one can be in force.")
+    }));
+    cautions
 }
 
 fn last_seen(view: &View, who: Key) -> LastSeen {

@@ -42,11 +42,10 @@ pub(crate) async fn preview_dismissal(
     let key = identify(&service, &who).await?;
     let mut dossiers = Vec::new();
     for dossier in service.summaries().await? {
-        let foresee = move |desk: &mut Desk| {
+        let is_member = move |desk: &mut Desk| Ok(desk.dossier().roster().role(key).is_some());
+        if service.with(&dossier.id, is_member).await? {
             let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
-            Ok(desk.dossier().roster().role(key).map(|_| removal.foresee(desk)))
-        };
-        if let Some(outcome) = service.with(&dossier.id, foresee).await? {
+            let outcome = service.foresee(&dossier.id, removal).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, consequences, problem });
         }

@@ -1,9 +1,17 @@
 //! Who is in a dossier, what they should know of that, and changing it.
+//!
+//! A change goes one way: an `intention` becomes a `plan`, whose `consequences` are shown, and which
+//! one of the handlers in `acts` then signs.
 
 pub(crate) mod acts;
 pub(crate) mod alerts;
+pub(crate) mod charters;
 pub(crate) mod consequences;
 pub(crate) mod dismissal;
+pub(crate) mod finality;
+pub(crate) mod history;
+pub(crate) mod intention;
 pub(crate) mod names;
 pub(crate) mod people;
+pub(crate) mod plan;
 pub(crate) mod room;

@@ -1,5 +1,7 @@
 //! Giving people names, and making sure of who is meant.
 
+use std::collections::BTreeMap;
+
 use axum::{
     Json,
     extract::{Path, State},
@@ -80,7 +82,7 @@ pub(crate) async fn preview_name(
         let view = dossier.now();
         view.require(me, Role::Admin)?;
         let who = lookup::person(&view, &request.who)?;
-        Ok(Json(IdentityCheck::of(&view, who, Some(&request.name))))
+        Ok(Json(IdentityCheck::of(&view, who, &[(who, request.name)].into())))
     };
     service.view(&dossier, check).await
 }
@@ -93,12 +95,13 @@ pub(crate) async fn fingerprint_of(Path(key): Path<String>) -> Answer<Fingerprin
 }
 
 impl IdentityCheck {
-    /// The check for someone who may be new to the dossier, and may be about to get a new name.
-    pub(crate) fn of(view: &View, who: Key, new_name: Option<&str>) -> Self {
-        let name = new_name.or(view.person_name(who));
+    /// The check for someone who may be new to the dossier, as it would be once these names were given.
+    pub(crate) fn of(view: &View, who: Key, new_names: &BTreeMap<Key, String>) -> Self {
+        let name = new_names.get(&who).map(String::as_str).or(view.person_name(who));
         let twins = Vec::from_iter(view.people_keyed_like(who).take(SIMILAR_LISTED));
         let namesakes = name.into_iter().flat_map(|name| view.people_named_like(name));
-        let namesakes = namesakes.filter(|other| *other != who && !twins.contains(other));
+        let namesakes =
+            namesakes.filter(|it| *it != who && !twins.contains(it) && !new_names.contains_key(it));
         let namesakes = Vec::from_iter(namesakes.take(SIMILAR_LISTED));
         let warning = if !twins.is_empty() {
             Some(NameWarning::SimilarKey)

@@ -10,7 +10,8 @@ use tideline_core::{Dossier, Key, Role, Setting};
 use tideline_node::{ROOM_BYTES, RoomUse};
 use utoipa::ToSchema;
 
-use crate::{Alert, Answer, Concern, Person, Problem, Service, Signed, lookup, service::Desk};
+use super::alerts::Alerts;
+use crate::{Alert, Answer, Person, Problem, Service, Signed, lookup, service::Desk};
 
 const MIB: u64 = 1 << 20;
 
@@ -82,7 +83,7 @@ pub(crate) fn alerts(dossier: &Dossier, me: Key) -> Vec<Alert> {
     let is_admin = dossier.roster().role(me) == Some(Role::Admin);
     room_uses(dossier)
         .filter(|&(who, room_use)| room_use.is_running_out() && (is_admin || who == me))
-        .map(|(who, _)| Concern::LittleRoom.about(&dossier.now(), who))
+        .map(|(who, _)| Alerts { view: &dossier.now(), me }.little_room(who))
         .collect()
 }
 

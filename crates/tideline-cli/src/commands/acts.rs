@@ -3,8 +3,8 @@
 use serde::Serialize;
 use serde_json::json;
 use tideline_api::{
-    self as api, Consequences, Dismissal, Granted, Intention, Kind, Problem, Prospect, Refreshed,
-    Revoked, Signed, Standing,
+    self as api, Acted, Consequences, Dismissal, Granted, Intention, Kind, Problem, Prospect,
+    Refreshed, Signed, Standing,
 };
 use tideline_core::Key;
 
@@ -33,11 +33,7 @@ impl Context {
             }
         }
         let granted: Granted = self.client.post(&within(&dossier, &verb), &request).await?;
-        self.explain_ticket(&granted.ticket);
-        self.console.report(&granted, |Granted { signed, ticket }| {
-            let advice = "If they are new, they can run this while your `tideline up` is running:";
-            vec![format!("{} {advice}", saved(signed)), format!("  tideline join {ticket}")]
-        })
+        self.report_grant(&granted)
     }
 
     pub async fn revoke(&mut self, revoke: Revoke) -> Outcome {
@@ -45,12 +41,35 @@ impl Context {
         let Some((dossier, who)) = dossier.zip(who) else {
             return self.revoke_everywhere(everywhere.unwrap_or_default(), consent).await;
         };
-        let request = api::Revoke { who, since };
-        self.refresh(&dossier).await?;
-        let act = Intention::Revoke(request.clone());
-        let path = self.agree_to(&dossier, "revoke", act, consent).await?;
-        let revoked = self.client.post(&path, &request).await?;
-        self.console.report(&revoked, |revoked| vec![removed(revoked)])
+        self.act(&dossier, Intention::Revoke(api::Revoke { who, since }), consent).await
+    }
+
+    /// Shows what an act would change, and signs just that if the user agrees.
+    pub async fn act(&mut self, dossier: &str, act: Intention, consent: Consent) -> Outcome {
+        let (verb, request) = route(&act);
+        let mut verb = verb.to_owned();
+        if !matches!(act, Intention::Grant(_) | Intention::Contest) {
+            self.refresh(dossier).await?;
+        }
+        if !self.console.json {
+            let consequences = self.preview(dossier, &act).await?;
+            self.console.say(describe(&consequences))?;
+            self.ask_to_sign(consent).await?;
+            verb = as_shown(&verb, &consequences, consent);
+        }
+        let path = within(dossier, &verb);
+        if matches!(act, Intention::Grant(_) | Intention::ReplaceKey(_)) {
+            return self.report_grant(&self.client.post(&path, &request).await?);
+        }
+        self.console.report(&self.client.post(&path, &request).await?, |it| vec![outcome(it)])
+    }
+
+    fn report_grant(&self, granted: &Granted) -> Outcome {
+        self.explain_ticket(&granted.ticket);
+        self.console.report(granted, |Granted { acted, ticket }| {
+            let advice = "A newcomer can run this while your `tideline up` is running:";
+            vec![format!("{} {advice}", saved(&acted.signed)), format!("  tideline join {ticket}")]
+        })
     }
 
     /// One dossier that refuses must not leave the person in all the others.
@@ -71,9 +90,9 @@ impl Context {
             let shown = consequences.filter(|_| !self.console.json);
             let verb = shown.map_or("revoke".into(), |shown| as_shown("revoke", &shown, consent));
             self.refresh(&dossier.id).await?;
-            match self.client.post::<Revoked>(&within(&dossier.id, &verb), &request).await {
+            match self.client.post::<Acted>(&within(&dossier.id, &verb), &request).await {
                 Ok(revoked) => {
-                    self.console.say([format!("{dossier}: {}", removed(&revoked))])?;
+                    self.console.say([format!("{dossier}: {}", outcome(&revoked))])?;
                     done.insert(dossier.id, revoked);
                 }
                 Err(problem) => failures.push(format!("{dossier}: {problem}")),
@@ -90,24 +109,6 @@ impl Context {
     /// Work that has not arrived is about to be excluded, so whoever is at hand is asked for theirs.
     async fn refresh(&self, dossier: &str) -> Outcome {
         self.client.post::<Refreshed>(&within(dossier, "refresh"), &()).await.map(drop)
-    }
-
-    /// Shows what an act would change, and fails unless the user agrees. Returns the path that signs
-    /// what they agreed to.
-    pub async fn agree_to(
-        &mut self,
-        dossier: &str,
-        verb: &str,
-        act: Intention,
-        consent: Consent,
-    ) -> Result<String, Problem> {
-        if self.console.json {
-            return Ok(within(dossier, verb));
-        }
-        let consequences = self.preview(dossier, &act).await?;
-        self.console.say(describe(&consequences))?;
-        self.ask_to_sign(consent).await?;
-        Ok(within(dossier, &as_shown(verb, &consequences, consent)))
     }
 
     pub async fn sign(&self, path: &str, request: &impl Serialize) -> Outcome {
@@ -138,13 +139,37 @@ fn saved(signed: &Signed) -> String {
     format!("Signed and saved as {:.12}.", signed.op)
 }
 
-fn removed(Revoked { signed, removal }: &Revoked) -> String {
-    format!("{} They are {}.", saved(signed), Standing::Removed(*removal))
+fn outcome(Acted { signed, removal, .. }: &Acted) -> String {
+    let standing = removal.map(|removal| format!(" They are {}.", Standing::Removed(removal)));
+    saved(signed) + &standing.unwrap_or_default()
+}
+
+/// Where the peer takes an act, and the body of that request.
+fn route(act: &Intention) -> (&'static str, serde_json::Value) {
+    match act {
+        Intention::Grant(request) => ("grant", json!(request)),
+        Intention::Revoke(request) => ("revoke", json!(request)),
+        Intention::Confirm(request) => ("confirm", json!(request)),
+        Intention::Contest => ("contest", json!(null)),
+        Intention::VoteOut(request) => ("vote-out", json!(request)),
+        Intention::ReplaceKey(request) => ("replace-key", json!(request)),
+        Intention::Propose(request) => ("propose", json!(request)),
+        Intention::Vote(request) => ("vote", json!(request)),
+        Intention::Repair(request) => ("repair", json!(request)),
+    }
+}
+
+/// The command that takes a step which an alert suggests.
+pub fn command_for(dossier: &str, act: &Intention) -> String {
+    let (verb, request) = route(act);
+    let subject = request["who"].as_str().or(request["op"].as_str());
+    let subject = subject.map(|id| format!(" {id:.16}")).unwrap_or_default();
+    format!("tideline {verb} {dossier:.12}{subject}")
 }
 
 /// Whether a grant only brings in a new reader or editor, whom nobody could mistake for another.
-fn is_plain_invitation(Consequences { subjects, people, .. }: &Consequences) -> bool {
+fn is_plain_invitation(Consequences { subjects, at_once, .. }: &Consequences) -> bool {
     let admin = Some(Standing::Member(api::Role::Admin));
     subjects.iter().all(|subject| subject.person.warning.is_none())
-        && people.iter().all(|change| change.before.is_none() && change.after != admin)
+        && at_once.people.iter().all(|change| change.before.is_none() && change.after != admin)
 }

@@ -3,19 +3,61 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use indicatif::HumanDuration;
-use tideline_api::{Change, Consequences, IdentityCheck, LastSeen, Removal, Standing, Work, count};
+use tideline_api::{
+    Change, Charter, Consequences, Effects, IdentityCheck, LastSeen, Removal, Standing, Work,
+    count, list,
+};
 
 pub fn describe(consequences: &Consequences) -> Vec<String> {
-    let Consequences { subjects, people, excluded, restored, revoked, .. } = consequences;
+    let Consequences {
+        subjects,
+        charter,
+        at_once,
+        after_votes,
+        revoked,
+        missing_steps,
+        cautions,
+        ..
+    } = consequences;
     let mut lines = Vec::from_iter(subjects.iter().flat_map(identify));
-    lines.extend(people.iter().map(change));
-    lines.extend(excluded.iter().map(|it| work(it, "will be excluded")));
-    lines.extend(restored.iter().map(|it| work(it, "will count again")));
-    if excluded.is_empty() && !revoked.is_empty() {
+    if let Some(charter) = charter {
+        lines.push(format!("The charter, by {}:", charter.author));
+        lines.extend(terms(charter));
+    }
+    lines.extend(effects(at_once));
+    if at_once.excluded.is_empty()
+        && after_votes.iter().all(|it| it.excluded.is_empty())
+        && !revoked.is_empty()
+    {
         lines.push("No edit that you hold will be excluded.".into());
     }
     lines.extend(revoked.iter().map(unseen));
+    lines.extend(missing_steps.iter().cloned());
+    if let Some(after_votes) = after_votes {
+        lines.push("Only once the trustees have carried this, and seen that they have:".into());
+        lines.extend(effects(after_votes).map(|line| format!("  {line}")));
+    }
+    lines.extend(cautions.iter().map(|caution| format!("Beware: {caution}")));
     lines
+}
+
+/// What a charter says, indented.
+pub fn terms(Charter { deciders, leaves_out, upholds, weakness, .. }: &Charter) -> Vec<String> {
+    let mut lines = vec![format!("  It gives the last word to {deciders}.")];
+    if !leaves_out.is_empty() {
+        lines.push(format!("  It leaves out {}.", list(leaves_out, "and")));
+    }
+    if !upholds.is_empty() {
+        lines.push(format!("  It upholds {}.", list(upholds, "and")));
+    }
+    lines.extend(weakness.iter().map(|weakness| format!("  {weakness}")));
+    lines
+}
+
+fn effects(Effects { people, excluded, restored }: &Effects) -> impl Iterator<Item = String> {
+    let excluded = excluded.iter().map(|it| work(it, "will be excluded"));
+    let restored = restored.iter().map(|it| work(it, "will count again"));
+    people.iter().map(change).chain(excluded).chain(restored)
 }
 
 /// Says who is meant, in a way that can be checked with them.
@@ -39,10 +81,9 @@ fn change(Change { person, is_you, before, after }: &Change) -> String {
         Some(Standing::Removed(Removal::Final)) => {
             format!("{who} will {verb} removed. That is final: nothing they sign can undo it.")
         }
-        Some(Standing::Removed(Removal::Contestable)) => format!(
-            "{who} will {verb} removed. That is contestable until a senior or the trustees \
-             confirm it."
-        ),
+        Some(Standing::Removed(Removal::Contestable)) => {
+            format!("{who} will {verb} removed, but can contest that.")
+        }
         None => format!("{who} will have no seat."),
     }
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tideline_api::{
-    Created, Identity, Invitation, NewDossier, People, Summary, SyncWith, Synced, count,
+    Charter, Charters, Created, Identity, Invitation, NewDossier, Summary, SyncWith, Synced, count,
 };
 use tideline_node::Ticket;
 
@@ -46,9 +46,16 @@ impl Context {
     pub async fn create(&self, New { name, admins, trustees, quorum }: New) -> Outcome {
         let request = NewDossier { name, admins, trustees, quorum };
         let created: Created = self.client.post("/api/dossiers", &request).await?;
-        let people: People = self.client.get(&within(&created.dossier, "people")).await?;
+        let charters: Charters = self.client.get(&within(&created.dossier, "charters")).await?;
+        let Charter { deciders, weakness, .. } = charters.in_force;
         self.console.report(&created, |Created { dossier }| {
-            vec![format!("Made {:?}, with id {dossier}.", request.name), trusteeship(&people)]
+            let mut lines = vec![
+                format!("Made {:?}, with id {dossier}.", request.name),
+                format!("The trustees have the last word on any removal: here, {deciders}."),
+            ];
+            let remedy = "For work that matters, make the dossier again with a --trustee for each.";
+            lines.extend(weakness.map(|weakness| format!("{weakness} {remedy}")));
+            lines
         })
     }
 
@@ -91,13 +98,4 @@ impl Context {
             )
         })
     }
-}
-
-fn trusteeship(People { people, quorum }: &People) -> String {
-    let trustees = Vec::from_iter(people.iter().filter(|profile| profile.is_trustee));
-    let whom = match trustees.as_slice() {
-        [sole] if sole.is_you => "you alone, so nobody can ever finally remove you".into(),
-        all => format!("any {quorum} of the {}", all.len()),
-    };
-    format!("Trustees, who can never be changed, have the last word on any removal: here, {whom}.")
 }

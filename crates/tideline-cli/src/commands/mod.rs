@@ -11,11 +11,14 @@ mod history;
 mod people;
 mod status;
 mod text;
+mod trustees;
 mod up;
 mod verify;
 
 use clap::CommandFactory;
-use tideline_api::{Intention, Naming, Problem, RoomRequest, Subject};
+use tideline_api::{
+    Intention, Naming, Problem, Propose, Repair, ReplaceKey, Revoke, RoomRequest, Subject, Vote,
+};
 use tideline_store::Home;
 
 use crate::{
@@ -78,15 +81,29 @@ impl Context {
             }
             Request::Revoke(revoke) => self.revoke(revoke).await,
             Request::Confirm { dossier, who, consent } => {
-                let request = Subject { who };
-                let act = Intention::Confirm(request.clone());
-                let path = self.agree_to(&dossier, "confirm", act, consent).await?;
-                self.sign(&path, &request).await
+                self.act(&dossier, Intention::Confirm(Subject { who }), consent).await
             }
             Request::Contest { dossier, consent } => {
-                let path = self.agree_to(&dossier, "contest", Intention::Contest, consent).await?;
-                self.sign(&path, &()).await
+                self.act(&dossier, Intention::Contest, consent).await
             }
+            Request::Trustees { dossier } => self.trustees(&dossier).await,
+            Request::VoteOut { dossier, who, since, consent } => {
+                self.act(&dossier, Intention::VoteOut(Revoke { who, since }), consent).await
+            }
+            Request::ReplaceKey { dossier, who, key, since, consent } => {
+                self.act(&dossier, Intention::ReplaceKey(ReplaceKey { who, key, since }), consent)
+                    .await
+            }
+            Request::Propose { dossier, trustees, quorum, consent } => {
+                self.act(&dossier, Intention::Propose(Propose { trustees, quorum }), consent).await
+            }
+            Request::Vote { dossier, op, consent } => {
+                self.act(&dossier, Intention::Vote(Vote { op }), consent).await
+            }
+            Request::Repair { dossier, undo, consent } => {
+                self.act(&dossier, Intention::Repair(Repair { undo }), consent).await
+            }
+            Request::Permissions { dossier } => self.permission_history(&dossier).await,
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,
             Request::Import { dossier, folder } => self.import(&dossier, &folder).await,

@@ -1,8 +1,8 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
-use tideline_api::{Partner, Review, Status, SyncState, count};
+use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, count};
 
-use super::{Context, Outcome};
+use super::{Context, Outcome, acts::command_for};
 use crate::client::within;
 
 impl Context {
@@ -72,8 +72,15 @@ fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> S
 }
 
 fn alerts(status: &Status) -> Vec<String> {
-    let lines = |it: &tideline_api::Alert| {
-        [String::new(), format!("! {}", it.message), format!("  hint: {}", it.hint)]
+    let lines = |Alert { concern, person, message, hint, remedy }: &Alert| {
+        let room =
+            format!("  an admin's step: tideline room {:.12} {:.16}", status.dossier, person.key);
+        let step =
+            remedy.as_ref().map(|it| format!("  your step: {}", command_for(&status.dossier, it)));
+        [String::new(), format!("! {message}"), format!("  {hint}")]
+            .into_iter()
+            .chain(step)
+            .chain((*concern == Concern::LittleRoom).then_some(room))
     };
     status.alerts.iter().flat_map(lines).collect()
 }

@@ -15,6 +15,7 @@ mod review;
 mod room;
 mod sharing;
 mod terminal;
+mod trustees;
 
 use anyhow::Result;
 use tideline_core::OpId;

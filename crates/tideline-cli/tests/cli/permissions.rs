@@ -4,21 +4,11 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, founder, refusal, trustees::trustees};
 
 fn concerns(laptop: &Laptop) -> Result<Vec<Value>> {
     let status = laptop.json("status d")?;
     Ok(status["alerts"].as_array().into_iter().flatten().map(|it| it["concern"].clone()).collect())
-}
-
-/// Ann, Ben and Cat, who each hold a dossier `d` of which any two of them are a quorum.
-fn trustees(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
-    let [ann, ben, cat] = ["Ann", "Ben", "Cat"].map(|name| Laptop::new(sandbox, name));
-    let (ann, ben, cat) = (ann?, ben?, cat?);
-    ann.run(&format!("new d --trustee {} --trustee {} --trustee {}", ann.key, ben.key, cat.key))?;
-    ben.receive("d", &ann)?;
-    cat.receive("d", &ann)?;
-    Ok([ann, ben, cat])
 }
 
 #[test]
@@ -110,7 +100,7 @@ fn a_senior_can_contest_a_removal() -> Result<()> {
 #[test]
 fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ann, ben, cat] = trustees(&sandbox)?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
     ben.run("revoke d Ann --yes")?;
     ben.run("confirm d Ann --yes")?;
     assert_eq!(ben.json("members d")?["removed"][&ann.key], "contestable");
@@ -128,14 +118,14 @@ fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
 #[test]
 fn confirming_a_removal_does_not_carry_a_lapsed_one_that_excludes_more() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ann, ben, cat] = trustees(&sandbox)?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
     let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
     let eve = colleague(&sandbox, &ann, "Eve", "admin")?;
     ben.receive("d", &ann)?;
     ann.run(&format!("revoke d {} --yes", ben.key))?;
     ben.run("revoke d Dee --yes")?;
     ben.run("confirm d Dee --yes")?;
-    dee.run("edit d notes --at 0 --insert 'Good work'")?;
+    dee.run("edit d notes --at 0 --delete 8 --insert 'Good work'")?;
     eve.receive("d", &dee)?;
     eve.run("revoke d Dee --yes")?;
 
@@ -150,7 +140,7 @@ fn confirming_a_removal_does_not_carry_a_lapsed_one_that_excludes_more() -> Resu
 #[test]
 fn admins_are_alerted_to_a_motion_that_a_removed_trustee_could_carry() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ann, ben, cat] = trustees(&sandbox)?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
     ben.run("revoke d Ann --yes")?;
     ben.run("confirm d Ann --yes")?;
     ann.run(&format!("revoke d {} --yes", ben.key))?;

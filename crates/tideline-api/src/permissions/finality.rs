@@ -1,0 +1,110 @@
+//! Saying why a removal is not final, and whose step is missing.
+
+use tideline_core::{Ballot, Key, Obstacle, Op, Proposal, View, rule::Standing};
+
+use crate::{Person, Removal, count, list};
+
+/// Whether `who` can undo their removal. Someone who has never had a seat that passed cannot.
+pub(crate) fn removal(view: &View, who: Key) -> Option<Removal> {
+    match view.roster().standing(who) {
+        Some(Standing::Removed(removal)) => Some(removal.into()),
+        Some(Standing::Member(_)) => None,
+        None => Some(Removal::Final),
+    }
+}
+
+/// Whether `who` has an admin seat that is closed, and can revoke all the same.
+pub(crate) fn can_strike_back(view: &View, who: Key) -> bool {
+    let (ledger, roster) = (view.ledger(), view.roster());
+    let mut seats = ledger.seats_of(who).iter();
+    seats.any(|seat| roster.can_revoke(ledger, seat) && !roster.is_open(ledger, seat))
+}
+
+/// What must still happen for the removal of `who` to be final, in sentences for `me` to read.
+pub(crate) fn missing_steps(view: &View, me: Key, who: Key) -> Vec<String> {
+    let (person, obstacles) = (Person::of(view, who), view.obstacles(who));
+    let is_trustee = view.roster().trustees().contains(&who);
+    let in_words = |obstacle: &Obstacle| match obstacle {
+        // The charter that leaves a trustee out closes their seat too.
+        Obstacle::SeatCanRevoke { .. } if is_trustee => None,
+        Obstacle::SeatCanRevoke { seniors, ballot } => {
+            let seniors = (!seniors.is_empty()).then(|| {
+                format!(
+                    "a more senior admin confirms it: {}. Or else once ",
+                    people(view, me, seniors, "or")
+                )
+            });
+            let (seniors, progress) = (seniors.unwrap_or_default(), progress(view, me, ballot));
+            Some(format!(
+                "The removal of {person} is final once {seniors}the trustees confirm it. {progress}"
+            ))
+        }
+        Obstacle::StillTrustee { ballot, .. } => {
+            let proposal = proposal_without(view, who);
+            let progress = progress(view, me, proposal.as_ref().map_or(ballot, |it| &it.ballot));
+            Some(format!(
+                "{person} is still a trustee, until a new charter leaves them out. {progress}"
+            ))
+        }
+        Obstacle::AdoptionUnseen { awaited, .. } => Some(format!(
+            "A charter has left {person} out, but that is not yet known to have reached {}. Each \
+             need only sync if they voted for it, and otherwise confirm.",
+            people(view, me, awaited, "and")
+        )),
+        Obstacle::NeedsRepair { ballot, .. } => Some(format!(
+            "{person} and other former trustees could still undo a charter together, until the line \
+             of charters is repaired. {}",
+            progress(view, me, ballot)
+        )),
+        Obstacle::BeyondRepair { .. } => Some(format!(
+            "The removal of {person} can never be final: too few trustees of their time are still \
+             members to outvote the rest. Move the work to a new dossier."
+        )),
+    };
+    obstacles.iter().filter_map(in_words).collect()
+}
+
+/// The charter that would leave out the trustee `who`: the one that confirming their removal votes
+/// for, or else the latest of any others, such as one that replaces their key.
+pub(crate) fn proposal_without(view: &View, who: Key) -> Option<Proposal> {
+    let dismissal = view.obstacles(who).into_iter().find_map(|obstacle| match obstacle {
+        Obstacle::StillTrustee { proposal, .. } => Some(proposal),
+        _ => None,
+    })?;
+    let is_meant = |it: &Proposal| dismissal.map_or(!it.trustees.contains(&who), |op| op == it.op);
+    view.proposals().into_iter().find(is_meant)
+}
+
+/// How far a charter has got, unless it is adopted or can no longer be.
+pub(crate) fn progress_of(view: &View, me: Key, charter: Op) -> Option<String> {
+    let proposal = view.proposals().into_iter().find(|it| it.op == charter)?;
+    Some(format!("The charter is not yet adopted. {}", progress(view, me, &proposal.ballot)))
+}
+
+/// Who has voted, and who has yet to.
+pub(crate) fn progress(view: &View, me: Key, Ballot { voted, awaited, needed }: &Ballot) -> String {
+    let so_far = match voted.as_slice() {
+        [] => format!("That needs {}", count(*needed, "vote")),
+        _ => format!(
+            "It has the vote of {}, and needs {needed} more",
+            people(view, me, voted, "and")
+        ),
+    };
+    match awaited.len().cmp(&(*needed as usize)) {
+        std::cmp::Ordering::Less => format!("{so_far}, but too few trustees are still members."),
+        std::cmp::Ordering::Equal => {
+            format!("{so_far}, from {}.", people(view, me, awaited, "and"))
+        }
+        std::cmp::Ordering::Greater => {
+            format!("{so_far}, from {}.", people(view, me, awaited, "or"))
+        }
+    }
+}
+
+/// Some people, with the reader first.
+fn people(view: &View, me: Key, keys: &[Key], conjunction: &str) -> String {
+    let you = keys.contains(&me).then(|| "you".to_owned());
+    let others =
+        keys.iter().filter(|&&key| key != me).map(|&key| Person::of(view, key).to_string());
+    list(&Vec::from_iter(you.into_iter().chain(others)), conjunction)
+}

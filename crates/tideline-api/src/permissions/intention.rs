@@ -1,0 +1,99 @@
+//! What a person can ask to be done about permissions: "A person's act" in `docs/RULE.md`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Role;
+
+/// Any of the acts, to be previewed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Intention {
+    /// See [`Grant`].
+    Grant(Grant),
+    /// See [`Revoke`].
+    Revoke(Revoke),
+    /// Takes the next step toward making someone's removal final, or adopts one that lapsed.
+    Confirm(Subject),
+    /// Contests one's own removal.
+    Contest,
+    /// Removes someone if they are still a member, and casts a trustee's vote to make that final.
+    VoteOut(Revoke),
+    /// See [`ReplaceKey`].
+    ReplaceKey(ReplaceKey),
+    /// See [`Propose`].
+    Propose(Propose),
+    /// See [`Vote`].
+    Vote(Vote),
+    /// See [`Repair`].
+    Repair(Repair),
+}
+
+/// Gives someone exactly this role. To lower a role is to revoke, then grant.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Grant {
+    /// Their key; or if the dossier knows them, the start of it or their name. A promotion needs
+    /// either the whole key or the outline of a preview, which says whose key that is.
+    #[serde(alias = "key")]
+    pub who: String,
+    /// The role.
+    pub role: Role,
+    /// What to call them.
+    pub name: Option<String>,
+}
+
+/// Removes someone, keeping what this peer holds of their work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revoke {
+    /// Their key, the start of it, or their name.
+    pub who: String,
+    /// Keep only what is in the past of this operation, and so not the operation itself.
+    pub since: Option<String>,
+}
+
+/// Someone who is to be acted on.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Subject {
+    /// Their key, the start of it, or their name.
+    pub who: String,
+}
+
+/// Gives someone's role, name and trusteeship to their new key, and removes the old one.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReplaceKey {
+    /// Their old key, the start of it, or their name.
+    pub who: String,
+    /// The whole of their new key.
+    pub key: String,
+    /// If the old key was stolen, keep only what is in the past of this operation.
+    pub since: Option<String>,
+}
+
+/// Writes a new charter, and votes for it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Propose {
+    /// All of its trustees, who must be admins.
+    pub trustees: Vec<String>,
+    /// How many of them carry a motion. By default, a majority.
+    pub quorum: Option<u32>,
+}
+
+/// Casts a trustee's vote.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Vote {
+    /// The id of a charter, grant or revocation, or the start of it.
+    pub op: String,
+}
+
+/// Votes for the charter that would repair the line of charters, writing it if nobody has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Repair {
+    /// A grant or revocation that a charter upholds, and should not.
+    pub undo: Option<String>,
+}

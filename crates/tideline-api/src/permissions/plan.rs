@@ -1,0 +1,309 @@
+//! From an intention to the operations that carry it out.
+//!
+//! Some intentions take several of the engine's acts, each planned on the result of the last. So a
+//! plan signs them on a copy of the dossier, which is never stored or sent. Operations are numbered
+//! in order of arrival, so signing the same acts on the original gives them the same handles.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{
+    Act, ActError, Action, Author, Dossier, Key, Op, Preview, Proposal, Refusal, Role, Setting,
+    Signer, View,
+    rule::{Entry, Standing},
+};
+
+use super::{
+    finality,
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
+};
+use crate::{Kind, Person, Problem, lookup};
+
+/// What would be signed for one intention.
+pub(crate) struct Plan<'a> {
+    /// The dossier as it is.
+    pub before: &'a Dossier,
+    /// A copy on which the acts are signed.
+    pub after: Dossier,
+    /// The names that it gives.
+    pub names: BTreeMap<Key, String>,
+    /// The person whom it removes, or whose removal it confirms.
+    pub removed: Option<Key>,
+    /// Someone whom it promotes, and who was not given by their whole key.
+    pub unchecked_promotion: Option<Person>,
+    acts: Vec<Act>,
+    signer: &'a Signer,
+}
+
+impl<'a> Plan<'a> {
+    /// A contest or a charter can name any number of puppets, and each takes time to describe.
+    pub const SUBJECTS_LISTED: usize = 16;
+
+    pub fn make(
+        intention: &Intention,
+        dossier: &'a Dossier,
+        signer: &'a Signer,
+    ) -> Result<Self, Problem> {
+        let mut plan = Self {
+            before: dossier,
+            after: dossier.clone(),
+            names: BTreeMap::new(),
+            removed: None,
+            unchecked_promotion: None,
+            acts: Vec::new(),
+            signer,
+        };
+        let view = dossier.now();
+        match intention {
+            Intention::Grant(request) => plan.grant(request)?,
+            Intention::Revoke(Revoke { who, since }) => {
+                plan.revoke(lookup::person(&view, who)?, since.as_deref())?;
+            }
+            Intention::Confirm(Subject { who }) => plan.confirm(lookup::person(&view, who)?)?,
+            Intention::Contest => _ = plan.add(|view, me| view.plan_contest(me))?,
+            Intention::VoteOut(request) => plan.vote_out(request)?,
+            Intention::ReplaceKey(request) => plan.replace_key(request)?,
+            Intention::Propose(Propose { trustees, quorum }) => {
+                let trustees = trustees.iter().map(|typed| lookup::person(&view, typed));
+                let trustees = trustees.collect::<Result<Vec<_>, _>>()?;
+                plan.add(|view, me| view.plan_charter(me, &trustees, *quorum, &[]))?;
+            }
+            Intention::Vote(Vote { op }) => {
+                let motion = lookup::operation(view.graph(), op)?;
+                plan.vote(motion)?;
+            }
+            Intention::Repair(Repair { undo: None }) => {
+                _ = plan.add(|view, me| view.plan_repair(me))?
+            }
+            Intention::Repair(Repair { undo: Some(op) }) => {
+                let motion = lookup::operation(view.graph(), op)?;
+                plan.add(|view, me| view.plan_repeal(me, motion))?;
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Whose plan it is.
+    pub fn me(&self) -> Key {
+        self.signer.key()
+    }
+
+    /// Signs it, on the dossier for which it was made or on a copy of that.
+    pub fn sign(&self, author: &mut Author) -> Result<(), Refusal> {
+        self.acts.iter().try_for_each(|act| author.act(act).map(drop))?;
+        let view = self.before.now();
+        let mut names =
+            self.names.iter().map(|(who, name)| Setting::PersonName(*who, name.clone()));
+        names.try_for_each(|setting| author.edit(&view.set(setting)).map(drop))
+    }
+
+    /// What it would change at once; and if it casts a vote, once the other trustees have voted too.
+    pub fn previews(&self) -> Result<(Preview, Option<Preview>), Refusal> {
+        let mut copy = self.before.clone();
+        let mut author = copy.author(self.signer, 0);
+        self.sign(&mut author)?;
+        let batch = author.seal()?;
+        let is_trustee = self.before.roster().trustees().contains(&self.me());
+        let awaits_votes =
+            self.charter().is_some() || (is_trustee && self.motions().next().is_some());
+        Ok((batch.preview(), awaits_votes.then(|| batch.preview_with_quorum())))
+    }
+
+    /// Its permission operations, in the ledger of [`Plan::after`].
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = Entry> {
+        let added = self.before.graph().end().0..self.after.graph().end().0;
+        added.filter_map(|op| self.after.graph().entry_of(Op(op)))
+    }
+
+    /// The charter that it writes or votes for.
+    pub fn charter(&self) -> Option<Entry> {
+        let ledger = self.after.graph().ledger();
+        self.entries().chain(self.motions()).find(|&motion| ledger.is_charter(motion))
+    }
+
+    /// The operation by which the act is known afterwards.
+    pub fn principal(&self) -> Op {
+        let (graph, ledger) = (self.after.graph(), self.after.graph().ledger());
+        let charter = self.entries().find(|&entry| ledger.is_charter(entry));
+        let grant = || self.entries().find(|&entry| ledger.is_grant(entry));
+        charter.or_else(grant).map_or(self.before.graph().end(), |entry| graph.op_of(entry))
+    }
+
+    /// The first few whom its operations are about, or the motions that they endorse or newly uphold.
+    pub fn subjects(&self) -> Vec<Key> {
+        let ledger = self.after.graph().ledger();
+        let about = self.backed().filter_map(|entry| ledger.get(entry).who());
+        let mut seen = BTreeSet::new();
+        about
+            .chain(self.removed)
+            .filter(|&who| seen.insert(who))
+            .take(Self::SUBJECTS_LISTED)
+            .collect()
+    }
+
+    /// Whether it signs or endorses a revocation of `who`, which their contest would answer in kind.
+    pub fn opposes(&self, who: Key) -> bool {
+        let ledger = self.after.graph().ledger();
+        let mut signed = self.entries().chain(self.motions());
+        signed.any(|entry| ledger.is_revocation(entry) && ledger.get(entry).who() == Some(who))
+    }
+
+    /// Whose steps would still be missing afterwards.
+    pub fn missing_steps(&self) -> Vec<String> {
+        let (view, me) = (self.after.now(), self.me());
+        // Whoever a charter leaves out may be the reason for it, though it says nothing of them.
+        let electorate = self.charter().and_then(|charter| view.ledger().follows(charter));
+        let mut people = BTreeSet::from_iter(self.subjects());
+        people
+            .extend(electorate.into_iter().flat_map(|charter| view.ledger().trustees_of(charter)));
+        let steps = people.into_iter().flat_map(|who| finality::missing_steps(&view, me, who));
+        let steps = Vec::from_iter(steps.take(Self::SUBJECTS_LISTED));
+        let charter = self.charter().filter(|_| steps.is_empty()).map(|it| view.graph().op_of(it));
+        let progress = charter.and_then(|charter| finality::progress_of(&view, me, charter));
+        steps.into_iter().chain(progress).collect()
+    }
+
+    /// Its operations, the motions that they endorse, and what its charter newly upholds.
+    fn backed(&self) -> impl Iterator<Item = Entry> {
+        let ledger = self.after.graph().ledger();
+        let upheld = self.charter().into_iter().flat_map(|it| ledger.upholds(it)).copied();
+        let newly_upheld = upheld.filter(|&entry| !self.before.roster().is_carried(entry));
+        self.entries().chain(self.motions()).chain(newly_upheld)
+    }
+
+    fn motions(&self) -> impl Iterator<Item = Entry> {
+        self.entries().filter_map(|entry| self.after.graph().ledger().motion(entry))
+    }
+
+    /// Plans an act on the result of those so far, and returns its first operation.
+    fn add(
+        &mut self,
+        plan: impl FnOnce(&View, Key) -> Result<Act, ActError>,
+    ) -> Result<Op, Problem> {
+        let view = self.after.now();
+        let act = plan(&view, self.me()).map_err(|error| self.explain(&view, error))?;
+        let first = self.after.graph().end();
+        let mut author = self.after.author(self.signer, 0);
+        author.act(&act)?;
+        author.seal()?.commit();
+        self.acts.push(act);
+        Ok(first)
+    }
+
+    /// Someone who can do nothing more for a removal is told who can.
+    fn explain(&self, view: &View, error: ActError) -> Problem {
+        let steps = self.removed.map(|who| finality::missing_steps(view, self.me(), who));
+        let problem = Problem::from(error);
+        match steps.filter(|steps| !steps.is_empty()) {
+            Some(steps) => Problem { hint: steps.join(" "), ..problem },
+            None => problem,
+        }
+    }
+
+    fn grant(&mut self, Grant { who: typed, role, name }: &Grant) -> Result<(), Problem> {
+        name.as_deref().map_or(Ok(()), lookup::new_person_name)?;
+        let (view, role) = (self.before.now(), Role::from(*role));
+        let who = lookup::person(&view, typed)?;
+        self.add(|view, me| view.plan_grant(me, who, role))?;
+        self.names.extend(name.clone().map(|name| (who, name)));
+        // A further seat of the same role can outlive the first, so it is a promotion too.
+        if !lookup::is_whole_key(typed) && view.roster().role(who) <= Some(role) {
+            self.unchecked_promotion = Some(Person::of(&view, who));
+        }
+        Ok(())
+    }
+
+    fn revoke(&mut self, who: Key, since: Option<&str>) -> Result<Op, Problem> {
+        let since = since.map(|op| lookup::operation(self.before.graph(), op)).transpose()?;
+        let revocation = self.add(|view, me| view.plan_removal(me, who, since))?;
+        self.removed = Some(who);
+        if self.after.roster().members().all(|(_, role)| role != Role::Admin) {
+            let cause = "that would remove the last admin, and nobody could ever be invited again";
+            return Err(Kind::Conflict.because(cause, "first make someone else an admin"));
+        }
+        Ok(revocation)
+    }
+
+    fn confirm(&mut self, who: Key) -> Result<(), Problem> {
+        self.removed = Some(who);
+        self.add(|view, me| view.plan_confirmation(me, who)).map(drop)
+    }
+
+    fn vote(&mut self, motion: Op) -> Result<(), Problem> {
+        self.add(|view, me| view.plan_vote(me, motion))?;
+        let ledger = self.after.graph().ledger();
+        let revocations = self.backed().filter(|&entry| ledger.is_revocation(entry));
+        let removed = BTreeSet::from_iter(revocations.filter_map(|entry| ledger.get(entry).who()));
+        self.removed = removed.first().copied().filter(|_| removed.len() == 1);
+        Ok(())
+    }
+
+    /// Every trustee can ask for the same: the first removes and proposes, and the others vote.
+    fn vote_out(&mut self, Revoke { who, since }: &Revoke) -> Result<(), Problem> {
+        let who = lookup::person(&self.before.now(), who)?;
+        if !self.before.roster().trustees().contains(&self.me()) {
+            return Err(ActError::NotTrustee.into());
+        }
+        if self.before.roster().role(who).is_some() || since.is_some() {
+            self.revoke(who, since.as_deref())?;
+            if self.after.now().obstacles(who).is_empty() {
+                return Ok(());
+            }
+        }
+        self.confirm(who)
+    }
+
+    /// Every trustee can ask for the same here too, as long as they give the same new key.
+    fn replace_key(&mut self, ReplaceKey { who, key, since }: &ReplaceKey) -> Result<(), Problem> {
+        let view = self.before.now();
+        let (old, new) = (lookup::person(&view, who)?, lookup::key(key)?);
+        let (ledger, roster) = (view.ledger(), view.roster());
+        if old == new || old == self.me() {
+            let cause = "the old key must be neither the new one nor your own";
+            return Err(Kind::Invalid.because(cause, "another admin can replace your key"));
+        }
+        let is_trustee = roster.trustees().contains(&old);
+        let successors = roster.trustees().iter().map(|&it| if it == old { new } else { it });
+        let trustees =
+            BTreeSet::from_iter(successors.filter(|&it| it == new || roster.role(it).is_some()));
+        let quorum = (trustees.len() == roster.trustees().len()).then_some(roster.quorum());
+        // A proposal that does anything besides needs a vote of its own.
+        let is_harmless = |entry| match ledger.get(entry).action {
+            Action::Grant { who, .. } if who == new => true,
+            Action::Revoke { who, .. } if who == old => true,
+            _ => roster.is_carried(entry),
+        };
+        let is_wanted = |it: &Proposal| {
+            !it.is_repair
+                && BTreeSet::from_iter(it.trustees.iter().copied()) == trustees
+                && it.quorum == quorum.unwrap_or(trustees.len() as u32 / 2 + 1)
+                && it.upholds.iter().all(|&op| view.graph().entry_of(op).is_some_and(is_harmless))
+        };
+        if is_trustee && let Some(proposal) = view.proposals().into_iter().find(is_wanted) {
+            return self.vote(proposal.op);
+        }
+
+        let last_seat = ledger.seats_of(old).iter().rfind(|seat| roster.stands(seat.grant));
+        let role = match roster.standing(old) {
+            _ if is_trustee => Role::Admin,
+            Some(Standing::Member(role)) => role,
+            _ => last_seat.ok_or(ActError::Stranger)?.role,
+        };
+        if roster.role(new) > Some(role) {
+            let cause = format!("{} has a higher role already", Person::of(&view, new));
+            return Err(Kind::Conflict.because(cause, "check the new key"));
+        }
+        let grant = self.add(|view, me| view.plan_grant(me, new, role))?;
+        let revocation = self.revoke(old, since.as_deref())?;
+        if is_trustee {
+            let trustees = Vec::from_iter(trustees);
+            self.add(|view, me| view.plan_charter(me, &trustees, quorum, &[grant, revocation]))?;
+        }
+        if let (Some(name), None) = (view.person_name(old), view.person_name(new)) {
+            let former =
+                Some(format!("{name} (old key)")).filter(|it| lookup::new_name(it).is_ok());
+            self.names.extend(former.map(|former| (old, former)));
+            self.names.insert(new, name.into());
+        }
+        Ok(())
+    }
+}

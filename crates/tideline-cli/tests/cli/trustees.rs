@@ -1,0 +1,317 @@
+//! Voting trustees out, replacing them, and repairing the line of charters.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{colleague, refusal, terminal::answering};
+
+/// The trustees of a dossier `d`, most senior first, who each hold it. A majority is the quorum.
+pub fn trustees<'a, const N: usize>(
+    sandbox: &'a Sandbox,
+    names: [&str; N],
+) -> Result<[Laptop<'a>; N]> {
+    let laptops =
+        names.iter().map(|name| Laptop::new(sandbox, name)).collect::<Result<Vec<_>>>()?;
+    let founder = &laptops[0];
+    founder.run(&format!("new d {}", as_trustees(&Vec::from_iter(&laptops))))?;
+    founder.run("edit d notes --at 0 --insert 'The tide'")?;
+    for other in &laptops[1..] {
+        founder.run(&format!("name d {} {}", other.key, other.name))?;
+    }
+    laptops[1..].iter().try_for_each(|other| other.receive("d", founder))?;
+    laptops.try_into().map_err(|_| anyhow::anyhow!("there is a laptop for each name"))
+}
+
+fn as_trustees(laptops: &[&Laptop]) -> String {
+    Vec::from_iter(laptops.iter().map(|it| format!("--trustee {}", it.key))).join(" ")
+}
+
+/// Passes everything round, and then the endorsements that adoptions drew.
+fn share(laptops: &[&Laptop]) -> Result<()> {
+    for _ in 0..2 {
+        laptops[1..].iter().try_for_each(|other| laptops[0].receive("d", other))?;
+        laptops[1..].iter().try_for_each(|other| other.receive("d", laptops[0]))?;
+    }
+    Ok(())
+}
+
+fn removal(viewer: &Laptop, who: &Laptop) -> Result<Value> {
+    Ok(viewer.json("members d")?["removed"][&who.key].take())
+}
+
+fn assert_trustees(viewer: &Laptop, expected: &[&Laptop], quorum: u32) -> Result<()> {
+    let charter = viewer.json("trustees d")?;
+    let mut found: Vec<String> = serde_json::from_value(charter["trustees"].clone())?;
+    let mut expected = Vec::from_iter(expected.iter().map(|it| it.key.clone()));
+    found.sort();
+    expected.sort();
+    assert_eq!((found, &charter["quorum"]), (expected, &json!(quorum)));
+    Ok(())
+}
+
+fn alerts(laptop: &Laptop) -> Result<Vec<Value>> {
+    Ok(serde_json::from_value(laptop.json("status d")?["alerts"].take())?)
+}
+
+/// Runs the one command that `status` offers.
+fn take_step(laptop: &Laptop) -> Result<String> {
+    let status = laptop.run("status d")?;
+    let steps =
+        Vec::from_iter(status.lines().filter_map(|it| it.strip_prefix("  your step: tideline ")));
+    assert!(!steps.is_empty() && steps.iter().all(|step| *step == steps[0]), "{status}");
+    answering(laptop, steps[0], "y")
+}
+
+fn named(laptop: &Laptop) -> String {
+    format!("{} ({:.8})", laptop.name, laptop.key)
+}
+
+#[test]
+fn the_founder_is_voted_out_in_one_step_each_and_nothing_says_final_too_soon() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let founding = ben.json("trustees d")?;
+    assert_eq!(founding["charter"], ben.json("status d")?["dossier"]);
+    let unsigned = answering(&ben, "vote-out d Ann", "n")?;
+    assert_eq!(removal(&ben, &ann)?, Value::Null);
+
+    let (now, later) = unsigned.split_once("Only once the trustees").unwrap_or_default();
+    assert!(now.contains("can contest") && !now.contains("That is final"), "{unsigned}");
+    assert!(now.contains(&format!("needs 1 more, from {}", named(&cat))), "{unsigned}");
+    assert!(later.contains("That is final"), "{unsigned}");
+    let charter = ben.field("vote-out d Ann", "op")?;
+    assert!(refusal(&ben, "confirm d Ann --yes")?.contains(&named(&cat)));
+
+    cat.receive("d", &ben)?;
+    assert!(take_step(&cat)?.ends_with("They are removed (contestable).\n"));
+    assert_eq!(cat.field("trustees d", "charter")?, charter);
+    // Until Ben has seen it adopted, he and Ann could adopt another.
+    assert_eq!(removal(&cat, &ann)?, "contestable");
+    assert!(
+        cat.run("status d")?.contains(&format!("not yet known to have reached {}", named(&ben)))
+    );
+
+    ben.up()?;
+    cat.up()?;
+    cat.sync("d", &ben)?;
+    ann.sync("d", &ben)?;
+    for laptop in [&ann, &ben, &cat] {
+        assert_eq!(removal(laptop, &ann)?, "final", "{}", laptop.name);
+        assert_trustees(laptop, &[&ben, &cat], 2)?;
+    }
+    assert!(alerts(&ben)?.is_empty() && alerts(&cat)?.is_empty());
+    let history = cat.run("permissions d")?;
+    assert!(
+        history.contains("together [in force]") && history.contains("[no longer in force]"),
+        "{history}"
+    );
+    refusal(&ann, "contest d --yes").map(drop)
+}
+
+/// Under the rule's first version, Cy's last step removed Ann and excluded her work.
+#[test]
+fn a_trustee_who_was_voted_out_cannot_complete_an_old_motion() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, bob, cy] = trustees(&sandbox, ["Ann", "Bob", "Cy"])?;
+    ann.run("revoke d Bob --yes")?;
+    bob.receive("d", &ann)?;
+    let contest = bob.field("contest d", "op")?;
+    ann.receive("d", &bob)?;
+    ann.run("grant d Bob --role admin --yes")?;
+    ann.run("edit d notes --at 8 --insert ' turns'")?;
+    share(&[&ann, &bob, &cy])?;
+
+    ann.run("vote-out d Cy --yes")?;
+    bob.receive("d", &ann)?;
+    bob.run("vote-out d Cy --yes")?;
+    share(&[&ann, &bob])?;
+    assert_eq!(removal(&ann, &cy)?, "final");
+    let digest = ann.field("status d", "digest")?;
+
+    // On Cy's laptop, which has heard nothing, the vote completes the motion.
+    cy.run(&format!("vote d {contest} --yes"))?;
+    assert_eq!(removal(&cy, &ann)?, "contestable");
+    assert_eq!(cy.run("cat d notes")?, "The tide");
+    for laptop in [&ann, &bob] {
+        laptop.receive("d", &cy)?;
+        assert_eq!(laptop.field("status d", "digest")?, digest);
+        assert_eq!(laptop.run("cat d notes")?, "The tide turns");
+        assert_eq!(alerts(laptop)?, [Value::Null; 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_proposal_takes_effect_with_a_quorum_and_is_refused_if_it_is_unsound() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let propose = format!("propose d {}", as_trustees(&[&ann, &ben, &dee]));
+    assert!(refusal(&ann, &format!("{propose} --yes"))?.contains("not an admin"));
+    ann.run("grant d Dee --role admin --yes")?;
+    assert!(refusal(&ann, &format!("{propose} --quorum 1 --yes"))?.contains("majority"));
+    assert!(refusal(&ann, &propose)?.contains("--yes"));
+
+    let charter = ann.field(&propose, "op")?;
+    assert_trustees(&ann, &[&ann, &ben, &cat], 2)?;
+    share(&[&ann, &ben, &dee])?;
+    assert!(refusal(&dee, &format!("vote d {charter} --yes"))?.contains("not among the trustees"));
+    assert!(ben.run("trustees d")?.contains(&format!("tideline vote d {charter:.12}")));
+    let preview = take_step(&ben)?;
+    assert!(preview.contains(&dee.field("id", "fingerprint")?), "{preview}");
+    assert!(preview.contains(&format!("leaves out {}", named(&cat))), "{preview}");
+    assert_eq!(ben.field("trustees d", "charter")?, charter);
+    assert_trustees(&ben, &[&ann, &ben, &dee], 2)
+}
+
+#[test]
+fn a_trustees_lost_key_is_replaced_in_one_step_each() -> Result<()> {
+    for is_guided in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let [ann, mut ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+        let new = Laptop::new(&sandbox, "Ann again")?;
+        let replace = format!("replace-key d {} {}", ann.key, new.key);
+        ben.up()?;
+        let ticket = ben.field(&replace, "ticket")?;
+        cat.receive("d", &ben)?;
+        let preview = if is_guided { take_step(&cat)? } else { answering(&cat, &replace, "y")? };
+        assert!(preview.contains(&new.field("id", "fingerprint")?), "{preview}");
+        cat.sync("d", &ben)?;
+
+        new.run(&format!("join {ticket}"))?;
+        assert_trustees(&new, &[&new, &ben, &cat], 2)?;
+        assert_eq!(removal(&new, &ann)?, "final");
+        let members = new.run("members d")?;
+        assert!(members.contains(&format!("Ann ({:.8})", new.key)), "{members}");
+        assert!(members.contains("Ann (old key)") && !members.contains("beware"), "{members}");
+        assert_eq!(new.run("cat d notes")?, "The tide");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_editors_lost_key_is_replaced_at_once() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann] = trustees(&sandbox, ["Ann"])?;
+    let (dee, new) = (colleague(&sandbox, &ann, "Dee", "editor")?, Laptop::new(&sandbox, "New")?);
+    assert_eq!(ann.field(&format!("replace-key d Dee {}", new.key), "removal")?, "final");
+    let members = json!({ &ann.key: "admin", &new.key: "editor" });
+    assert_eq!(ann.json("members d")?["members"], members);
+    assert!(refusal(&ann, &format!("replace-key d Ann {} --yes", dee.key))?.contains("your own"));
+    Ok(())
+}
+
+#[test]
+fn an_admin_who_cannot_make_a_removal_final_is_told_what_confirming_risks() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann] = trustees(&sandbox, ["Ann"])?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    cat.receive("d", &ann)?;
+    assert!(cat.run("revoke d Ben --yes")?.contains("removes you too"));
+    [&ann, &dee].iter().try_for_each(|it| it.receive("d", &cat))?;
+
+    let alert = &alerts(&dee)?[0];
+    assert!(
+        alert["remedy"].is_null() && alert["hint"].to_string().contains(&named(&ann)),
+        "{alert}"
+    );
+    assert!(dee.run("confirm d Ben --yes")?.contains("removes you too"));
+    ben.receive("d", &dee)?;
+    ben.run("contest d --yes")?;
+    assert_eq!(removal(&ben, &dee)?, "final", "the warning was true");
+
+    let preview = take_step(&ann)?;
+    assert!(preview.contains("That is final") && !preview.contains("removes you"), "{preview}");
+    Ok(())
+}
+
+/// Ann and Ben are voted out in turn. Together they are a quorum of the first charter.
+#[test]
+fn when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    share(&[&ann, &ben, &cat, &dee])?;
+    ben.run(&format!("replace-key d Ann {} --yes", dee.key))?;
+    share(&[&ben, &cat])?;
+    take_step(&cat)?;
+    share(&[&ben, &cat, &dee])?;
+    assert_eq!(removal(&cat, &ann)?, "final");
+
+    cat.run("vote-out d Ben --yes")?;
+    dee.receive("d", &cat)?;
+    dee.run("vote-out d Ben --yes")?;
+    share(&[&cat, &dee])?;
+    assert_eq!([removal(&cat, &ann)?, removal(&cat, &ben)?], ["contestable"; 2]);
+    assert!(cat.run("status d")?.contains("can never be final"));
+    assert!(alerts(&cat)?.iter().all(|alert| alert["remedy"].is_null()));
+    Ok(())
+}
+
+/// Ann's vote for a later rival of the adopted charter leaves Eve the casting vote, once she is out.
+#[test]
+fn the_line_is_repaired_in_one_step_each() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, eve] = trustees(&sandbox, ["Ann", "Ben", "Eve"])?;
+    ann.run("vote-out d Eve --yes")?;
+    ben.receive("d", &ann)?;
+    // Ann thinks again, not knowing that Ben is voting for her first charter.
+    ann.run(&format!("propose d {} --yes", as_trustees(&[&ann])))?;
+    ben.run("vote-out d Eve --yes")?;
+    share(&[&ann, &ben])?;
+    assert_eq!(removal(&ann, &eve)?, "contestable");
+    assert!(ann.run("status d")?.contains("until the line of charters is repaired"));
+
+    let preview = take_step(&ann)?;
+    assert!(preview.contains("see it through"), "{preview}");
+    ben.receive("d", &ann)?;
+    ben.run("repair d --yes")?;
+    share(&[&ann, &ben])?;
+    assert_eq!(removal(&ann, &eve)?, "final");
+    assert_trustees(&ann, &[&ann, &ben], 2)?;
+    assert!(refusal(&ann, "repair d --yes")?.contains("needs no repair"));
+    Ok(())
+}
+
+#[test]
+fn trustees_are_alerted_to_a_motion_that_a_new_charter_dropped() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    share(&[&ann, &ben, &cat])?;
+    let charter =
+        ann.field(&format!("propose d {} --quorum 3", as_trustees(&[&ann, &ben, &cat])), "op")?;
+    let revocation = ben.field(&format!("revoke d {}", dee.key), "op")?;
+    ben.run(&format!("vote d {revocation} --yes"))?;
+    cat.receive("d", &ben)?;
+    cat.run(&format!("vote d {revocation} --yes"))?;
+    cat.receive("d", &ann)?;
+    assert!(
+        cat.run(&format!("vote d {charter} --yes"))?
+            .contains("backing would lapse for the removal of Dee")
+    );
+    share(&[&ann, &ben, &cat])?;
+
+    for trustee in [&ann, &ben, &cat] {
+        assert_eq!(alerts(trustee)?[0]["concern"], "dropped");
+        take_step(trustee)?;
+    }
+    share(&[&ann, &ben, &cat])?;
+    assert_eq!(alerts(&ann)?, [Value::Null; 0]);
+    Ok(())
+}
+
+#[test]
+fn a_founder_is_told_what_is_wrong_with_one_or_two_trustees() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    assert!(ann.run("new one")?.contains("owns the dossier for ever"));
+    let two = ann.run(&format!("new two {}", as_trustees(&[&ann, &ben])))?;
+    assert!(two.contains("none can be voted out"), "{two}");
+    let three = ann.run(&format!("new three {}", as_trustees(&[&ann, &ben, &cat])))?;
+    assert!(three.contains("any 2 of") && !three.contains("safer"), "{three}");
+    Ok(())
+}
