@@ -36,7 +36,10 @@ test("two newcomers get from nothing to a shared document, one by keyboard alone
   await tabTo("textbox", "Your name");
   await enter("Ann");
   await choose("button", "New dossier");
-  await enter("Harbour");
+  await anns.keyboard.type("Harbour");
+  // From three trustees, past five, to herself alone.
+  for (const key of ["Tab", "ArrowDown", "ArrowDown"]) await anns.keyboard.press(key);
+  await choose("button", "Make the dossier");
   await choose("button", "Start a document");
   await enter("Story");
   await expect(sheet(anns)).toBeFocused();

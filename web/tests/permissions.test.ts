@@ -114,11 +114,11 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
     await office.open(ben),
     await office.open(cat),
   ];
-  await manage(bens, "Ann", "Remove…");
+  await manage(bens, "Ann", "Remove as of a moment…");
   await expect(dialog(bens)).toContainText("can contest it");
   await ann.disconnect();
   await agree(bens, "Remove");
-  await manage(anns, "Ben", "Remove…");
+  await manage(anns, "Ben", "Remove as of a moment…");
   await agree(anns, "Remove");
   await office.sync(cat, ben);
   await office.sync(cat, ann);
@@ -131,11 +131,12 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
   await office.sync(ben, cat);
   await expect(bens.getByRole("button", { name: "Contest…" })).toBeVisible();
 
-  for (const page of [cats, anns]) {
-    await press(page, "Confirm…");
-    await agree(page, "Confirm the removal");
-    await office.sync(cat, ann);
-  }
+  await press(cats, "Confirm…");
+  await agree(cats, "Confirm the removal");
+  await office.sync(cat, ann);
+  await press(anns, "Vote…");
+  await agree(anns, "Vote for it");
+  await office.sync(cat, ann);
   await expect(cats.getByRole("list", { name: "People" })).toContainText("Removed, final");
   await expect(cats.getByRole("button", { name: "Confirm…" })).toHaveCount(0);
 });

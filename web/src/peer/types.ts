@@ -131,6 +131,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/charters": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The charter in force and those that await votes, with names. */
+        get: operations["charters"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/choose": {
         parameters: {
             query?: never;
@@ -192,7 +209,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Confirms a removal, or adopts one that lapsed. */
+        /** Takes the next step toward making a removal final, or adopts one that lapsed. */
         post: operations["confirm"];
         delete?: never;
         options?: never;
@@ -635,6 +652,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/propose": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Writes a new charter, and votes for it. */
+        post: operations["propose"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/refresh": {
         parameters: {
             query?: never;
@@ -649,6 +683,40 @@ export interface paths {
          *     peer that is offline, or dials only when told to, answers at once.
          */
         post: operations["refresh"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/repair": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Votes for the charter that would repair the line, writing it if nobody has. */
+        post: operations["repair"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/replace-key": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Replaces a lost key. */
+        post: operations["replace_key"];
         delete?: never;
         options?: never;
         head?: never;
@@ -849,6 +917,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/trustees": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The charter in force. */
+        get: operations["trustees"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/verify": {
         parameters: {
             query?: never;
@@ -863,6 +948,40 @@ export interface paths {
          *     damaged copy fails.
          */
         post: operations["verify_dossier"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/vote": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Votes for a charter, or for a grant or revocation. */
+        post: operations["vote"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/vote-out": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Removes someone if they are still a member, and casts a trustee's vote to make that final. */
+        post: operations["vote_out"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1056,16 +1175,23 @@ export interface components {
              */
             readmit?: boolean;
         };
+        /** @description An act that is durable. */
+        Acted: components["schemas"]["Signed"] & {
+            /** @description Whose steps are still missing, in sentences. */
+            missing_steps?: string[];
+            removal?: components["schemas"]["Removal"] | null;
+        };
         /** @description Something that needs a person's attention. */
         Alert: {
             /** @description What kind of thing. */
             concern: components["schemas"]["Concern"];
-            /** @description What can be done. */
+            /** @description What can be done, and by whom. */
             hint: string;
             /** @description What is the matter. */
             message: string;
             /** @description Whom it is about. */
             person: components["schemas"]["Person"];
+            remedy?: components["schemas"]["Intention"] | null;
         };
         Await: components["schemas"]["Names"] & {
             /**
@@ -1110,6 +1236,47 @@ export interface components {
              * @description How many characters of that insertion come before it.
              */
             offset: number;
+        };
+        /** @description What a charter says. */
+        Charter: {
+            /** @description Who wrote it. */
+            author: components["schemas"]["Person"];
+            /** @description Who has the last word under it, in words: "any 2 of Ann, Ben and Cat". */
+            deciders: string;
+            /** @description Its id. */
+            id: string;
+            /** @description The trustees of the charter that it follows whom it leaves out. */
+            leaves_out: components["schemas"]["Person"][];
+            /**
+             * Format: int32
+             * @description How many of them carry a motion.
+             */
+            quorum: number;
+            /** @description Its trustees. */
+            trustees: components["schemas"]["Person"][];
+            /** @description The grants and revocations that it upholds, in words. */
+            upholds: string[];
+            /** @description What is unsafe about so many trustees and such a quorum. */
+            weakness?: string | null;
+        };
+        /**
+         * @description What has become of a charter.
+         * @enum {string}
+         */
+        CharterFate: "in_force" | "succeeded" | "proposed" | "void";
+        /** @description A charter, in brief. */
+        CharterMention: {
+            /** @description What has become of it. */
+            fate: components["schemas"]["CharterFate"];
+            /** @description Whether this is a voter's second endorsement, which says only that they saw it adopted. */
+            is_acknowledgement: boolean;
+        };
+        /** @description The charters that matter now, for people to read. */
+        Charters: {
+            /** @description The one in force. */
+            in_force: components["schemas"]["Charter"];
+            /** @description Those that await votes, the latest first. */
+            proposals: components["schemas"]["Proposal"][];
         };
         /** @description Which wording a collision is to have. */
         Choose: {
@@ -1194,21 +1361,21 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "contestable" | "lapsed" | "can_still_revoke" | "vote_short" | "little_room";
+        Concern: "removed" | "removal_expected" | "contestable" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "dropped" | "little_room";
         /** @description What an act would change, as far as this peer knows. */
-        Consequences: {
-            /** @description The edits here that would no longer count. */
-            excluded: components["schemas"]["Work"][];
+        Consequences: components["schemas"]["Effects"] & {
+            after_votes?: components["schemas"]["Effects"] | null;
+            /** @description Risks that the signer might not expect, in sentences. */
+            cautions: string[];
+            charter?: components["schemas"]["Charter"] | null;
+            /** @description Whose steps would still be missing, in sentences. */
+            missing_steps: string[];
             /**
-             * @description Stands for whose standing and whose work would change. Given as `shown` with the act, it
-             *     keeps anything else from being signed. It leaves out how much work, or a vandal could put
-             *     off their removal by typing.
+             * @description Stands for whose standing and whose work would change, and for the charter. Given as `shown`
+             *     with the act, it keeps anything else from being signed. It leaves out how much work, or a
+             *     vandal could put off their removal by typing.
              */
             outline: string;
-            /** @description Everyone whom it names, or whose standing it would change. */
-            people: components["schemas"]["Change"][];
-            /** @description Those that would count again. */
-            restored: components["schemas"]["Work"][];
             /** @description Whom it revokes. Any work of theirs that has not reached this peer will be excluded too. */
             revoked: components["schemas"]["LastSeen"][];
             /** @description Whom it names, so that the signer can make sure of them. */
@@ -1282,26 +1449,41 @@ export interface components {
             /** @description Its characters, without any byte order mark. */
             text: string;
         };
+        /** @description A permission operation, or a change of someone's name. */
         Deed: {
+            /** @description Who signed it. */
             author: components["schemas"]["Person"];
-            /** Format: int32 */
+            charter?: components["schemas"]["CharterMention"] | null;
+            /**
+             * Format: int32
+             * @description The time claimed for it, in Unix seconds. It is for display only.
+             */
             claimed_at_s?: number | null;
             /** @description The ids of the permission operations that it follows directly. A change of name has none. */
             follows: string[];
+            /** @description The name that it replaces. */
             former_name?: string | null;
             /** @description Why it stands, or does not. */
             grounds: components["schemas"]["Ground"][];
+            /** @description Its id. */
             id: string;
-            /** @description Whether a quorum of the trustees has endorsed it. */
+            /** @description Whether the trustees have carried it. */
             is_carried: boolean;
+            /** @description What kind of thing it is. */
             kind: components["schemas"]["DeedKind"];
-            /** @description The name that it gives, and the one that it replaces. */
+            /** @description The name that it gives. */
             name?: string | null;
             role?: components["schemas"]["Role"] | null;
+            /** @description Whether it stands. A charter or an endorsement is never excluded. */
             stands: boolean;
+            /** @description What they did, in words that follow their name. */
+            summary: string;
             who?: components["schemas"]["Person"] | null;
         };
-        /** @enum {string} */
+        /**
+         * @description The kinds of [`Deed`].
+         * @enum {string}
+         */
         DeedKind: "create" | "grant" | "revoke" | "charter" | "endorse" | "name";
         /** @description Where a browser is to begin. */
         Destination: {
@@ -1351,6 +1533,15 @@ export interface components {
             from?: components["schemas"]["Character"] | null;
             /** @description What takes its place. */
             insert?: string;
+        };
+        /** @description Changes to people and to their work. */
+        Effects: {
+            /** @description The edits here that would no longer count. */
+            excluded: components["schemas"]["Work"][];
+            /** @description Everyone who is named, or whose standing would change. */
+            people: components["schemas"]["Change"][];
+            /** @description Those that would count again. */
+            restored: components["schemas"]["Work"][];
         };
         /** @description Two ways to let a browser in. Each works once, within ten minutes. */
         Entry: {
@@ -1447,7 +1638,7 @@ export interface components {
             who: string;
         };
         /** @description A grant that is durable. */
-        Granted: components["schemas"]["Signed"] & {
+        Granted: components["schemas"]["Acted"] & {
             /** @description What its holder needs to join. */
             ticket: string;
         };
@@ -1508,9 +1699,24 @@ export interface components {
             /** @description See [`Revoke`]. */
             revoke: components["schemas"]["Revoke"];
         } | {
-            /** @description Confirms someone's removal, or adopts one that lapsed. */
+            /** @description Takes the next step toward making someone's removal final, or adopts one that lapsed. */
             confirm: components["schemas"]["Subject"];
-        } | "contest";
+        } | "contest" | {
+            /** @description Removes someone if they are still a member, and casts a trustee's vote to make that final. */
+            vote_out: components["schemas"]["Revoke"];
+        } | {
+            /** @description See [`ReplaceKey`]. */
+            replace_key: components["schemas"]["ReplaceKey"];
+        } | {
+            /** @description See [`Propose`]. */
+            propose: components["schemas"]["Propose"];
+        } | {
+            /** @description See [`Vote`]. */
+            vote: components["schemas"]["Vote"];
+        } | {
+            /** @description See [`Repair`]. */
+            repair: components["schemas"]["Repair"];
+        };
         /** @description All that a new member needs to fetch a first copy. It is no secret, and grants nothing. */
         Invitation: {
             /** @description The dossier, and some members' addresses. */
@@ -1821,6 +2027,27 @@ export interface components {
              */
             total: number;
         };
+        /** @description A charter that awaits votes. */
+        Proposal: {
+            /** @description Whether this person can vote for it now. */
+            awaits_you: boolean;
+            /** @description What it says. */
+            charter: components["schemas"]["Charter"];
+            /** @description Whether it would replace the charter in force, rather than follow it. */
+            is_repair: boolean;
+            /** @description Who has voted for it and who has yet to, in a sentence. */
+            progress: string;
+        };
+        /** @description Writes a new charter, and votes for it. */
+        Propose: {
+            /**
+             * Format: int32
+             * @description How many of them carry a motion. By default, a majority.
+             */
+            quorum?: number | null;
+            /** @description All of its trustees, who must be admins. */
+            trustees: string[];
+        };
         /** @description What removing them from one dossier would change, or why it cannot be done. */
         Prospect: {
             consequences?: components["schemas"]["Consequences"] | null;
@@ -1851,6 +2078,20 @@ export interface components {
          * @enum {string}
          */
         Removal: "final" | "contestable";
+        /** @description Votes for the charter that would repair the line of charters, writing it if nobody has. */
+        Repair: {
+            /** @description A grant or revocation that a charter upholds, and should not. */
+            undo?: string | null;
+        };
+        /** @description Gives someone's role, name and trusteeship to their new key, and removes the old one. */
+        ReplaceKey: {
+            /** @description The whole of their new key. */
+            key: string;
+            /** @description If the old key was stolen, keep only what is in the past of this operation. */
+            since?: string | null;
+            /** @description Their old key, the start of it, or their name. */
+            who: string;
+        };
         Reply: {
             saved?: number | null;
             steps: components["schemas"]["Step"][];
@@ -1919,11 +2160,6 @@ export interface components {
             since?: string | null;
             /** @description Their key, the start of it, or their name. */
             who: string;
-        };
-        /** @description A revocation that is durable. */
-        Revoked: components["schemas"]["Signed"] & {
-            /** @description Whether the person can undo it. */
-            removal: components["schemas"]["Removal"];
         };
         /**
          * @description What a seat allows.
@@ -2114,6 +2350,18 @@ export interface components {
         Token: {
             token: string;
         };
+        /** @description The charter in force, by key. It is the same on every peer that holds the same operations. */
+        Trustees: {
+            /** @description Its id. The first charter is the create, whose id is the dossier's. */
+            charter: string;
+            /**
+             * Format: int32
+             * @description How many of them carry a motion.
+             */
+            quorum: number;
+            /** @description Its trustees. */
+            trustees: string[];
+        };
         /** @description A history in which every hash and signature is good. */
         Verified: {
             /** @description Who signed them. */
@@ -2144,6 +2392,11 @@ export interface components {
              */
             claimed_at_s?: number | null;
             text: string;
+        };
+        /** @description Casts a trustee's vote. */
+        Vote: {
+            /** @description The id of a charter, grant or revocation, or the start of it. */
+            op: string;
         };
         Whereabouts: {
             address: string;
@@ -2178,12 +2431,17 @@ export interface components {
     pathItems: never;
 }
 export type AcceptLoss = components['schemas']['AcceptLoss'];
+export type Acted = components['schemas']['Acted'];
 export type Alert = components['schemas']['Alert'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
 export type BundleRead = components['schemas']['BundleRead'];
 export type Change = components['schemas']['Change'];
 export type Character = components['schemas']['Character'];
+export type Charter = components['schemas']['Charter'];
+export type CharterFate = components['schemas']['CharterFate'];
+export type CharterMention = components['schemas']['CharterMention'];
+export type Charters = components['schemas']['Charters'];
 export type Choose = components['schemas']['Choose'];
 export type Collision = components['schemas']['Collision'];
 export type Collisions = components['schemas']['Collisions'];
@@ -2206,6 +2464,7 @@ export type Dismissal = components['schemas']['Dismissal'];
 export type Document = components['schemas']['Document'];
 export type DocumentText = components['schemas']['DocumentText'];
 export type Edit = components['schemas']['Edit'];
+export type Effects = components['schemas']['Effects'];
 export type Entry = components['schemas']['Entry'];
 export type EntryCode = components['schemas']['EntryCode'];
 export type Excluded = components['schemas']['Excluded'];
@@ -2248,16 +2507,19 @@ export type Person = components['schemas']['Person'];
 export type Problem = components['schemas']['Problem'];
 export type Profile = components['schemas']['Profile'];
 export type Progress = components['schemas']['Progress'];
+export type Proposal = components['schemas']['Proposal'];
+export type Propose = components['schemas']['Propose'];
 export type Prospect = components['schemas']['Prospect'];
 export type Reach = components['schemas']['Reach'];
 export type Refreshed = components['schemas']['Refreshed'];
 export type Remark = components['schemas']['Remark'];
 export type Removal = components['schemas']['Removal'];
+export type Repair = components['schemas']['Repair'];
+export type ReplaceKey = components['schemas']['ReplaceKey'];
 export type Reply = components['schemas']['Reply'];
 export type Request = components['schemas']['Request'];
 export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
-export type Revoked = components['schemas']['Revoked'];
 export type Role = components['schemas']['Role'];
 export type Room = components['schemas']['Room'];
 export type RoomRequest = components['schemas']['RoomRequest'];
@@ -2278,8 +2540,10 @@ export type TextChange = components['schemas']['TextChange'];
 export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
 export type Token = components['schemas']['Token'];
+export type Trustees = components['schemas']['Trustees'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
+export type Vote = components['schemas']['Vote'];
 export type Whereabouts = components['schemas']['Whereabouts'];
 export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
@@ -2570,6 +2834,36 @@ export interface operations {
             };
         };
     };
+    charters: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Charters"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     choose: {
         parameters: {
             query?: never;
@@ -2724,7 +3018,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Signed"];
+                    "application/json": components["schemas"]["Acted"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -2757,7 +3051,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Signed"];
+                    "application/json": components["schemas"]["Acted"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3583,6 +3877,43 @@ export interface operations {
             };
         };
     };
+    propose: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Propose"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     refresh: {
         parameters: {
             query?: never;
@@ -3600,6 +3931,80 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Refreshed"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    repair: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Repair"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    replace_key: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ReplaceKey"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Granted"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3670,7 +4075,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Revoked"];
+                    "application/json": components["schemas"]["Acted"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -4007,6 +4412,36 @@ export interface operations {
             };
         };
     };
+    trustees: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Trustees"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     verify_dossier: {
         parameters: {
             query?: never;
@@ -4024,6 +4459,80 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Verified"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    vote: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Vote"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    vote_out: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Revoke"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acted"];
                 };
             };
             /** @description Why it failed, and what to try */

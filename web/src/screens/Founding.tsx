@@ -2,13 +2,21 @@
 
 import { useState } from "preact/hooks";
 import { closeDialog } from "../parts/Dialog";
-import { Field, type Fields, Form } from "../parts/Form";
+import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
+import { Failure, Field, type Fields, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
 import { get, post } from "../peer/client";
 import type { Person, Progress } from "../peer/types";
 import { go } from "../route";
-import { count } from "../words";
+import { count, isKey } from "../words";
 
 const PROGRESS_PAUSE_MS = 200;
+
+const TRUSTEE_COUNTS: [trustees: number, label: string, meaning: string][] = [
+  [3, "Three, as we advise", "You and two colleagues. Any two can vote out or replace the third."],
+  [5, "Five", "Any three decide, so the dossier survives the loss of two."],
+  [1, "Only me", "Whoever takes your laptop owns the dossier, even if you add trustees later."],
+];
 
 function enter(dossier: string) {
   closeDialog();
@@ -16,7 +24,7 @@ function enter(dossier: string) {
 }
 
 export function NewDossier({ me }: { me: Person }) {
-  const [others, setOthers] = useState(0);
+  const [others, setOthers] = useState(2);
   const rows = Array.from({ length: others }, (_, index) => index);
   async function make(fields: Fields) {
     const named = rows.map((row) => ({
@@ -24,6 +32,8 @@ export function NewDossier({ me }: { me: Person }) {
       name: fields[`name${row}`],
     }));
     const trustees = [me.key, ...named.map(({ who }) => who)];
+    if (new Set(trustees.map((key) => key.toLowerCase())).size < trustees.length)
+      throw new Error("Each trustee needs a key of their own.");
     const { dossier } = await post("dossiers", { name: fields.name, trustees });
     // The dossier exists now, and a name can be put right later.
     for (const naming of named)
@@ -38,42 +48,58 @@ export function NewDossier({ me }: { me: Person }) {
       <h3>Trustees</h3>
       <p class="soft">
         If admins fall out, or an admin’s laptop is stolen, a majority of the trustees has the last
-        word, even over you. <strong>They can never be changed.</strong> For anything that matters,
-        choose two colleagues besides yourself. They become admins too, and you will find their
-        invitation under People.
+        word, even over you. The others become admins too, and you will find their invitation under
+        People.
       </p>
+      <fieldset>
+        <legend>How many</legend>
+        {TRUSTEE_COUNTS.map(([trustees, label, meaning]) => (
+          <label class="choice">
+            <input
+              type="radio"
+              name="trustees"
+              checked={trustees === others + 1}
+              onChange={() => setOthers(trustees - 1)}
+            />
+            <span>
+              {label} <small>{meaning}</small>
+            </span>
+          </label>
+        ))}
+      </fieldset>
       {rows.map((row) => (
-        <div class="pair">
-          <Field label={`Trustee ${row + 2}: name`}>
-            <input name={`name${row}`} required dir="auto" />
-          </Field>
-          <Field label={`Trustee ${row + 2}: key`}>
-            <input name={`key${row}`} required spellcheck={false} />
-          </Field>
-        </div>
+        <OtherTrustee key={row} row={row} />
       ))}
-      <div class="buttons start">
-        <button type="button" onClick={() => setOthers(others + 1)}>
-          Add a trustee
-        </button>
-        {others > 0 && (
-          <button type="button" class="quiet" onClick={() => setOthers(others - 1)}>
-            One fewer
-          </button>
-        )}
-      </div>
-      <p class="note" aria-live="polite">
-        {describeQuorum(others + 1)}
-      </p>
     </Form>
   );
 }
 
-function describeQuorum(trustees: number): string {
-  if (trustees === 1) return "You are the only trustee. Whoever has your laptop has the last word.";
-  if (trustees === 2)
-    return "Both trustees must agree, so neither can be finally removed. Three is safer.";
-  return `Any ${Math.floor(trustees / 2) + 1} of the ${trustees} trustees have the last word.`;
+function OtherTrustee({ row }: { row: number }) {
+  const [key, setKey] = useState("");
+  const { value, failure } = useAnswer(
+    async () => (isKey(key) ? get("fingerprints/{key}", { key }) : undefined),
+    [key],
+  );
+  return (
+    <div class="identity">
+      <div class="pair">
+        <Field label={`Trustee ${row + 2}: name`}>
+          <input name={`name${row}`} required dir="auto" />
+        </Field>
+        <Field label={`Trustee ${row + 2}: key`}>
+          <input
+            name={`key${row}`}
+            required
+            spellcheck={false}
+            onInput={(event) => setKey(event.currentTarget.value.trim().toLowerCase())}
+          />
+        </Field>
+      </div>
+      <Failure message={failure} />
+      {value && <Fingerprint words={value.fingerprint} />}
+      {value && <HowToCompare />}
+    </div>
+  );
 }
 
 export function Join() {

@@ -8,7 +8,7 @@ import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
 import { Outbox } from "../text/outbox";
 import { shorten } from "../words";
-import { contest } from "./Acts";
+import { contest } from "./Removals";
 import type { Within } from "./Shell";
 
 /** They never take the focus, since the user may be in the middle of a word. */

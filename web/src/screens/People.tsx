@@ -1,44 +1,22 @@
 // Who is in the dossier, and what needs an admin's attention.
 
 import type { ComponentChildren } from "preact";
-import { closeDialog, Done, openDialog } from "../parts/Dialog";
+import { Done, openDialog } from "../parts/Dialog";
 import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
-import { Form } from "../parts/Form";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
-import type { Dossier } from "../peer/dossier";
-import type { Alert, Concern, Person, Profile, Role } from "../peer/types";
-import { count, nameOf, STANDINGS } from "../words";
-import {
-  ChangeRole,
-  confirmRemoval,
-  Invite,
-  remove,
-  RemoveEverywhere,
-  RemoveSince,
-  showInvitation,
-} from "./Acts";
+import type { Profile, Role } from "../peer/types";
+import { nameOf, STANDINGS } from "../words";
+import { Attention } from "./Attention";
+import { ChangeRole, Invite, showInvitation } from "./Invite";
 import { Rename } from "./Naming";
 import { PermissionHistory } from "./PermissionHistory";
+import { remove, RemoveEverywhere, RemoveSince } from "./Removals";
 import type { Within } from "./Shell";
-
-const ADVICE: Record<Concern, [advice: string, action?: string] | null> = {
-  // These two are about the user, and have a banner above every page.
-  removed: null,
-  removal_expected: null,
-  contestable: [
-    "It is final once the trustees confirm it. For anyone but a trustee, a senior admin will do.",
-    "Confirm…",
-  ],
-  lapsed: ["If they should still be out, adopt the removal as your own.", "Adopt…"],
-  can_still_revoke: ["A more senior admin, or the trustees, can close it for good.", "Confirm…"],
-  vote_short: ["Votes never expire. If that would do harm, move the work to a new dossier."],
-  little_room: ["If it is real work, an admin can give them more.", "Give more room"],
-};
+import { ReplaceKey, Trustees, voteOut } from "./Trustees";
 
 export function People({ dossier }: Within) {
-  const { people, quorum } = dossier.people.value;
-  const trustees = people.filter(({ is_trustee }) => is_trustee).length;
+  const { people } = dossier.people.value;
   return (
     <div class="page">
       <header>
@@ -56,51 +34,17 @@ export function People({ dossier }: Within) {
         <Attention dossier={dossier} alert={alert} />
       ))}
       <p class="soft">
-        Any admin can remove anyone. If two admins remove each other, the senior stays.{" "}
-        {trustees === 1
-          ? "The one trustee has"
-          : `Any ${quorum} of the ${count(trustees, "trustee")} have`}{" "}
-        the last word.
+        Any admin can remove anyone. If two admins remove each other, the senior stays.
       </p>
       <ul class="rows" aria-label="People">
         {people.map((profile, index) => (
           <Row key={profile.person.key} dossier={dossier} profile={profile} rank={index + 1} />
         ))}
       </ul>
+      <Trustees dossier={dossier} />
       <PermissionHistory dossier={dossier} />
     </div>
   );
-}
-
-function giveRoom(dossier: Dossier, person: Person) {
-  openDialog(
-    `Give ${nameOf(person)} more room`,
-    <Form
-      action="Give more room"
-      submit={() => dossier.post("room", { who: person.key }).then(closeDialog)}
-      cancel={closeDialog}
-    >
-      <p>
-        Everyone starts with room for about a million keystrokes, or 20 MB of text, so that nobody
-        can fill their colleagues’ disks. This adds as much again.
-      </p>
-    </Form>,
-  );
-}
-
-function Attention({ dossier, alert: { concern, person, message } }: Within & { alert: Alert }) {
-  const [advice, action] = ADVICE[concern] ?? [];
-  const act = concern === "little_room" ? giveRoom : confirmRemoval;
-  return advice ? (
-    <div class="note warning attention">
-      <p>
-        <strong>{message}</strong> {advice}
-      </p>
-      {action && dossier.isAdmin.value && (
-        <button onClick={() => act(dossier, person)}>{action}</button>
-      )}
-    </div>
-  ) : null;
 }
 
 /** The admins come first, from senior to junior. */
@@ -109,6 +53,10 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
   const isMember = standing !== "final" && standing !== "contestable";
   const [isAdmin, name] = [dossier.isAdmin.value, nameOf(person)];
   const governs = isAdmin && !is_you;
+  // Removing a trustee or a senior takes the trustees' votes, so a trustee casts theirs at once.
+  const everyone = dossier.people.value.people;
+  const ownRank = 1 + everyone.findIndex(({ is_you }) => is_you);
+  const needsVotes = everyone[ownRank - 1]?.is_trustee && (is_trustee || rank < ownRank);
   const dialog = (title: string, content: ComponentChildren) => () => openDialog(title, content);
   const compare = (
     <>
@@ -156,7 +104,15 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
                 "Invite again…",
                 dialog("Invite a colleague", <Invite dossier={dossier} person={person} />),
               ],
-            governs && isMember && ["Remove…", () => remove(dossier, person)],
+            governs && [
+              "Replace a lost key…",
+              dialog(
+                `Replace the key of ${name}`,
+                <ReplaceKey dossier={dossier} person={person} />,
+              ),
+            ],
+            governs && isMember && !needsVotes && ["Remove…", () => remove(dossier, person)],
+            governs && isMember && needsVotes && ["Vote out…", () => voteOut(dossier, person)],
             governs && [
               "Remove as of a moment…",
               dialog(

@@ -1,8 +1,8 @@
 // A picture of who did what to whom. Where the line splits, neither side knew of the other.
 
 import { useState } from "preact/hooks";
-import { Name } from "../parts/Name";
-import type { Deed } from "../peer/types";
+import { Name, Sentence } from "../parts/Name";
+import type { CharterFate, Deed } from "../peer/types";
 import { claimedTime, shownKey, tint } from "../words";
 import { Duel } from "./Duel";
 import type { Within } from "./Shell";
@@ -11,6 +11,13 @@ const SHOWN_AT_FIRST = 12;
 const LANE_WIDTH = 22;
 const LANES_DRAWN = 8;
 const DUELS_DRAWN = 3;
+
+const FATES: Record<CharterFate, string> = {
+  in_force: "In force",
+  succeeded: "No longer in force",
+  proposed: "Awaits votes",
+  void: "Has no effect",
+};
 
 /** One operation, and the lines through its row. */
 interface Row {
@@ -148,13 +155,15 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
       </>
     ),
     revoke: <>removed {subject}</>,
-    charter: "proposed other trustees",
+    charter: <Sentence text={deed.summary} />,
     endorse: subject ? (
       <>
         confirmed the {role ? "appointment" : "removal"} of {subject}
       </>
+    ) : deed.charter?.is_acknowledgement ? (
+      "saw the charter adopted"
     ) : (
-      "voted for other trustees"
+      "voted for the charter"
     ),
     name: (
       <>
@@ -179,6 +188,14 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
             {" "}
             <span class={`badge ${stands ? "" : "warning"}`}>
               {stands ? "Stands" : "Does not stand"}
+            </span>
+          </>
+        )}
+        {kind === "charter" && deed.charter && (
+          <>
+            {" "}
+            <span class={`badge ${deed.charter.fate === "in_force" ? "" : "warning"}`}>
+              {FATES[deed.charter.fate]}
             </span>
           </>
         )}

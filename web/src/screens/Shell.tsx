@@ -130,7 +130,9 @@ function Documents({ dossier }: Within) {
 
 function Pages({ dossier }: Within) {
   const status = dossier.status.value;
-  const alerts = dossier.isAdmin.value ? (status?.alerts.length ?? 0) : 0;
+  const alerts =
+    status?.alerts.filter(({ remedy }) => dossier.isAdmin.value || (remedy && remedy !== "contest"))
+      .length ?? 0;
   const peers = status?.peers.filter(({ state }) => state !== "removed") ?? [];
   const isStuck = status?.disk_full || peers.some((peer) => peer.stuck);
   const connection = !dossier.isReachable.value

@@ -47,7 +47,8 @@ export async function tour(
   await expect(page.locator(".cards a")).toBeVisible();
   await stop("home", page);
   await press(page, "New dossier");
-  await press(page, "Add a trustee");
+  await page.getByLabel("Trustee 2: key").fill(ben.key);
+  await expect(dialog(page).locator(".fingerprint")).toBeVisible();
   await within("new-dossier");
   await press(page, "Join with an invitation");
   await within("join");
@@ -136,6 +137,18 @@ export async function tour(
     await manage(page, `Cat${tail}`, choice);
     await within(name);
   }
+
+  await press(page, "Change the trustees…");
+  await within("trustees");
+  await manage(page, `Cat${tail}`, "Replace a lost key…");
+  await page.getByLabel("Their new key").fill(stranger.key);
+  await within("replace-key");
+  await press(page, "Confirm…");
+  await within("vote-out");
+  await office.ask(ann, "confirm", { who: ben.key });
+  await expect(page.getByRole("region", { name: "Trustees" })).toContainText("proposes");
+  await page.getByRole("heading", { name: "Trustees" }).evaluate((it) => it.scrollIntoView());
+  await stop("proposal", page);
 
   await visit(page, "Sync");
   await stop("sync", page);

@@ -7,6 +7,7 @@ use serde_json::json;
 use tideline_core::{
     Key, Log, Preview, View,
     graph::{BranchId, Effect},
+    rule::Roster,
 };
 use utoipa::ToSchema;
 
@@ -186,6 +187,14 @@ fn cautions(plan: &Plan, outcome: &Preview) -> Vec<String> {
         )
     }));
 
+    if has_quorum(view.roster()) && !has_quorum(after.roster()) {
+        cautions.push(
+            "Too few trustees would still be members to carry any motion, even one to replace \
+             the others."
+                .into(),
+        );
+    }
+
     let ledger = view.ledger();
     let is_dropped = |&it: &_| view.roster().is_carried(it) && !outcome.roster.is_carried(it);
     let dropped = Vec::from_iter(ledger.entries().filter(is_dropped));
@@ -210,6 +219,12 @@ fn cautions(plan: &Plan, outcome: &Preview) -> Vec<String> {
         format!("Another charter, {id:.12} by {author}, awaits votes. Only one can be in force.")
     }));
     cautions
+}
+
+/// Whether the trustees who are members are a quorum.
+fn has_quorum(roster: &Roster) -> bool {
+    let members = roster.trustees().iter().filter(|&&trustee| roster.role(trustee).is_some());
+    members.count() >= roster.quorum() as usize
 }
 
 fn last_seen(view: &View, who: Key) -> LastSeen {

@@ -46,10 +46,10 @@ pub(crate) fn missing_steps(view: &View, me: Key, who: Key) -> Vec<String> {
                 "{person} is still a trustee, until a new charter leaves them out. {progress}"
             ))
         }
-        Obstacle::AdoptionUnseen { awaited, .. } => Some(format!(
-            "A charter has left {person} out, but that is not yet known to have reached {}. Each \
-             need only sync if they voted for it, and otherwise confirm.",
-            people(view, me, awaited, "and")
+        Obstacle::AdoptionUnseen { charter, awaited } => Some(format!(
+            "A charter has left {person} out, but is not yet known to have reached {}.{}",
+            people(view, me, awaited, "and"),
+            ways_to_acknowledge(view, me, *charter, awaited)
         )),
         Obstacle::NeedsRepair { ballot, .. } => Some(format!(
             "{person} and other former trustees could still undo a charter together, until the line \
@@ -62,6 +62,21 @@ pub(crate) fn missing_steps(view: &View, me: Key, who: Key) -> Vec<String> {
         )),
     };
     obstacles.iter().filter_map(in_words).collect()
+}
+
+/// A voter's peer says by itself that it has seen a charter adopted. Any other trustee must be asked.
+fn ways_to_acknowledge(view: &View, me: Key, charter: Op, awaited: &[Key]) -> String {
+    let charter = view.graph().entry_of(charter);
+    let voters = Vec::from_iter(charter.into_iter().flat_map(|it| view.roster().voters(it)));
+    let (voted, others): (Vec<Key>, Vec<Key>) = awaited.iter().partition(|it| voters.contains(it));
+    match (voted.is_empty(), others.is_empty()) {
+        (_, true) => " They need only sync.".into(),
+        (true, false) => " Confirming the removal shows that it has.".into(),
+        (false, false) => format!(
+            " Those who voted need only sync, and {} can confirm the removal.",
+            people(view, me, &others, "or")
+        ),
+    }
 }
 
 /// The charter that would leave out the trustee `who`: the one that confirming their removal votes
@@ -85,10 +100,8 @@ pub(crate) fn progress_of(view: &View, me: Key, charter: Op) -> Option<String> {
 pub(crate) fn progress(view: &View, me: Key, Ballot { voted, awaited, needed }: &Ballot) -> String {
     let so_far = match voted.as_slice() {
         [] => format!("That needs {}", count(*needed, "vote")),
-        _ => format!(
-            "It has the vote of {}, and needs {needed} more",
-            people(view, me, voted, "and")
-        ),
+        [only] if *only == me => format!("It has your vote, and needs {needed} more"),
+        _ => format!("It is backed by {}, and needs {needed} more", people(view, me, voted, "and")),
     };
     match awaited.len().cmp(&(*needed as usize)) {
         std::cmp::Ordering::Less => format!("{so_far}, but too few trustees are still members."),

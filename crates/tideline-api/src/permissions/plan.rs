@@ -282,6 +282,10 @@ impl<'a> Plan<'a> {
             return self.vote(proposal.op);
         }
 
+        if !is_trustee && roster.role(old).is_none() && roster.role(new).is_some() {
+            return self.confirm(old);
+        }
+
         let last_seat = ledger.seats_of(old).iter().rfind(|seat| roster.stands(seat.grant));
         let role = match roster.standing(old) {
             _ if is_trustee => Role::Admin,

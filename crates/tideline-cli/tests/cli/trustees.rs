@@ -101,12 +101,27 @@ fn the_founder_is_voted_out_in_one_step_each_and_nothing_says_final_too_soon() -
         assert_trustees(laptop, &[&ben, &cat], 2)?;
     }
     assert!(alerts(&ben)?.is_empty() && alerts(&cat)?.is_empty());
+    assert!(answering(&ben, "vote-out d Cat", "n")?.contains("Too few trustees would still be"));
     let history = cat.run("permissions d")?;
     assert!(
         history.contains("together [in force]") && history.contains("[no longer in force]"),
         "{history}"
     );
     refusal(&ann, "contest d --yes").map(drop)
+}
+
+#[test]
+fn among_five_trustees_three_steps_make_it_final() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat, dee, eve] = trustees(&sandbox, ["Ann", "Ben", "Cat", "Dee", "Eve"])?;
+    let others = [&ben, &cat, &dee, &eve];
+    let replace = format!("replace-key d {} {} --yes", ann.key, Laptop::new(&sandbox, "New")?.key);
+    for voter in &others[..3] {
+        voter.run(&replace)?;
+        share(&others)?;
+    }
+    assert_eq!(removal(&ben, &ann)?, "final");
+    Ok(())
 }
 
 /// Under the rule's first version, Cy's last step removed Ann and excluded her work.

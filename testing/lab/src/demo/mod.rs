@@ -46,6 +46,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     cast.backdate()?;
     cast.duel()?;
     cast.reconnect()?;
+    cast.vote_out()?;
     cast.restore()?;
     println!("\nEvery claim held, in {:.1} s.", started.elapsed().as_secs_f64());
     if arguments.offer_editors {
@@ -64,14 +65,20 @@ struct Cast<'a> {
 
 impl Cast<'_> {
     fn found(&mut self) -> Result<()> {
-        scene("Five laptops and no server. Ann starts a dossier and invites the others.");
+        scene(
+            "Five laptops and no server. Ann starts a dossier, with Ben and Cat as trustees too.",
+        );
         let Self { ann, ben, cat, dee, eve } = self;
         [&mut *ann, ben, cat, dee, eve].into_iter().try_for_each(Laptop::up)?;
-        show(ann, "new harbour")?;
+        let trustees = [&*ann, ben, cat].map(|trustee| format!("--trustee {}", trustee.key));
+        ann.run(&format!("new harbour {}", trustees.join(" ")))?;
         show(ann, "edit harbour story --at 0 --insert 'The port sold the pier. '")?;
-        for (guest, role) in [(&*ben, "admin"), (cat, "editor"), (dee, "editor"), (eve, "reader")] {
-            ann.invite("harbour", guest, role)?;
+        for trustee in [&*ben, cat] {
+            ann.run(&format!("name harbour {} {}", trustee.key, trustee.name))?;
+            trustee.run(&format!("join {}", ann.field("ticket harbour", "ticket")?))?;
         }
+        ann.invite("harbour", dee, "editor")?;
+        ann.invite("harbour", eve, "reader")?;
         for guest in [&*ben, cat, dee] {
             guest.sync("harbour", ann)?;
         }
@@ -142,6 +149,19 @@ impl Cast<'_> {
         claim(is_removed(dee, dee)?, "Dee learns that she is removed")
     }
 
+    fn vote_out(&self) -> Result<()> {
+        scene("Ben lost, but is still a trustee. Ann and Cat vote him out, in one step each.");
+        let Self { ann, ben, cat, eve, .. } = self;
+        let is_final = || Ok(eve.json("members harbour")?["removed"][&ben.key] == "final");
+        show(ann, "vote-out harbour Ben --yes")?;
+        claim(soon(|| reads_proposal(cat))? && !is_final()?, "one vote does not make it final")?;
+        show(cat, "vote-out harbour Ben --yes")?;
+        claim(soon(is_final)?, "it is final as soon as both have seen the new charter adopted")?;
+        show(eve, "trustees harbour")?;
+        ben.sync("harbour", cat)?;
+        claim(ben.run("contest harbour --yes").is_err(), "Ben can no longer contest it")
+    }
+
     fn restore(&self) -> Result<()> {
         scene("Excluded work is never destroyed. Cat restores the sentence that was true.");
         let Self { ann, cat, eve, .. } = self;
@@ -189,6 +209,10 @@ fn append(laptop: &Laptop, text: &str) -> Result<()> {
 
 fn reads(laptop: &Laptop, words: &str) -> Result<bool> {
     Ok(laptop.run("cat harbour story")?.contains(words))
+}
+
+fn reads_proposal(laptop: &Laptop) -> Result<bool> {
+    Ok(laptop.run("trustees harbour")?.contains("proposes"))
 }
 
 fn is_removed(observer: &Laptop, who: &Laptop) -> Result<bool> {

@@ -1,0 +1,119 @@
+// Inviting someone, and changing their role.
+
+import { useState } from "preact/hooks";
+import { closeDialog, Done, openDialog } from "../parts/Dialog";
+import { HowToCompare, Identity } from "../parts/Fingerprint";
+import { Failure, Field, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import { Shareable } from "../parts/Shareable";
+import type { Dossier } from "../peer/dossier";
+import type { Person, Role } from "../peer/types";
+import { nameOf, STANDINGS } from "../words";
+import { Act } from "./Act";
+import { useIdentityCheck } from "./Naming";
+import type { Within } from "./Shell";
+
+const ROLES: [Role, string][] = [
+  ["reader", "Reads everything, history included"],
+  ["editor", "Also writes and comments"],
+  ["admin", "Also invites and removes people"],
+];
+
+function RoleChoice({ role, choose }: { role: Role; choose(role: Role): void }) {
+  return (
+    <fieldset>
+      <legend>Role</legend>
+      {ROLES.map(([value, meaning]) => (
+        <label class="choice">
+          <input
+            type="radio"
+            name="role"
+            value={value}
+            checked={value === role}
+            onChange={() => choose(value)}
+          />
+          <span>
+            {STANDINGS[value]} <small>{meaning}</small>
+          </span>
+        </label>
+      ))}
+    </fieldset>
+  );
+}
+
+export function Invite({ dossier, person }: Within & { person?: Person }) {
+  const [role, setRole] = useState<Role>("editor");
+  const [typed, setTyped] = useState({ name: person?.name ?? "", key: person?.key ?? "" });
+  const [who, name] = [typed.key.trim().toLowerCase(), typed.name.trim()];
+  const check = useIdentityCheck(dossier, who, name);
+  const field = (which: keyof typeof typed) => ({
+    value: typed[which],
+    onInput: ({ currentTarget }: { currentTarget: HTMLInputElement }) =>
+      setTyped({ ...typed, [which]: currentTarget.value }),
+  });
+  async function invite() {
+    // For a member this could be a demotion, which must be previewed.
+    const member = dossier.people.value.people.find(
+      ({ person, standing }) => person.key === who && ROLES.some(([role]) => role === standing),
+    );
+    if (member)
+      return openDialog(
+        "They are already a member",
+        <ChangeRole dossier={dossier} person={member.person} role={role} />,
+      );
+    await dossier.post("grant", { who, role, name });
+    showInvitation(dossier, { key: who, name });
+  }
+  return (
+    <Form action="Invite" submit={invite} cancel={closeDialog}>
+      <Field label="Their name">
+        <input {...field("name")} required dir="auto" />
+      </Field>
+      <Field label="Their key" hint="It is on their Tideline’s first page.">
+        <input
+          {...field("key")}
+          required
+          pattern="\s*[0-9a-fA-F]{64}\s*"
+          title="64 digits and letters"
+          spellcheck={false}
+        />
+      </Field>
+      <Failure message={check.failure} />
+      {check.value && <Identity {...check.value} />}
+      {check.value && <HowToCompare />}
+      <RoleChoice role={role} choose={setRole} />
+    </Form>
+  );
+}
+
+export function showInvitation(dossier: Dossier, person: Person) {
+  openDialog(`Send this to ${nameOf(person)}`, <Invitation dossier={dossier} />);
+}
+
+function Invitation({ dossier }: Within) {
+  const { value, failure } = useAnswer(() => dossier.get("ticket"), []);
+  return (
+    <>
+      <p class="soft">
+        They paste it under “Join with an invitation”. It is useless to anyone who is not a member.
+        Keep Tideline running until they have joined.
+      </p>
+      <Failure message={failure} />
+      {value && <Shareable what="invitation" text={value.ticket} />}
+      <Done />
+    </>
+  );
+}
+
+export function ChangeRole({
+  dossier,
+  person,
+  role: first,
+}: Within & { person: Person; role: Role }) {
+  const [role, setRole] = useState(first);
+  return (
+    <Act dossier={dossier} act={{ grant: { who: person.key, role } }} action="Change the role">
+      <RoleChoice role={role} choose={setRole} />
+    </Act>
+  );
+}

@@ -1,0 +1,122 @@
+// Removing, confirming and contesting: "A person's act" in docs/RULE.md.
+
+import { useState } from "preact/hooks";
+import { closeDialog, openDialog } from "../parts/Dialog";
+import { Failure, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import { post } from "../peer/client";
+import type { Dossier } from "../peer/dossier";
+import type { Person } from "../peer/types";
+import { claimedTime, count, nameOf } from "../words";
+import { Act, refresh } from "./Act";
+import { Consequences } from "./Consequences";
+import type { Within } from "./Shell";
+
+export function remove(dossier: Dossier, person: Person) {
+  openDialog(
+    `Remove ${nameOf(person)}`,
+    <Act dossier={dossier} act={{ revoke: { who: person.key } }} action="Remove" />,
+  );
+}
+
+export function confirmRemoval(dossier: Dossier, person: Person) {
+  openDialog(
+    `Confirm the removal of ${nameOf(person)}`,
+    <Act dossier={dossier} act={{ confirm: { who: person.key } }} action="Confirm the removal" />,
+  );
+}
+
+export function contest(dossier: Dossier) {
+  openDialog(
+    "Contest your removal",
+    <Act dossier={dossier} act="contest" action="Contest">
+      <p class="soft">
+        This removes whoever removed you, and anyone who backed them. The more senior stays, unless
+        the trustees decide otherwise.
+      </p>
+    </Act>,
+  );
+}
+
+export function RemoveSince({ dossier, person }: Within & { person: Person }) {
+  const { value: stints, failure } = useAnswer(
+    () => dossier.get("stints/{who}", { who: person.key }),
+    [],
+  );
+  const [since, setSince] = useState<string | undefined>(undefined);
+  const chosen = stints?.findIndex(({ op }) => op === since) ?? -1;
+  return (
+    <Act dossier={dossier} act={{ revoke: { who: person.key, since } }} action="Remove">
+      <p class="soft">
+        For a stolen laptop or a vandal. Choose the earliest work that you do not trust: it and
+        everything after it is excluded. Go by the words, since a thief can fake the dates.
+      </p>
+      <Failure message={failure} />
+      <fieldset class="stints">
+        <legend>Their work, newest first</legend>
+        {stints?.map(({ op, text, deleted, claimed_at_s }, index) => (
+          <label class={`choice ${index <= chosen ? "doomed" : ""}`}>
+            <input type="radio" name="since" checked={op === since} onChange={() => setSince(op)} />
+            <span>
+              <bdi>{text.trim() || (deleted ? "" : "A comment, a name or a space")}</bdi>
+              <small>
+                {[
+                  deleted > 0 && `Deleted ${count(deleted, "character")}`,
+                  claimedTime(claimed_at_s),
+                ]
+                  .filter(Boolean)
+                  .join(" · ")}
+              </small>
+            </span>
+          </label>
+        ))}
+      </fieldset>
+    </Act>
+  );
+}
+
+export function RemoveEverywhere({ person }: { person: Person }) {
+  const who = person.key;
+  const [attempts, setAttempts] = useState(0);
+  const { value, failure, isStale } = useAnswer(
+    () => post("preview-dismissal", { who }),
+    [attempts],
+  );
+  const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
+  async function removeAll() {
+    try {
+      for (const { dossier, consequences } of possible) {
+        await refresh(dossier.id);
+        const parameters = { dossier: dossier.id, shown: consequences!.outline };
+        await post("dossiers/{dossier}/revoke", { who }, parameters);
+      }
+      closeDialog();
+    } finally {
+      setAttempts(attempts + 1);
+    }
+  }
+  return (
+    <Form
+      action={`Remove from ${count(possible.length, "dossier")}`}
+      isGrave
+      isDisabled={isStale || !possible.length}
+      submit={removeAll}
+      cancel={closeDialog}
+    >
+      <p class="soft">This reaches only the dossiers on this computer in which you are an admin.</p>
+      <Failure message={failure} />
+      {value?.dossiers.map(({ dossier, consequences, problem }) => (
+        <>
+          <h3>
+            <bdi>{dossier.name}</bdi>
+          </h3>
+          {consequences ? (
+            <Consequences {...consequences} />
+          ) : (
+            <p class="note warning">They will stay: {problem?.cause}.</p>
+          )}
+        </>
+      ))}
+    </Form>
+  );
+}
