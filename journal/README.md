@@ -19,6 +19,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
+| [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and is shown what their vote and a quorum would change |
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 

@@ -2,7 +2,7 @@
 
 import { expect, type Page } from "@playwright/test";
 import type { Laptop } from "./support/laptop";
-import { DOCUMENT, type Office, press, sheet, test, truth, visit } from "./support/office";
+import { DOCUMENT, manage, type Office, press, sheet, test, truth, visit } from "./support/office";
 
 const STORY = `# Who sold the harbour?
 
@@ -129,4 +129,12 @@ test("a duel", async ({ office }) => {
   await expect(page.getByRole("figure")).toBeVisible();
   await page.locator(".page").evaluate((page) => page.scrollTo(0, page.scrollHeight));
   await take(page, "duel");
+});
+
+test("voting a trustee out", async ({ office }) => {
+  const [ann] = await newsroom(office);
+  const page = await office.open(ann);
+  await manage(page, "Ben Larsen", "Vote out…");
+  await expect(page.getByRole("dialog")).toContainText("cannot undo it");
+  await take(page, "vote-out");
 });

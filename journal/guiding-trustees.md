@@ -1,0 +1,43 @@
+# Guiding trustees
+
+## The problem
+
+Under the rule's second version, removing a trustee is a revocation, a charter, a quorum of votes and then a second
+endorsement from each voter. Replacing a key adds a grant. Nobody who is not reading the rule will get that right, and
+a wrong step is not harmless: a vote cannot be taken back, and one for a rival charter can hand a removed trustee the
+casting vote. The old screens also offered *Confirm* to admins for whom it did nothing but put them in the way of a contest.
+
+## One request, whichever step is next
+
+| Option | Why not, or why |
+|---|---|
+| A command for each operation | Three commands for the first trustee, with ids to carry between them |
+| `revoke` of a trustee also proposes | It would vote for someone who only meant to lock a door, and their later `confirm` would fail |
+| `confirm` votes for any charter that leaves the person out | Whoever writes that charter first could add friends to it |
+| **`vote-out`, `replace-key` and `repair` do whichever is next** | Every trustee types the same line. It votes only for a charter that does just that, and otherwise writes one. |
+
+That last safeguard has a cost, which we saw on reading it back. After Ann proposes a new key for Cat, Ben's `confirm` of
+Cat rightly refuses to vote for a charter with a stranger in it, and writes a rival. So an alert carries its own remedy, which
+here is a vote for Ann's charter, with the new key's fingerprint; and any preview that writes a charter names one that is pending.
+
+## Plans are rehearsed
+
+Replacing a key is three of the engine's acts, each planned on the result of the last. Signing them one at a time could
+leave half an act after a crash, and could not be previewed. Since a copy of a dossier is now cheap, the plan signs them on
+a copy, reads the outcome from that, and signs the same acts on the original in one batch. The copy also answers "whose step
+would be missing afterwards" with the very code that answers it for the present, so the preview and the later alert cannot
+disagree. A preview runs off the dossier's thread. Signing plans again on it, since nothing may arrive in between.
+
+## Two previews
+
+A first vote changes nothing, so a plain preview of it says "nothing", even for a charter that would exclude a year's work.
+Each vote is therefore shown twice: what changes at once, and what changes once a quorum has voted too. Only the second
+may say "final". The outline that guards against a change between looking and signing covers both, and the charter's terms.
+
+## What surprised us
+
+- The deciding vote does not make a removal final. With three trustees, the first voter has not yet seen the adoption, and
+  is a quorum together with the one voted out. It becomes final at their next sync, and until then the screens name them.
+- Voting out two of three founders, one after the other and with all due care, makes both removals contestable for ever,
+  since they are a quorum of the first charter. The preview shows the first removal reopening. Five trustees bear two.
+- Adding trustees later does not cure a sole founder, so the form for a new dossier starts at three.
