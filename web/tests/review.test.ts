@@ -90,3 +90,19 @@ test("an excluded replacement is restored whole, and the count of passages falls
   await press(page, "Restore");
   await expect.poll(() => office.text(ann)).toBe("Hm. It cost 900 pounds.");
 });
+
+test("someone whose replacement was not yet saved is told that a colleague's crossed it", async ({ office }) => {
+  const [ann, ben] = await office.found("It cost 400", { Ben: "editor" });
+  const page = await office.open(ben);
+  await page.route("**/api/identity", (route) => route.abort());
+  await ben.kill();
+  for (const _ of "400") await page.keyboard.press("Backspace");
+  await page.keyboard.type("900");
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 8, delete: 3, insert: "500" });
+  await ben.up();
+  await office.sync(ben, ann);
+  await page.unrouteAll();
+
+  await expect.poll(() => office.text(ann)).toMatch(/^It cost (500900|900500)$/);
+  await expect(page.locator(".notice")).toContainText("A colleague replaced the same words as you");
+});

@@ -172,6 +172,11 @@ export class Editor implements Screen {
       this.view.dispatch({ effects: drawCollisions(this.view.state, collisions) });
   }
 
+  collided() {
+    this.dossier.notices.message.value =
+      "A colleague replaced the same words as you, while yours were waiting to be saved. Both are now in the text: read it through.";
+  }
+
   stalled(changes: ChangeSet) {
     this.view?.dispatch({ effects: markUnsaved(Decoration.none, changes) });
   }

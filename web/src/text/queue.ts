@@ -52,6 +52,13 @@ export class Queue {
       this.confirmed = edit.changes.apply(this.confirmed);
   }
 
+  /** Whether a change of the peer's replaces text that these edits replace too. */
+  collidesWith(theirs: ChangeSet): boolean {
+    if (!this.length) return false;
+    const ours = replacementsIn(this.changes);
+    return replacementsIn(theirs).some(([from, to]) => ours.some((it) => it[0] < to && from < it[1]));
+  }
+
   /**
    * Slips a change of the peer's in under the edits, and returns what it does to the text on screen.
    * Where both insert at one place ours goes first, beside the character that it was typed after.
@@ -71,4 +78,13 @@ export class Queue {
     const { changes, confirmed } = this;
     return (points) => changes.mapPos(toUnits(confirmed, points), -1);
   }
+}
+
+/** The stretches that a change deletes, and puts something in the place of. */
+function replacementsIn(changes: ChangeSet): [from: number, to: number][] {
+  const stretches: [number, number][] = [];
+  changes.iterChangedRanges((from, to, newFrom, newTo) => {
+    if (from < to && newFrom < newTo) stretches.push([from, to]);
+  });
+  return stretches;
 }

@@ -32,6 +32,11 @@ export interface Screen {
   isDisturbedBy(changes: ChangeSet): boolean;
   change(changes: ChangeSet): void;
   mark(marks: Marks, locate: (points: number) => number): void;
+  /**
+   * A colleague has replaced the same text as edits that were waiting here. Those will be saved as
+   * if the user had seen that, so no peer can find the collision, and only this page knows of it.
+   */
+  collided(): void;
   /** These edits are not being saved. */
   stalled(unsaved: ChangeSet): void;
   /** The peer has everything, and may be told where the user is looking. */
@@ -196,6 +201,7 @@ export class Writer {
   }
 
   private applyChanges(theirs: ChangeSet) {
+    if (this.queue!.collidesWith(theirs)) this.screen?.collided();
     const changes = this.queue!.rebase(theirs);
     this.screen?.change(changes);
   }

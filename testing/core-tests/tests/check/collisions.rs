@@ -89,6 +89,36 @@ fn backspacing_and_then_typing_collides_even_with_a_slip_of_the_finger() -> Resu
 }
 
 #[test]
+fn typing_the_new_text_first_and_then_deleting_the_old_collides() -> Result<()> {
+    for (seed, [anns, bobs]) in
+        seeds(8).zip([[8, 8], [8, 11], [11, 8], [11, 11]].into_iter().cycle())
+    {
+        let [mut ann, mut bob, _] = team(seed, PRICE)?;
+        for (writer, at, price) in [(&mut ann, anns, "567"), (&mut bob, bobs, "912")] {
+            writer.type_word(at, price, false)?;
+            writer.backspace("400")?;
+        }
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(outcomes(&ann)?, ["It cost 567 pounds.", "It cost 912 pounds."]);
+    }
+    Ok(())
+}
+
+#[test]
+fn text_that_both_had_seen_belongs_to_neither_side() -> Result<()> {
+    for (anns, expected) in [("500", &[["500", "900"]][..]), ("", &[])] {
+        let [mut ann, mut bob, _] = team(0, PRICE)?;
+        ann.type_word(8, "about ", false)?;
+        bob.hear(&ann)?;
+        ann.type_over("400", anns)?;
+        bob.type_over("400", "900")?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings(), expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn where_replacements_partly_overlap_each_choice_gives_its_authors_whole_text() -> Result<()> {
     let cases = [
         [("4", "5"), ("400", "900")],

@@ -13,7 +13,7 @@ use crate::{
 /// Deletions that follow one another in a log, with no other edit and no fork between them, and
 /// perhaps a settlement at their end. It is known by its first operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Burst(Op);
+pub(super) struct Burst(pub Op);
 
 /// One operation's deletion of a range of characters, or its settling of a side.
 pub(super) struct Deletion {
@@ -61,11 +61,14 @@ pub(super) fn overlaps(deletions: &[Deletion]) -> impl Iterator<Item = (usize, u
 }
 
 /// Every counted deletion, and every counted insertion with the burst that it directly follows.
-pub(super) fn read_bursts<'a>(view: &View<'a>) -> (Vec<Deletion>, Vec<(Piece<'a>, Option<Burst>)>) {
-    let (graph, forks) = (view.graph(), forks(view));
+pub(super) fn read_bursts<'a>(
+    view: &View<'a>,
+    forks: &BTreeSet<Op>,
+) -> (Vec<Deletion>, Vec<(Piece<'a>, Option<Burst>)>) {
+    let graph = view.graph();
     let (mut deletions, mut insertions) = (Vec::new(), Vec::new());
     let mut burst_ending_at = BTreeMap::<Op, Burst>::new();
-    for piece in counted_pieces(view, &forks) {
+    for piece in counted_pieces(view, forks) {
         let op = piece.first();
         let before = graph.prev(op).and_then(|prev| Some((prev, *burst_ending_at.get(&prev)?)));
         let mut open = before.map(|(_, burst)| burst);
@@ -104,7 +107,7 @@ pub(super) fn read_bursts<'a>(view: &View<'a>) -> (Vec<Deletion>, Vec<(Piece<'a>
 }
 
 /// The operations that are the `prev` of more than one counted edit.
-fn forks(view: &View) -> BTreeSet<Op> {
+pub(super) fn forks(view: &View) -> BTreeSet<Op> {
     let graph = view.graph();
     let (mut continued, mut forks) = (BTreeSet::new(), BTreeSet::new());
     for (_, branch) in graph.branches().filter(|(_, branch)| branch.log == Log::Edits) {

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 
 use super::{
-    burst::{Deletion, overlaps, read_bursts},
+    burst::{Deletion, forks, overlaps, read_bursts},
     typing::{Typing, Typings},
 };
-use crate::{Op, View};
+use crate::{Op, View, ranges::union};
 
-/// The bursts that delete something that another also deletes, and the text typed after them.
+/// The bursts that delete something that another also deletes, and the text typed beside them.
 pub(super) struct History {
     pub deletions: Vec<Deletion>,
+    /// Those that follow a burst, and then those that precede one.
     pub typings: Vec<Typing>,
     /// The operations that any choice has settled.
     pub settled: BTreeSet<Op>,
@@ -18,7 +19,8 @@ pub(super) struct History {
 
 impl History {
     pub fn read(view: &View) -> Self {
-        let (deletions, insertions) = read_bursts(view);
+        let forks = forks(view);
+        let (mut deletions, insertions) = read_bursts(view, &forks);
         let pairs = overlaps(&deletions).flat_map(<[usize; 2]>::from);
         let contested = BTreeSet::from_iter(pairs.map(|index| deletions[index].burst));
         let settled = deletions.iter().filter_map(|deletion| deletion.settles).collect();
@@ -27,10 +29,15 @@ impl History {
         for (piece, burst) in insertions {
             typings.add(view, &piece, burst.filter(|burst| contested.contains(burst)));
         }
+        let deleted = deletions.iter().filter(|it| contested.contains(&it.burst));
+        let anchors = typings.all.iter().map(|it| it.anchor.char..it.anchor.char + 1);
+        let shared = union(deleted.map(|it| it.chars.clone()).chain(anchors));
+        contested.iter().for_each(|&burst| typings.add_before(view, burst, &forks, &shared));
         deletions.iter().for_each(|deletion| typings.note(deletion));
 
-        let deletions = deletions.into_iter().filter(|it| contested.contains(&it.burst));
-        let deletions = deletions.flat_map(|it| it.by_operation(view.graph())).collect();
+        deletions.retain(|deletion| contested.contains(&deletion.burst));
+        let deletions =
+            deletions.into_iter().flat_map(|it| it.by_operation(view.graph())).collect();
         Self { deletions, typings: typings.all, settled }
     }
 }

@@ -9,7 +9,7 @@
 //! gone, so two deletions of one character are concurrent. From there:
 //!
 //! 1. [`history`] keeps each [`burst`] of consecutive deletions that shares a character with another,
-//!    and the [`typing`] that came straight after it.
+//!    and the [`typing`] that came straight after it, or straight before.
 //! 2. [`layout`] finds which of those characters lie together in a document, at one *site*.
 //! 3. [`replacement`] cuts the bursts by site into *replacements*, and gathers those that overlap.
 //! 4. [`side`] joins each author's replacements into a *side*. They are a [`Collision`] as long as

@@ -49,7 +49,7 @@ pub(super) fn overlapping<'a>(history: &'a History, layout: &Layout) -> Vec<Vec<
         if let Some(&index) =
             caret.and_then(|caret| indexes.get(&(typing.burst, layout.site(caret))))
         {
-            replacements[index].typing = Some(typing);
+            replacements[index].typing.get_or_insert(typing);
         }
     }
 

@@ -1,14 +1,18 @@
 //! The text that someone wrote in place of what they deleted.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::burst::{Burst, Deletion};
 use crate::{
     Anchor, Char, Op, View,
     graph::{Effect, Piece},
+    ranges::covers,
 };
 
-/// Text that was typed straight after a burst, with the later corrections of that text.
+/// Text that was typed straight after a burst, with its later corrections, or straight before one.
 pub(super) struct Typing {
     pub burst: Burst,
     /// Where it began.
@@ -41,6 +45,40 @@ impl Typings {
             self.owners.insert(chars.start, (chars.end, index));
             self.all[index].chars.push(chars);
         }
+    }
+
+    /// Some people type the new words first, and delete the old ones afterwards. This adds the text
+    /// that was typed in one go just before a burst, unless it has a `shared` character: one that a
+    /// contested edit refers to, which shows that it is part of the text that they all began with.
+    pub fn add_before(
+        &mut self,
+        view: &View,
+        burst: Burst,
+        forks: &BTreeSet<Op>,
+        shared: &[Range<Char>],
+    ) {
+        let graph = view.graph();
+        let earlier =
+            |&op: &Op| graph.prev(op).filter(|it| view.counts(*it) && !forks.contains(it));
+        let (mut typed, mut first_anchor) = (Vec::new(), None);
+        for op in std::iter::successors(earlier(&burst.0), earlier) {
+            let (Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars }) =
+                graph.piece(op).effect()
+            else {
+                break;
+            };
+            if first_anchor.is_some_and(|next| next != Anchor::after(chars.end - 1)) {
+                break;
+            }
+            if self.owner(chars.start).is_some() || chars.clone().any(|char| covers(shared, char)) {
+                return;
+            }
+            typed.push(chars);
+            first_anchor = Some(anchor);
+        }
+        let Some(anchor) = first_anchor else { return };
+        self.owners.extend(typed.iter().map(|chars| (chars.start, (chars.end, self.all.len()))));
+        self.all.push(Typing { burst, anchor, chars: typed, deleted_by: Vec::new() });
     }
 
     /// An insertion extends the typing from which it hangs if its author's last edit was to that
