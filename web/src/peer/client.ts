@@ -137,7 +137,10 @@ export class Line<R extends Route<"get">> {
   }
 }
 
-/** Makes `work` run one call at a time, with any number of calls meanwhile folded into one more. */
+/**
+ * Makes `work` run one call at a time, with any number of calls meanwhile folded into one more. If
+ * there is a pause between calls, it lasts at least as long as the work did.
+ */
 export function coalesce(work: () => Promise<unknown>, pauseMs = 0): () => void {
   let [isRunning, isWanted] = [false, false];
   return async () => {
@@ -146,8 +149,10 @@ export function coalesce(work: () => Promise<unknown>, pauseMs = 0): () => void 
     isRunning = true;
     while (isWanted) {
       isWanted = false;
+      const started = performance.now();
       await work().catch(console.warn);
-      if (pauseMs) await new Promise((wake) => setTimeout(wake, pauseMs));
+      const restMs = Math.max(pauseMs, performance.now() - started);
+      if (pauseMs) await new Promise((wake) => setTimeout(wake, restMs));
     }
     isRunning = false;
   };

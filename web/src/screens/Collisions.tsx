@@ -3,12 +3,14 @@
 import { Failure } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import type { Collision, Person } from "../peer/types";
-import { listOf, nameOf } from "../words";
+import { count, listOf, nameOf } from "../words";
 import type { AtDesk } from "./Desk";
 
 /** The rest of the word that a collision is in, and up to two more. */
 const LEAD_UP = /(?:\S+ ){0,2}\S*$/u;
 const FOLLOW_ON = /^\S*(?: \S+){0,2}/u;
+/** Of a very long wording, so much is shown at each end. */
+const END_UNITS = 1500;
 
 /** It opens by itself, and never takes the focus: the user may be in the middle of a word. */
 export function Collisions({ collisions, ...desk }: AtDesk & { collisions: Collision[] }) {
@@ -36,7 +38,7 @@ function Card({ dossier, editor, collision }: AtDesk & { collision: Collision })
   const inPlace = (text: string) => (
     <>
       {LEAD_UP.exec(before)![0]}
-      <mark class={text ? "" : "nothing"}>{text || "nothing"}</mark>
+      <mark class={text ? "" : "nothing"}>{abridge(text) || "nothing"}</mark>
       {FOLLOW_ON.exec(after)![0]}
     </>
   );
@@ -77,4 +79,11 @@ function Card({ dossier, editor, collision }: AtDesk & { collision: Collision })
       )}
     </article>
   );
+}
+
+function abridge(text: string): string {
+  if (text.length <= 3 * END_UNITS) return text;
+  const [start, end] = [text.slice(0, END_UNITS), text.slice(-END_UNITS)];
+  const left = count(text.length - 2 * END_UNITS, "more character");
+  return `${start}\n[… about ${left} …]\n${end}`.toWellFormed();
 }

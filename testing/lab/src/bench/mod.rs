@@ -31,6 +31,8 @@ enum Benchmark {
     Churn(engine::churn::Arguments),
     /// The core decides hostile shapes of permission operations
     Ledger(engine::ledger::Arguments),
+    /// The core finds collisions, in an ordinary history and in hostile ones
+    Collisions(History),
     /// The core takes in hostile shapes of text, at two sizes
     Shapes(engine::shapes::Arguments),
     /// The core takes in the fullest packs of each kind of operation
@@ -63,6 +65,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Revocation(arguments) => engine::revocation::run(arguments),
         Benchmark::Churn(arguments) => engine::churn::run(arguments),
         Benchmark::Ledger(arguments) => engine::ledger::run(arguments),
+        Benchmark::Collisions(history) => engine::collisions::run(history),
         Benchmark::Shapes(arguments) => engine::shapes::run(arguments),
         Benchmark::Packs(history) => engine::packs::run(history),
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),

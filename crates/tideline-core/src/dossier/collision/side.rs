@@ -10,8 +10,10 @@ use crate::{
 };
 
 /// Working out a wording reads the whole collision, and an attacker can sign any number of sides.
-/// A choice settles those that are not offered too.
+/// So at most this many are offered. A choice settles the others too.
 const SIDES_OFFERED: usize = 16;
+/// Beyond the first two, sides are offered only until so many replaced characters have been read.
+const CHARS_READ: usize = 4 << 20;
 
 /// The replacements in one group that one copy of one person's home made.
 struct Side<'a> {
@@ -56,7 +58,8 @@ pub(super) fn collision(
     let typed = in_order(rivals.iter().flat_map(|side| &side.typed).copied().collect());
     let replaced = in_order(replaced_chars(dossier, &sides));
     let (present, mut wordings) = (dossier.spell(&typed), Vec::<Wording>::new());
-    for side in rivals.iter().take(SIDES_OFFERED) {
+    let mut texts = Vec::new();
+    for side in rivals.iter().take((CHARS_READ / (replaced.len() + 1)).clamp(2, SIDES_OFFERED)) {
         let chars = in_order(chars_for(&dossier.graph, side, &sides, &replaced));
         let text = dossier.spell(&chars);
         if text == present {
@@ -64,10 +67,13 @@ pub(super) fn collision(
         }
         let writer = side.typed.first().map_or(side.last_op(), |&it| dossier.graph.origin(it).0);
         let author = dossier.graph.author(writer);
-        match wordings.iter_mut().find(|other| dossier.spell(&other.chars) == text) {
+        match texts.iter().position(|other| *other == text).map(|index| &mut wordings[index]) {
             Some(same) if same.authors.contains(&author) => {}
             Some(same) => same.authors.push(author),
-            None => wordings.push(Wording { authors: vec![author], chars }),
+            None => {
+                wordings.push(Wording { authors: vec![author], chars });
+                texts.push(text);
+            }
         }
     }
 

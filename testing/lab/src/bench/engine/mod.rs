@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod churn;
+pub mod collisions;
 pub mod ledger;
 pub mod packs;
 pub mod revocation;
