@@ -54,12 +54,13 @@ dossier, and no save waits for it. `tideline-lab bench collisions --seed 1`, one
 
 | History | 20,000 steps by each of two | 80,000 |
 |---|---|---|
-| Every other character replaced | 138 ms | 698 ms |
-| The whole text replaced again and again | 73 | 423 |
-| Each replacement overlapping the last | 76 | 388 |
-| Each collision inside the last | 158 | 810 |
+| Every other character replaced | 174 ms | 765 ms |
+| The whole text replaced again and again | 91 | 443 |
+| Each replacement overlapping the last | 95 | 484 |
+| Each collision inside the last | 196 | 951 |
 
-The standard two million keystrokes take 45 ms, and RUN1 ms if no two are adjacent. The editor asks once a second while the text
+The standard two million keystrokes take 36 ms, but 640 ms if no two are adjacent (`--run 1`). Sorting every edit, and not only the
+deletions, had made those 45 and 830. `status` pays this with the digest, and the editor at most once a second while the text
 changes. An index that is kept up to date would make that free, and is the next step if it shows in a profile.
 
 ## Restoring

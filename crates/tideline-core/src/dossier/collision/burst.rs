@@ -60,15 +60,12 @@ pub(super) fn overlaps(deletions: &[Deletion]) -> impl Iterator<Item = (usize, u
     })
 }
 
-/// Every counted deletion, and every counted insertion with the burst that it directly follows.
-pub(super) fn read_bursts<'a>(
-    view: &View<'a>,
-    forks: &BTreeSet<Op>,
-) -> (Vec<Deletion>, Vec<(Piece<'a>, Option<Burst>)>) {
+/// Every counted deletion, and the counted insertions that directly follow a burst.
+pub(super) fn read_bursts(view: &View, forks: &BTreeSet<Op>) -> (Vec<Deletion>, Vec<(Op, Burst)>) {
     let graph = view.graph();
     let (mut deletions, mut insertions) = (Vec::new(), Vec::new());
     let mut burst_ending_at = BTreeMap::<Op, Burst>::new();
-    for piece in counted_pieces(view, forks) {
+    for piece in relevant_pieces(view, forks) {
         let op = piece.first();
         let before = graph.prev(op).and_then(|prev| Some((prev, *burst_ending_at.get(&prev)?)));
         let mut open = before.map(|(_, burst)| burst);
@@ -96,7 +93,7 @@ pub(super) fn read_bursts<'a>(
                 sides.iter().for_each(|&side| delete(*at..at + 1, Some(side)));
             }
             Effect::Typed { .. } | Effect::Pasted { .. } => {
-                insertions.push((piece, open));
+                insertions.extend(open.map(|burst| (op, burst)));
                 continue;
             }
             _ => continue,
@@ -122,21 +119,28 @@ pub(super) fn forks(view: &View) -> BTreeSet<Op> {
     forks
 }
 
-/// The counted edits, ancestors first, in pieces that end at every fork.
-fn counted_pieces<'a>(view: &View<'a>, forks: &BTreeSet<Op>) -> Vec<Piece<'a>> {
+/// The counted deletions and settlements, and the edits that may directly follow one. They come
+/// with each `prev` before what follows it, in pieces that end at every fork.
+fn relevant_pieces<'a>(view: &View<'a>, forks: &BTreeSet<Op>) -> Vec<Piece<'a>> {
     let graph = view.graph();
     let mut pieces = Vec::new();
     for (branch, _) in graph.branches() {
+        let mut may_follow_one = true;
         for piece in view.counted(branch).flat_map(|seqs| graph.pieces_on(branch, seqs)) {
-            let Range { mut start, end } = piece.seqs();
-            let inside = forks.range(piece.first()..piece.last());
-            for end in inside.map(|&fork| graph.position(fork).1 + 1).chain([end]) {
-                pieces.extend(piece.within(&(start..end)));
-                start = end;
+            let is_one = matches!(
+                piece.effect(),
+                Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. } | Edit::Settle { .. })
+            );
+            if std::mem::replace(&mut may_follow_one, is_one) || is_one {
+                let Range { mut start, end } = piece.seqs();
+                let inside = forks.range(piece.first()..piece.last());
+                for end in inside.map(|&fork| graph.position(fork).1 + 1).chain([end]) {
+                    pieces.extend(piece.within(&(start..end)));
+                    start = end;
+                }
             }
         }
     }
-    pieces.sort_by_cached_key(Piece::first);
     pieces
 }
 

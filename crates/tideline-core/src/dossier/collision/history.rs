@@ -1,6 +1,6 @@
 //! What the counted edits say about concurrent deletions, leaving aside where they are in the text.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     burst::{Deletion, forks, overlaps, read_bursts},
@@ -25,9 +25,13 @@ impl History {
         let contested = BTreeSet::from_iter(pairs.map(|index| deletions[index].burst));
         let settled = deletions.iter().filter_map(|deletion| deletion.settles).collect();
 
+        let begun = insertions.into_iter().filter(|(_, burst)| contested.contains(burst));
+        let (begun, end) = (BTreeMap::from_iter(begun), view.graph().end());
         let mut typings = Typings::default();
-        for (piece, burst) in insertions {
-            typings.add(view, &piece, burst.filter(|burst| contested.contains(burst)));
+        // Excluded text may extend a typing too. It never shows, so it matters only where a counted
+        // edit refers to it, and then every replica holds it.
+        for piece in view.graph().pieces(begun.keys().next().copied().unwrap_or(end)..end) {
+            typings.add(view, &piece, begun.get(&piece.first()).copied());
         }
         let deleted = deletions.iter().filter(|it| contested.contains(&it.burst));
         let anchors = typings.all.iter().map(|it| it.anchor.char..it.anchor.char + 1);
