@@ -91,7 +91,9 @@ test("an excluded replacement is restored whole, and the count of passages falls
   await expect.poll(() => office.text(ann)).toBe("Hm. It cost 900 pounds.");
 });
 
-test("someone whose replacement was not yet saved is told that a colleague's crossed it", async ({ office }) => {
+test("someone whose replacement was not yet saved is told that a colleague's crossed it", async ({
+  office,
+}) => {
   const [ann, ben] = await office.found("It cost 400", { Ben: "editor" });
   const page = await office.open(ben);
   await page.route("**/api/identity", (route) => route.abort());

@@ -56,7 +56,9 @@ export class Queue {
   collidesWith(theirs: ChangeSet): boolean {
     if (!this.length) return false;
     const ours = replacementsIn(this.changes);
-    return replacementsIn(theirs).some(([from, to]) => ours.some((it) => it[0] < to && from < it[1]));
+    return replacementsIn(theirs).some(([from, to]) =>
+      ours.some((it) => it[0] < to && from < it[1]),
+    );
   }
 
   /**
