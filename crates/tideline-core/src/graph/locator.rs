@@ -18,11 +18,11 @@ const SEARCHED_BRANCHES: usize = 8;
 pub(super) struct Locator {
     searched: OrdMap<([u8; 4], Log), ArrayVec<BranchId, SEARCHED_BRANCHES>>,
     /// The operations of all other branches, each after the first eight bytes of its id.
-    indexed: OrdSet<([u8; 8], Op)>,
+    indexed: OrdSet<(u64, Op)>,
 }
 
-fn start_of(id: &[u8]) -> [u8; 8] {
-    std::array::from_fn(|index| id[index])
+fn start_of(id: &[u8]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| id[index]))
 }
 
 impl Locator {

@@ -1,8 +1,8 @@
 //! The graph's part of a snapshot: its runs in local handles, without the ids, which blocks hold.
 
-use super::{After, Body, BranchId, Graph, Run, Single};
+use super::{After, Body, BranchId, Graph, Single};
 use crate::{
-    Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal,
+    Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal, Side,
     codec::{Put, Reader},
     operation::{LinkReader, LinkWriter},
 };
@@ -20,6 +20,12 @@ mod tag {
     pub const PERMISSION: u8 = 5;
     pub const HAS_AFTER: u8 = 0b1000;
     pub const HAS_CLAIMS: u8 = 0b1_0000;
+    /// The run is not on the same branch as the last, so its branch follows.
+    pub const HAS_BRANCH: u8 = 0b10_0000;
+    /// The run has more than one operation, so their number follows.
+    pub const HAS_COUNT: u8 = 0b100_0000;
+    /// Typing hangs after its anchor, or erasing goes backward.
+    pub const DIRECTION: u8 = 0b1000_0000;
 }
 
 /// Writes links as the handles that they are.
@@ -43,6 +49,10 @@ impl LinkReader for ByHandle {
     fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {
         Ok(from.number()?)
     }
+}
+
+fn flag(is_set: bool, flag: u8) -> u8 {
+    if is_set { flag } else { 0 }
 }
 
 /// Operations are linked soon after they arrive, so the distance back is short.
@@ -69,26 +79,26 @@ impl Graph {
         let run = &self.runs[index];
         match run.body {
             Body::Typing { anchor, .. } => {
-                self.write_links(tag::TYPING, run, out);
-                anchor.encode(&mut ByHandle, out);
+                let direction = flag(anchor.side == Side::After, tag::DIRECTION);
+                self.write_links(tag::TYPING | direction, index, out);
+                out.put_number(anchor.char);
             }
             Body::Erasing { first, backward } => {
-                self.write_links(tag::ERASING, run, out);
+                self.write_links(tag::ERASING | flag(backward, tag::DIRECTION), index, out);
                 out.put_number(first);
-                out.put_byte(backward.into());
             }
             Body::Single(single) => match &*self.singles[single as usize] {
                 Single::Paste { anchor, chars } => {
-                    self.write_links(tag::PASTE, run, out);
+                    self.write_links(tag::PASTE, index, out);
                     anchor.encode(&mut ByHandle, out);
                     out.put_count(chars.len());
                 }
                 Single::Document { name, .. } => {
-                    self.write_links(tag::DOCUMENT, run, out);
+                    self.write_links(tag::DOCUMENT, index, out);
                     out.put_bytes(name.as_bytes());
                 }
                 Single::Edit(edit) => {
-                    self.write_links(tag::EDIT, run, out);
+                    self.write_links(tag::EDIT, index, out);
                     edit.encode(&mut ByHandle, out);
                 }
                 Single::Permission { entry, kept_edits } => {
@@ -96,21 +106,29 @@ impl Graph {
                     self.ledger.get(*entry).encode(out);
                     put_ops(self.piece(run.first).after(), run.first, out);
                     put_ops(kept_edits, run.first, out);
-                    return;
                 }
             },
         }
-        out.put_count(self.run_ops(index).len());
     }
 
     /// Writes the tag of a run of edits, and what places it in the graph.
-    fn write_links(&self, kind: u8, run: &Run, out: &mut Vec<u8>) {
+    fn write_links(&self, kind: u8, index: usize, out: &mut Vec<u8>) {
+        let (run, count) = (&self.runs[index], self.run_ops(index).len());
         let claims = self.claims.get(&run.first);
         let branch = self.branch(run.branch);
+        let has_branch = index == 0 || self.runs[index - 1].branch != run.branch;
         out.put_byte(
-            kind | run.after.map_or(0, |_| tag::HAS_AFTER) | claims.map_or(0, |_| tag::HAS_CLAIMS),
+            kind | flag(run.after.is_some(), tag::HAS_AFTER)
+                | flag(claims.is_some(), tag::HAS_CLAIMS)
+                | flag(has_branch, tag::HAS_BRANCH)
+                | flag(count > 1, tag::HAS_COUNT),
         );
-        out.put_number(run.branch.0);
+        if count > 1 {
+            out.put_count(count);
+        }
+        if has_branch {
+            out.put_number(run.branch.0);
+        }
         if run.seq == branch.seqs.start {
             out.put(&branch.author.0);
             out.put_option(self.prev(run.first), |prev, out| out.put_number(prev.0));
@@ -177,7 +195,11 @@ impl Regrowth {
             graph.push_permission(permission, &after, &kept_edits)?;
             return Ok(1);
         }
-        let branch = BranchId(from.number()?);
+        let count = if tag & tag::HAS_COUNT == 0 { 1 } else { from.number()? };
+        let branch = match graph.runs.last() {
+            Some(last) if tag & tag::HAS_BRANCH == 0 => last.branch,
+            _ => BranchId(from.number()?),
+        };
         if branch.index() == graph.branches.len() {
             let author = Key::decode(from)?;
             let prev = from.option(Reader::number)?.map(Op);
@@ -193,8 +215,7 @@ impl Regrowth {
         }
 
         let first = self.next_char;
-        let body = self.read_body(tag & tag::KIND, from)?;
-        let count = from.number()?;
+        let body = self.read_body(tag, from)?;
         if matches!(body, Body::Typing { .. }) {
             self.next_char += count;
         }
@@ -205,14 +226,15 @@ impl Regrowth {
         Ok(count as usize)
     }
 
-    fn read_body(&mut self, kind: u8, from: &mut Reader) -> Result<Body, Refusal> {
-        let first = self.next_char;
-        let single = match kind {
+    fn read_body(&mut self, tag: u8, from: &mut Reader) -> Result<Body, Refusal> {
+        let (first, direction) = (self.next_char, tag & tag::DIRECTION != 0);
+        let single = match tag & tag::KIND {
             tag::TYPING => {
-                return Ok(Body::Typing { anchor: Anchor::decode(&mut ByHandle, from)?, first });
+                let side = if direction { Side::After } else { Side::Before };
+                return Ok(Body::Typing { anchor: Anchor { char: from.number()?, side }, first });
             }
             tag::ERASING => {
-                return Ok(Body::Erasing { first: from.number()?, backward: from.flag()? });
+                return Ok(Body::Erasing { first: from.number()?, backward: direction });
             }
             tag::PASTE => {
                 let anchor = Anchor::decode(&mut ByHandle, from)?;

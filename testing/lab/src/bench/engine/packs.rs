@@ -6,17 +6,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tideline_core::{
     After, Anchor, Char, Deed, Dossier, Draft, Edit, Key, Links, NextLinks, Op, Pack, Refusal,
-    Role, Setting, Signer, Update, limits,
+    Role, Setting, Signer, Update, graph::Cut, limits,
 };
 
 use super::report;
 use crate::{
     bench::{
         History,
-        measure::{milliseconds, rounded, timed},
+        measure::{milliseconds, rounded},
     },
     world,
 };
@@ -78,23 +79,25 @@ pub fn run(history: &History) -> Result<()> {
     report! {"bench": "packs", "worst_ms": worst_ms}
 }
 
-/// Gives a copy of `base` the rest of `source`, and returns the median time of a pack.
+/// Gives a copy of `base` the rest of `source`, and returns the median processor time of a pack.
 fn measure(kind: Kind, base: &Dossier, source: &Dossier) -> Result<f64> {
-    let (mut replica, graph) = (base.clone(), source.graph());
+    // A clone would share its memory with `base`, and spend its time in copying that.
+    let (mut replica, graph) = (Dossier::new(base.id()), source.graph());
+    for pack in graph.packs(&mut Cut::default(), &base.graph().whole())? {
+        replica.stage(&Pack::decode(&pack)?.verify()?)?.commit();
+    }
+    let snapshot_bytes = replica.snapshot().len();
     let (mut times, mut stored_bytes) = (Vec::new(), 0);
     for pack in graph.packs(&mut base.graph().whole(), &graph.whole())? {
-        let (pack, mut time) = (Pack::decode(&pack)?.verify()?, Duration::ZERO);
-        timed(&mut time, || {
-            let batch = replica.stage(&pack)?;
-            stored_bytes +=
-                batch.blocks().map(|(_, it)| it.pack.len() + it.ids.len()).sum::<usize>();
-            Ok::<_, Refusal>(batch.commit_with_changes())
-        })?;
-        times.push(time);
+        let (pack, start) = (Pack::decode(&pack)?.verify()?, processor_time()?);
+        let batch = replica.stage(&pack)?;
+        stored_bytes += batch.blocks().map(|(_, it)| it.pack.len() + it.ids.len()).sum::<usize>();
+        batch.commit_with_changes();
+        times.push(processor_time()? - start);
     }
     ensure!(replica.now().digest() == source.now().digest(), "the replica differs");
     let size: u64 = graph.pieces(base.graph().end()..graph.end()).map(|it| it.size()).sum();
-    let disk = stored_bytes + replica.snapshot().len() - base.snapshot().len();
+    let disk = stored_bytes + replica.snapshot().len() - snapshot_bytes;
     let total: Duration = times.iter().sum();
     times.sort_unstable();
     let ms = milliseconds(times[times.len() / 2]);
@@ -106,6 +109,10 @@ fn measure(kind: Kind, base: &Dossier, source: &Dossier) -> Result<f64> {
         "ms": ms,
     }?;
     Ok(ms)
+}
+
+fn processor_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::ThreadCPUTime).try_into()?)
 }
 
 struct Writer<'a> {
