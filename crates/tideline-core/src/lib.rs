@@ -94,5 +94,5 @@ pub use operation::{
     Action, Anchor, Char, Charter, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission,
     Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
-pub use pack::{Block, Fate, Pack, PackOptions, Pen, VerifiedPack};
+pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, VerifiedPack};
 pub use text::TextChange;

@@ -1,7 +1,7 @@
 //! A peer and its dossiers, which open on demand and close when idle.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
@@ -61,6 +61,8 @@ pub(crate) struct Slot {
     pub summary: Option<Arc<Summary>>,
     worker: Option<Worker>,
     pub streams: BTreeMap<Key, Stream>,
+    /// The admins with whom there has been no stream since the user last signed something.
+    pub unmet_admins: BTreeSet<Key>,
 }
 
 impl Slot {
@@ -304,6 +306,13 @@ impl Peer {
         let id = summary.id;
         self.state().dossiers.entry(id).or_default().summary = Some(Arc::new(summary));
         self.reconsider_partners();
+    }
+
+    /// The user has signed something, which is provisional until every admin is known to hold it.
+    pub(crate) fn note_signed(&self, id: OpId) {
+        if let Some(slot) = self.state().dossiers.get_mut(&id) {
+            slot.unmet_admins = slot.summary.iter().flat_map(|it| &it.admins).copied().collect();
+        }
     }
 
     /// A dossier's thread has closed it.

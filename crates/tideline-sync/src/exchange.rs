@@ -325,11 +325,11 @@ impl<D: Disk> Replica<D> {
         session.on_taken(graph, pack, new, now);
         let is_news = is_mostly_new(graph, pack, new);
         if new > 0 {
-            let mut pen = session.pen.take();
-            self.release(&mut pen, Origin::Peer { sender: peer, needed: false }, now);
+            let mut orphans = session.orphans.take();
+            self.release(&mut orphans, Origin::Peer { sender: peer, needed: false }, now);
             let session = self.sessions.get_mut(&peer);
             if let Some(session) = session.filter(|it| it.access() == Access::Member) {
-                session.pen = pen;
+                session.orphans = orphans;
             }
             self.release_held(now);
         }
@@ -339,12 +339,13 @@ impl<D: Disk> Replica<D> {
     /// Holds a member's pack until its ancestors come, and unless it was a guess or is stale,
     /// compares tips afresh.
     fn handle_orphan(&mut self, Arrival { peer, epoch, pack, .. }: Arrival, now: Millis) {
-        let penned: usize = self.sessions.values().map(|session| session.pen.size_bytes()).sum();
+        let waiting: usize =
+            self.sessions.values().map(|session| session.orphans.size_bytes()).sum();
         self.with_session(peer, now, |session, local| {
             if session.access() == Access::Member
-                && penned + pack.size_bytes() <= limits::PENS_BYTES
+                && waiting + pack.size_bytes() <= limits::ORPHAN_BYTES
             {
-                session.pen.hold(pack);
+                session.orphans.hold(pack);
             }
             if epoch != Message::EARLY && session.timing_of_pack(epoch) == Timing::InPhase {
                 session.on_orphan(local);

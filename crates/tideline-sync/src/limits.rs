@@ -4,6 +4,8 @@
 
 use std::ops::RangeInclusive;
 
+use tideline_core::{OrphanLimits, limits::PACK_WORK};
+
 use crate::{Millis, bucket::Rate};
 
 const MIB: u64 = 1 << 20;
@@ -29,16 +31,15 @@ pub(crate) const SPONSORS_WITHOUT_ROOM: usize = 1024;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 
-/// The packs that one session may have waiting for ancestors.
-pub(crate) const PEN_PACKS: usize = 16;
-/// Their bytes.
-pub(crate) const PEN_BYTES: usize = MIB as usize;
+/// The packs that one session may have waiting for ancestors. Trying them all takes no longer than
+/// taking one full pack.
+pub(crate) const SESSION_ORPHANS: OrphanLimits =
+    OrphanLimits { packs: 16, bytes: MIB as usize, work: PACK_WORK, attempts: 16 };
 /// The bytes that all of a dossier's sessions may have waiting.
-pub(crate) const PENS_BYTES: usize = 8 * MIB as usize;
+pub(crate) const ORPHAN_BYTES: usize = 8 * MIB as usize;
 /// The packs that may wait from bundles that the user imports.
-pub(crate) const IMPORT_PEN_PACKS: usize = 1024;
-/// Their bytes.
-pub(crate) const IMPORT_PEN_BYTES: usize = 64 * MIB as usize;
+pub(crate) const IMPORTED_ORPHANS: OrphanLimits =
+    OrphanLimits { packs: 1024, bytes: 64 * MIB as usize, ..OrphanLimits::NONE };
 /// The most notices in a frame.
 pub(crate) const NOTICES: usize = 4096;
 /// A frame of notices ends with the one that takes it past this many bytes.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Act, Author, Batch, Digest, Dossier, Fate, Key, Op, Pack, Pen, Preview, Refusal, Signer,
-    Update, VerifiedPack, graph::Cut,
+    Act, Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Preview, Refusal,
+    Signer, Update, VerifiedPack, graph::Cut,
 };
 
 use crate::{
@@ -104,7 +104,7 @@ pub struct Replica<D> {
     /// The sponsors for whose excluded work there is no room. Our tips tell every member.
     pub(crate) no_room_for: Vec<Key>,
     pub(crate) accounts: BTreeMap<Option<Key>, Share>,
-    imported: Pen,
+    imported: OrphanBuffer,
     pub(crate) events: VecDeque<Event>,
 }
 
@@ -127,7 +127,7 @@ impl<D: Disk> Replica<D> {
             sessions: BTreeMap::new(),
             no_room_for: Vec::new(),
             accounts: BTreeMap::new(),
-            imported: Pen::new(limits::IMPORT_PEN_PACKS, limits::IMPORT_PEN_BYTES),
+            imported: OrphanBuffer::new(limits::IMPORTED_ORPHANS),
             events: VecDeque::new(),
         };
         replica.release_held(now);
@@ -161,8 +161,9 @@ impl<D: Disk> Replica<D> {
 
     /// How many operations are held, and not applied, for want of an ancestor.
     pub fn held(&self) -> usize {
-        let penned: usize = self.sessions.values().map(|session| session.pen.operations()).sum();
-        penned + self.imported.operations() + self.stranded() + self.outlook.notices().len()
+        let waiting: usize =
+            self.sessions.values().map(|session| session.orphans.operations()).sum();
+        waiting + self.imported.operations() + self.stranded() + self.outlook.notices().len()
     }
 
     pub(crate) fn copy_state(&self) -> CopyState {
@@ -341,8 +342,8 @@ impl<D: Disk> Replica<D> {
         self.imported = imported;
     }
 
-    pub(crate) fn release(&mut self, pen: &mut Pen, origin: Origin, now: Millis) {
-        pen.release(|pack| match self.take(pack, origin.into(), &|| false, now) {
+    pub(crate) fn release(&mut self, orphans: &mut OrphanBuffer, origin: Origin, now: Millis) {
+        orphans.release(|pack| match self.take(pack, origin.into(), &|| false, now) {
             Ok(_) => Fate::Applied,
             Err(NotTaken::Refused(Refusal::MissingAncestor) | NotTaken::Disk(_)) => Fate::Held,
             Err(NotTaken::Refused(_) | NotTaken::Declined(_)) => Fate::Dropped,

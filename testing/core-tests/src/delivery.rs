@@ -3,11 +3,11 @@
 use anyhow::{Result, ensure};
 use rand::{Rng, seq::SliceRandom};
 use tideline_core::{
-    Batch, Dossier, Fate, Op, Pack, Pen, Refusal, Update, VerifiedPack,
+    Batch, Dossier, Fate, Op, OrphanBuffer, OrphanLimits, Pack, Refusal, Update, VerifiedPack,
     graph::{Cut, Graph},
 };
 
-/// A pen tries all that it holds whenever anything arrives, so long histories get fewer packs.
+/// An orphan buffer tries all that it holds whenever anything arrives, so long histories get fewer packs.
 const MOST_PACKS: usize = 256;
 
 /// The packs that bring a replica from `have` to `want`, ancestors first. `have` grows to match.
@@ -86,14 +86,14 @@ pub fn jumble(packs: &mut Vec<Vec<u8>>, dice: &mut impl Rng) {
     }
 }
 
-/// Feeds packs to a replica, holding in a pen those that come before their ancestors. `watch` sees
+/// Feeds packs to a replica, holding back those that come before their ancestors. `watch` sees
 /// the replica after each batch. Any refusal, or anything still held at the end, is an error.
 pub fn deliver(
     replica: &mut Dossier,
     packs: &[Vec<u8>],
     mut watch: impl FnMut(&Dossier, &Update),
 ) -> Result<()> {
-    let mut pen = Pen::new(packs.len(), usize::MAX);
+    let mut orphans = OrphanBuffer::new(OrphanLimits::NONE);
     let mut refused = None;
     let mut accept = |pack: &VerifiedPack| match replica.stage(pack).map(Batch::commit_with_changes)
     {
@@ -110,13 +110,13 @@ pub fn deliver(
     for pack in packs {
         let pack = Pack::decode(pack)?.verify()?;
         match accept(&pack) {
-            Fate::Held => ensure!(pen.hold(pack), "the pen is full"),
-            Fate::Applied | Fate::Dropped => pen.release(&mut accept),
+            Fate::Held => ensure!(orphans.hold(pack), "the buffer is full"),
+            Fate::Applied | Fate::Dropped => orphans.release(&mut accept),
         }
     }
     if let Some(refusal) = refused {
         return Err(anyhow::Error::new(refusal).context("an honest pack was refused"));
     }
-    ensure!(pen.is_empty(), "{} operations are still held", pen.operations());
+    ensure!(orphans.is_empty(), "{} operations are still held", orphans.operations());
     Ok(())
 }

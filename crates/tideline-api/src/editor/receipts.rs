@@ -2,7 +2,8 @@
 //!
 //! Someone holds an edit if their peer said so, or if they signed something that has it in its past.
 //! The second is worked out only for admins: it is their having seen it that an ordinary removal
-//! keeps.
+//! keeps. An admin's own edits reach only the text that they touch, so most receipts are of the first
+//! kind, and the peer seeks out the admins after its user has typed.
 
 use std::{
     collections::BTreeMap,

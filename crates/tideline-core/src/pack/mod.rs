@@ -19,7 +19,7 @@
 //! So a sender can always end a pack at its next seam, whatever the receiver holds.
 
 mod confinement;
-mod pen;
+mod orphans;
 mod read;
 mod scout;
 mod select;
@@ -28,7 +28,7 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use pen::{Fate, Pen};
+pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
 pub(crate) use read::Ids;
 pub use select::PackOptions;
 

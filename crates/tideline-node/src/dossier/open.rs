@@ -136,6 +136,7 @@ impl OpenDossier {
             write,
         );
         self.publish();
+        self.peer.note_signed(self.dossier().id());
         Ok(signed?)
     }
 

@@ -29,6 +29,8 @@ pub struct Summary {
     pub damaged: bool,
     /// The members who are served, by key. A notice or a lost revocation may leave some out.
     pub members: Vec<Key>,
+    /// The members who are admins.
+    pub(crate) admins: Vec<Key>,
     /// Everyone whom a chain of admin grants has ever named, by key.
     pub(crate) named: Vec<Key>,
     /// Those of them who are worth dialling.
@@ -40,6 +42,7 @@ impl Summary {
     pub(crate) fn of<D: Disk>(replica: &Replica<D>, me: Key) -> Self {
         let dossier = replica.dossier();
         let members = dossier.roster().members().map(|(key, _)| key);
+        let admins = dossier.roster().members().filter(|&(_, role)| role == Role::Admin);
         Self {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
@@ -48,6 +51,7 @@ impl Summary {
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),
             members: members.filter(|&key| replica.access(key) == Access::Member).collect(),
+            admins: admins.map(|(key, _)| key).collect(),
             named: replica.named().collect(),
             dialled: replica.named().filter(|&key| replica.is_worth_dialling(key)).collect(),
             hello: Hello { dormant: true, ..replica.hello() },
@@ -73,7 +77,7 @@ impl Summary {
         out.put_number(self.operations);
         out.put_byte(self.complete.into());
         out.put_byte(self.damaged.into());
-        for keys in [&self.members, &self.named, &self.dialled] {
+        for keys in [&self.members, &self.admins, &self.named, &self.dialled] {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
         home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
@@ -104,6 +108,7 @@ impl Summary {
             complete: from.flag()?,
             damaged: from.flag()?,
             members: from.list(usize::MAX, WHAT, Key::decode)?,
+            admins: from.list(usize::MAX, WHAT, Key::decode)?,
             named: from.list(usize::MAX, WHAT, Key::decode)?,
             dialled: from.list(usize::MAX, WHAT, Key::decode)?,
         })

@@ -3,6 +3,9 @@
 //! For each dossier a peer draws a few partners at random from the roster, where no attacker can
 //! bias the draw, and now and then replaces the oldest. Most laptops are closed, so it does not wait
 //! for one dial to fail before trying another.
+//!
+//! Only an admin's own peer can say that it holds the user's edits, which are provisional until it
+//! does. So after the user has signed something, half the replacements go to admins not met since.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -77,6 +80,9 @@ impl Company {
         if state.is_manual {
             return (None, BTreeSet::new());
         }
+        for Slot { unmet_admins, streams, .. } in state.dossiers.values_mut() {
+            unmet_admins.retain(|admin| !streams.contains_key(admin));
+        }
         let mut slots = Vec::from_iter(&state.dossiers);
         slots.sort_by_key(|(id, _)| state.focus != Some(**id));
         let under_way =
@@ -140,6 +146,15 @@ impl Company {
         };
         // A contestable removal may be half of a duel, so its subject is tried when members run out.
         let mut picks = draw(true, wanted);
+        if rotates && rand::rng().random_ratio(1, 2) {
+            let is_unmet = |key: &&Key| {
+                slot.unmet_admins.contains(key) && is_due(state.contacts.get(key), true)
+            };
+            let admin = findable.iter().filter(is_unmet).choose(&mut rand::rng());
+            if let Some((first, admin)) = picks.first_mut().zip(admin) {
+                *first = *admin;
+            }
+        }
         if picks.len() < wanted || (rotates && rand::rng().random_ratio(1, 8)) {
             picks.extend(draw(false, 1));
         }
@@ -251,5 +266,46 @@ impl Peer {
     async fn names_once_loaded(&self, id: OpId, key: Key) -> bool {
         self.background_worker(id).await.is_ok()
             && self.with(id, move |open| open.summary().names(key)).await.unwrap_or(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_sync::Hello;
+
+    use super::*;
+
+    /// Of 200 replacements of a partner among 250 members, how many begin with the one admin.
+    fn visits_to_the_admin(has_signed: bool) -> usize {
+        let (id, members) = (OpId([0; 32]), Vec::from_iter((0..250).map(|byte| Key([byte; 32]))));
+        let (me, admin) = (members[0], members[1]);
+        let summary = Summary {
+            id,
+            title: None,
+            role: None,
+            operations: 1,
+            complete: true,
+            damaged: false,
+            admins: vec![admin],
+            named: members.clone(),
+            dialled: members.clone(),
+            members,
+            hello: Hello { dossier: id, digest: None, dormant: true, credentials: Vec::new() },
+        };
+        let (mut state, mut slot) = (State::default(), Slot::default());
+        state.has_relay = true;
+        slot.unmet_admins.extend(has_signed.then_some(admin));
+        let is_visited = |_: &u32| {
+            let mut company = Company::default();
+            company.rotations.insert(id, Instant::now());
+            company.choose(&state, &slot, &summary, &BTreeSet::new(), me)[0] == admin
+        };
+        (0..200).filter(is_visited).count()
+    }
+
+    #[test]
+    fn after_the_user_signs_about_half_the_new_partners_are_admins_not_met_since() {
+        assert!((50..150).contains(&visits_to_the_admin(true)));
+        assert!(visits_to_the_admin(false) < 20);
     }
 }

@@ -24,7 +24,7 @@ use phase::Phase;
 pub(crate) use phase::Timing;
 use report::Statistics;
 use tideline_core::{
-    Key, Op, Pack, Pen,
+    Key, Op, OrphanBuffer, Pack,
     graph::{Cut, Graph, Name},
 };
 
@@ -58,7 +58,7 @@ pub(crate) struct Session {
     /// Who answers for the peer, going by its credentials.
     pub introducer: Option<Key>,
     /// A member's packs that lack an ancestor.
-    pub pen: Pen,
+    pub orphans: OrphanBuffer,
     pub fetch: Fetch,
     conversation: Conversation,
     treatment: Treatment,
@@ -86,7 +86,7 @@ impl Session {
             opening,
             is_source: false,
             introducer: None,
-            pen: Pen::new(limits::PEN_PACKS, limits::PEN_BYTES),
+            orphans: OrphanBuffer::new(limits::SESSION_ORPHANS),
             fetch: Fetch::new(round_trip, now),
             conversation: Conversation::new(phase),
             treatment: match access {
@@ -324,7 +324,7 @@ impl Session {
         self.treatment = match &self.treatment {
             Treatment::Member(member) => {
                 self.conversation.withdraw();
-                self.pen.take();
+                self.orphans.take();
                 let shown = member.holdings().confirmed.clone();
                 Treatment::Outsider(Outsider::new(self.peer, shown).into())
             }

@@ -94,7 +94,7 @@ impl Backlog {
         let (mut want, mut result) = (base.clone(), base.clone());
         graph.add_provable_history(&mut want, local.essentials.cut.tips(graph));
         let bytes = graph.next_pack(&mut result, &want).ok()??;
-        (bytes.len() <= limits::PEN_BYTES).then(|| {
+        (bytes.len() <= limits::SESSION_ORPHANS.bytes).then(|| {
             self.guess = Some(Guess { base, result });
             Message::Pack { epoch: Message::EARLY, spare: None, bytes }
         })
