@@ -123,29 +123,29 @@ impl BlockIndex {
     /// Joins one stretch of small blocks, since each has signatures that the next makes needless.
     ///
     /// A block is joined only to later ones that together are at least half its size, so an
-    /// operation is rewritten a logarithmic number of times.
+    /// operation is rewritten a logarithmic number of times. A full
+    /// [segment](Graph::segment_end) is joined whole, and nothing is joined across its end.
     pub fn tidy<D: Disk>(&mut self, disk: &mut D, dossier: &mut Dossier) -> Result<(), D::Error> {
-        let Some(end) = self.tail.last().map(|(_, ops)| ops.end) else { return Ok(()) };
+        let (Some((_, head)), Some((_, last))) = (self.tail.first(), self.tail.last()) else {
+            return Ok(());
+        };
+        let (end, segment_end) = (last.end, dossier.graph().segment_end(head.start));
         let is_outweighed =
             |(_, ops): &(_, Range<Op>)| (ops.end.0 - ops.start.0) / 2 <= end.0 - ops.end.0;
-        let first = self.tail.iter().position(is_outweighed).unwrap_or(self.tail.len() - 1);
-        let block_end = dossier.graph().block_end(self.tail[first].1.start..end);
-        let count = self.tail[first..].partition_point(|(_, ops)| ops.end <= block_end);
-        let joined = match &self.tail[first..first + count] {
-            [(from, head), .., (to, last)] => dossier
-                .compact(head.start..last.end)
-                .map(|block| (*from..=*to, head.start..last.end, block)),
-            _ => None,
-        };
-        match joined {
-            Some((positions, ops, block)) => {
+        let count = self.tail.partition_point(|(_, ops)| ops.end <= segment_end).max(1);
+        let is_full = count < self.tail.len();
+        let first = if is_full { 0 } else { self.tail.iter().position(is_outweighed).unwrap_or(0) };
+        if let [(from, head), .., (to, last)] = &self.tail[first..count] {
+            let (positions, ops) = (*from..=*to, head.start..last.end);
+            if let Some(block) = dossier.compact(ops.clone()) {
                 let position =
                     disk.replace(positions, &block).inspect_err(|_| self.tail.clear())?;
-                self.tail.splice(first..first + count, [(position, ops)]);
+                self.tail.splice(first..count, [(position, ops)]);
+                self.tail.drain(..usize::from(is_full));
+                return Ok(());
             }
-            // That block is as full as it will get, and so are those before it.
-            None => _ = self.tail.drain(..=first),
         }
+        self.tail.drain(..count);
         Ok(())
     }
 }

@@ -65,6 +65,17 @@ impl Piece<'_> {
 }
 
 impl Graph {
+    /// The end of the *segment* that begins at a seam: the last seam that one block could reach.
+    ///
+    /// Taking segments one after another from the first operation cuts the history at places that
+    /// do not depend on what comes later, nor on which blocks within a segment have been joined.
+    pub fn segment_end(&self, start: Op) -> Op {
+        let (seams, furthest) = (self.seams(), self.block_end(start..self.end()));
+        let after = |op: Op| seams.partition_point(|&seam| seam <= op);
+        let index = after(start).max(after(furthest).saturating_sub(1));
+        seams.get(index).copied().unwrap_or(self.end())
+    }
+
     /// The end of the longest block that can start with these operations and hold no others.
     pub fn block_end(&self, ops: Range<Op>) -> Op {
         let mut room = crate::limits::PACK_WORK;

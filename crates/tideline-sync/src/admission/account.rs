@@ -39,7 +39,7 @@ pub(crate) fn sponsor_of(ledger: &Ledger, roster: &Roster, who: Key) -> Option<K
 }
 
 /// The account of each of `keys`. A long chain of puppets is walked only once.
-pub(super) fn accounts_of(
+pub(crate) fn accounts_of(
     ledger: &Ledger,
     roster: &Roster,
     keys: impl IntoIterator<Item = Key>,

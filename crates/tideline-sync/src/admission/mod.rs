@@ -12,8 +12,7 @@ mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use account::accounts_of;
-pub(crate) use account::{Account, sponsor_of};
+pub(crate) use account::{Account, accounts_of, sponsor_of};
 pub use room::RoomUse;
 use room::Totals;
 use tideline_core::{

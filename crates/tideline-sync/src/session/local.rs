@@ -1,13 +1,13 @@
 //! What a session may read of its replica.
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
     Digest, Key,
     graph::{Cut, Graph},
 };
 
-use crate::{CopyState, Millis, admission::sponsor_of, notice::Permissions};
+use crate::{CopyState, Millis, admission::accounts_of, notice::Permissions};
 
 /// The local replica at one moment.
 #[derive(Clone, Copy)]
@@ -30,9 +30,22 @@ impl Local<'_> {
         self.essentials.digest(self.graph)
     }
 
-    /// Who answers for what `author` signs.
-    pub fn sponsor(&self, author: Key) -> Option<Key> {
-        sponsor_of(self.graph.ledger(), self.permissions.applied_roster, author)
+    /// Those of `authors` for whom one of `sponsors` answers.
+    pub fn sponsored_by(
+        &self,
+        sponsors: &[Key],
+        authors: impl IntoIterator<Item = Key>,
+    ) -> BTreeSet<Key> {
+        if sponsors.is_empty() {
+            return BTreeSet::new();
+        }
+        let sponsors = BTreeSet::from_iter(sponsors);
+        let accounts = accounts_of(self.graph.ledger(), self.permissions.applied_roster, authors);
+        accounts
+            .into_iter()
+            .filter(|(_, it)| sponsors.contains(&it.sponsor()))
+            .map(|(who, _)| who)
+            .collect()
     }
 }
 

@@ -160,8 +160,7 @@ impl Session {
                 member.complete_tips(&mut self.conversation, local, &mut tips)
             }
             Treatment::Outsider(_) => {
-                let sponsor = local.sponsor(self.peer);
-                tips.no_room_for.extend(sponsor.filter(|it| local.no_room_for.contains(it)));
+                tips.no_room_for.extend(local.no_room_for.iter().filter(|&&it| it == self.peer));
             }
         }
         self.conversation.send_tips(tips);

@@ -196,7 +196,7 @@ impl Outsider {
             return None;
         }
         let before = estimate.held.count(graph);
-        let Ok(Some(bytes)) = graph.next_pack(&mut estimate.held, &sendable) else {
+        let Some(bytes) = next_pack(graph, &mut estimate.held, &sendable) else {
             return conversation.owes_flushed().then(|| (conversation.flush(None), 0));
         };
         self.holdings.note_sent(graph, &estimate);
@@ -211,4 +211,21 @@ impl Outsider {
         self.noticed.extend(notices.iter().map(|notice| notice.permission.id(ledger.dossier())));
         Some(Message::Notices(notices))
     }
+}
+
+/// The next pack towards `sendable`. If the rest does not fit in one, it ends with a
+/// [segment](Graph::segment_end). It could end at any signature that is still kept, but blocks are
+/// joined as others write, so that would show whether they have.
+fn next_pack(graph: &Graph, held: &mut Cut, sendable: &Cut) -> Option<Vec<u8>> {
+    let mut with_rest = held.clone();
+    let rest = graph.next_pack(&mut with_rest, sendable).ok()??;
+    if with_rest.covers(sendable) {
+        *held = with_rest;
+        return Some(rest);
+    }
+    let first = graph.pieces_between(held, sendable).next()?.first();
+    let mut ends = std::iter::successors(Some(Op(0)), |&start| Some(graph.segment_end(start)));
+    let mut part = graph.before(ends.find(|&end| end > first)?);
+    part.intersect(sendable);
+    graph.next_pack(held, &part).ok()?
 }

@@ -120,7 +120,7 @@ impl Member {
             backlog.requested = graph.whole();
         }
         backlog.is_careful |= tips.careful;
-        self.unwanted.announced = tips.no_room_for.iter().copied().collect();
+        self.unwanted.announced.clone_from(&tips.no_room_for);
         *their_request = Some(if tips.pull { Request::Everything } else { Request::Offers });
         let Some(Query { number, names }) = &tips.names else {
             *plea = Some(Briefing::default());
@@ -356,11 +356,13 @@ impl Member {
         let (graph, whole) = (local.graph, local.graph.whole());
         let mut tips = ends_beyond(graph, &whole, &self.epoch.announced);
         self.epoch.announced = whole;
-        tips.retain(|&tip| {
-            local.essentials.cut.contains(graph, tip)
-                || self.epoch.holdings.confirmed.contains(graph, tip)
-                || !self.unwanted.includes(local, graph.author(tip))
-        });
+        let is_excluded_offer = |&mut tip: &mut Op| {
+            !local.essentials.cut.contains(graph, tip)
+                && !self.epoch.holdings.confirmed.contains(graph, tip)
+        };
+        let mut excluded = Vec::from_iter(tips.extract_if(.., is_excluded_offer));
+        self.unwanted.sift(local, &mut excluded);
+        tips.append(&mut excluded);
         for part in tips.chunks(limits::NAMES) {
             conversation.say(Message::Got(part.iter().map(|&tip| graph.name(tip)).collect()));
         }

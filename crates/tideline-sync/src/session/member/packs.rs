@@ -46,17 +46,20 @@ struct Guess {
 #[derive(Debug, Default)]
 pub(super) struct Unwanted {
     /// The sponsors that its tips named.
-    pub announced: BTreeSet<Key>,
+    pub announced: Vec<Key>,
     /// The authors whose packs it has declined.
     pub declined: BTreeSet<Key>,
 }
 
 impl Unwanted {
-    pub fn includes(&self, local: Local, author: Key) -> bool {
-        let is_announced = || local.sponsor(author).is_some_and(|it| self.announced.contains(&it));
-        self.declined.len() >= limits::DECLINED_AUTHORS
-            || self.declined.contains(&author)
-            || (!self.announced.is_empty() && is_announced())
+    /// Leaves out the operations whose authors' excluded work is unwanted.
+    pub fn sift(&self, local: Local, ops: &mut Vec<Op>) {
+        let author = |&op: &Op| local.graph.author(op);
+        let announced = local.sponsored_by(&self.announced, ops.iter().map(author));
+        let is_open = self.declined.len() < limits::DECLINED_AUTHORS;
+        ops.retain(|op| {
+            is_open && !announced.contains(&author(op)) && !self.declined.contains(&author(op))
+        });
     }
 }
 
@@ -131,7 +134,7 @@ impl Backlog {
         let is_spare = tips.is_empty();
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);
-            tips.retain(|&tip| !unwanted.includes(local, graph.author(tip)));
+            unwanted.sift(local, &mut tips);
         }
         let spare = Some(graph.author(*tips.first()?)).filter(|_| is_spare);
 
