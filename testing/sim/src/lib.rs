@@ -7,6 +7,7 @@
 //! | [`fleet`] | Both kinds of peer, joined by streams, on a virtual clock |
 //! | [`story`] | A fleet's random day, replayable from a seed, checked against every promise |
 //! | [`frames`] | What must hold whatever frames a replica is sent |
+//! | [`worlds`] | A removed admin who tries to learn what was written after his removal |
 
 pub mod disk;
 pub mod fleet;
@@ -14,5 +15,6 @@ pub mod frames;
 pub mod laptop;
 mod pipe;
 pub mod story;
+pub mod worlds;
 
 pub use pipe::Link;

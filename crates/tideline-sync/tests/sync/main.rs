@@ -1,11 +1,15 @@
 //! Replicas on a virtual clock, with disks in memory.
 
 mod access;
+mod branches;
 mod budgets;
 mod catch_up;
 mod disks;
 mod fair_share;
 mod frames;
 mod guests;
+mod lane;
 mod office;
+mod outcomes;
+mod secrecy;
 mod spreading;

@@ -1,0 +1,267 @@
+//! Removed peers and far-off members, on real sockets and disks, against peers that are spoken by hand.
+
+use std::{net::SocketAddr, path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use tideline_core::{Anchor, Deed, Dossier, Founding, Key, OpId, Role, Signer, graph::Cut};
+use tideline_net::{Config, Connection, Endpoint, FrameReceiver, FrameSender};
+use tideline_node::{Network, OpenDossier, Peer};
+use tideline_sim::worlds::{ANN, OUT, Worlds};
+use tideline_store::Home;
+use tideline_sync::{Hello, Message, Notice, Query, Tips, credentials, limits};
+use tokio::{net::UdpSocket, time::timeout};
+
+/// Only so that a failure ends. Nothing here is timed.
+const PATIENCE: Duration = Duration::from_secs(60);
+const LOOPBACK: &str = "127.0.0.1:0";
+/// The number of a query whose answer shows that all before it has been dealt with.
+const LAST_QUERY: u32 = 99;
+
+fn signer(nth: u16) -> Signer {
+    Signer::from_seed(seed(nth))
+}
+
+fn seed(nth: u16) -> [u8; 32] {
+    std::array::from_fn(|index| nth.to_le_bytes().get(index).copied().unwrap_or(7))
+}
+
+async fn start(home: &Path, seed: [u8; 32]) -> Result<Peer> {
+    let home = Home::open(home)?;
+    home.seed_or(seed)?;
+    let peer = Peer::open(home.lock(PATIENCE)?)?;
+    peer.set_roaming(false);
+    peer.go_online(Network::on(LOOPBACK.parse()?)).await?;
+    Ok(peer)
+}
+
+/// A running peer that holds a copy of `dossier`.
+async fn start_with(home: &Path, seed: [u8; 32], dossier: &Dossier) -> Result<Peer> {
+    let (peer, graph) = (start(home, seed).await?, dossier.graph());
+    let packs = graph.packs(&mut Cut::default(), &graph.whole())?;
+    peer.expect(dossier.id());
+    let import = move |open: &mut OpenDossier| {
+        packs.iter().try_for_each(|pack| open.import(pack).map(drop)).map(|()| open.complete())
+    };
+    peer.with(dossier.id(), import).await??;
+    Ok(peer)
+}
+
+/// A dossier with one document, founded by the first signer.
+fn founded() -> Result<Dossier> {
+    let founder = signer(0);
+    let mut dossier = Dossier::create(Founding::sole(founder.key(), [3; 32]), &founder, 0)?;
+    let mut author = dossier.author(&founder, 0);
+    author.new_document("notes")?;
+    author.seal()?.commit();
+    Ok(dossier)
+}
+
+fn sign(dossier: &mut Dossier, by: u16, deed: &Deed) -> Result<()> {
+    let by = signer(by);
+    let mut author = dossier.author(&by, 0);
+    author.deed(deed)?;
+    author.seal()?.commit();
+    Ok(())
+}
+
+async fn write(peer: &Peer, id: OpId, text: String) -> Result<()> {
+    let write = move |open: &mut OpenDossier| {
+        let root = open.dossier().now().documents()[0].root;
+        open.sign(|author| author.insert(Anchor::after(root), &text).map(drop))
+    };
+    Ok(peer.with(id, write).await??)
+}
+
+/// A stream to a peer.
+struct Caller {
+    sender: FrameSender,
+    receiver: FrameReceiver,
+    connection: Connection,
+    _endpoint: Endpoint,
+}
+
+impl Caller {
+    async fn dial(seed: [u8; 32], peer: &Peer) -> Result<Self> {
+        let endpoint = Endpoint::bind(Config::new(seed, LOOPBACK.parse()?)).await?;
+        let connection = endpoint.dial(peer.key().0, &peer.addresses()).await?;
+        let (sender, receiver) = connection.open_stream().await?;
+        Ok(Self { sender, receiver, connection, _endpoint: endpoint })
+    }
+
+    /// Dials as one of the signers, who claims to hold nothing, and reads up to the peer's tips.
+    async fn greet(nth: u16, dossier: &Dossier, peer: &Peer, pull: bool) -> Result<(Self, Tips)> {
+        let mut caller = Self::dial(seed(nth), peer).await?;
+        let credentials = credentials(dossier, signer(nth).key());
+        let hello = Hello { dossier: dossier.id(), digest: None, dormant: false, credentials };
+        let names = Some(Query { number: 1, names: Vec::new() });
+        for message in
+            [Message::Hello(hello), Message::Tips(Tips { pull, names, ..Tips::default() })]
+        {
+            caller.sender.send(message.encode()).await?;
+        }
+        loop {
+            if let Message::Tips(tips) = caller.hear().await?.context("the stream ended")? {
+                return Ok((caller, tips));
+            }
+        }
+    }
+
+    /// The next message other than gossip, unless the stream has ended.
+    async fn hear(&mut self) -> Result<Option<Message>> {
+        while let Ok(Some(frame)) =
+            timeout(PATIENCE, self.receiver.receive(limits::FRAME_BYTES)).await?
+        {
+            if frame.first() != Some(&0x80) {
+                return Ok(Some(Message::decode(&frame)?));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Every frame, gossip included, up to the answer to a last query.
+    async fn hear_all(&mut self) -> Result<Vec<Vec<u8>>> {
+        let last = Message::Probe(Query { number: LAST_QUERY, names: Vec::new() });
+        self.sender.send(last.encode()).await?;
+        let mut frames = Vec::new();
+        while frames.last() != Some(&Message::Holds(LAST_QUERY, Vec::new()).encode()) {
+            let frame = timeout(PATIENCE, self.receiver.receive(limits::FRAME_BYTES)).await??;
+            frames.push(frame.context("the stream ended")?);
+        }
+        Ok(frames)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn real_peers_in_two_worlds_send_a_removed_peer_the_same_frames() -> Result<()> {
+    let worlds = Worlds::new(1)?;
+    for seed in 0..4 {
+        let (said, homes) = (worlds.compare(seed)?, tempfile::tempdir()?);
+        // How long a pause lasts is the host's clock's affair, and a closed stream ends the record.
+        let frames = said.iter().filter(|it| it.answers.is_some()).map(|it| &it.frame);
+        let frames =
+            frames.take_while(|it| !matches!(Message::decode(it), Ok(Message::Declined { .. })));
+        let mut heard = Vec::new();
+        for world in 0..2 {
+            let dossier = worlds.laptop(world).dossier().clone();
+            let ann = start_with(&homes.path().join(world.to_string()), ANN, &dossier).await?;
+            let (mut out, mut record) = (Caller::dial(OUT, &ann).await?, Vec::new());
+            for (nth, frame) in frames.clone().enumerate() {
+                out.sender.send(frame.clone()).await?;
+                if world == 1 {
+                    write(&ann, dossier.id(), "news".into()).await?;
+                }
+                if nth > 0 {
+                    record.extend(out.hear_all().await?);
+                }
+            }
+            heard.push(record);
+            ann.shut_down().await;
+        }
+        assert!(heard[0].len() > 4 && heard[0] == heard[1], "seed {seed}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notice_on_the_lane_cuts_its_subject_off_and_outlasts_a_restart() -> Result<()> {
+    let (home, mut dossier) = (tempfile::tempdir()?, founded()?);
+    for nth in [1, 2] {
+        sign(&mut dossier, 0, &Deed::Grant(signer(nth).key(), Role::Editor))?;
+    }
+    let bob = start_with(home.path(), seed(1), &dossier).await?;
+    let (mut mal, tips) = Caller::greet(2, &dossier, &bob, false).await?;
+    assert!(tips.names.is_some(), "Mal is a member so far");
+
+    sign(&mut dossier, 0, &Deed::Revoke(signer(2).key(), Vec::new()))?;
+    let last = dossier.graph().ledger().entries().next_back();
+    let notice = last.and_then(|entry| Notice::of(dossier.graph(), entry)).context("no notice")?;
+    let (ann, _) = Caller::greet(0, &dossier, &bob, false).await?;
+    let (mut lane, _) = ann.connection.open_stream().await?;
+    let number = ann.receiver.stream_number().to_le_bytes();
+    lane.send([&[0x81], &dossier.id().0[..], &number].concat()).await?;
+    lane.send(Message::Notices(vec![notice]).encode()).await?;
+    while !matches!(
+        mal.hear().await?.context("Mal was not told")?,
+        Message::Tips(Tips { names: None, .. })
+    ) {}
+
+    bob.shut_down().await;
+    drop(bob);
+    let bob = start(home.path(), seed(1)).await?;
+    assert_eq!(Caller::greet(2, &dossier, &bob, false).await?.1.names, None);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_that_wait_for_a_slow_reader_do_not_go_out_once_it_is_removed() -> Result<()> {
+    let (home, mut dossier) = (tempfile::tempdir()?, founded()?);
+    sign(&mut dossier, 0, &Deed::Grant(signer(1).key(), Role::Editor))?;
+    let (ann, id) = (start_with(home.path(), seed(0), &dossier).await?, dossier.id());
+    // More than a stream's window, even when compressed.
+    let noise = (0..u16::MAX).flat_map(|nth| {
+        [nth, !nth]
+            .map(|it| tideline_core::Digest::of_set([OpId(seed(it)), OpId(seed(nth))]).to_string())
+    });
+    write(&ann, id, noise.collect()).await?;
+    let (mut mal, _) = Caller::greet(1, &dossier, &ann, true).await?;
+    // Once a stream's window is full, no more is sent however long this waits.
+    let mut sent = 0;
+    while sent < 3 << 20 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        sent = ann.traffic().values().map(|traffic| traffic.sent_bytes).sum();
+    }
+    let removal = Deed::Revoke(signer(1).key(), Vec::new());
+    ann.with(id, move |open| open.sign(|author| author.deed(&removal))).await??;
+
+    let mut read = 0;
+    while let Ok(Some(frame)) = timeout(PATIENCE, mal.receiver.receive(limits::FRAME_BYTES)).await?
+    {
+        read += frame.len() as u64;
+        if read > sent {
+            bail!("{read} bytes were read, of which only {sent} had been sent before the removal");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_hundreds_of_grants_deep_is_heard_and_served() -> Result<()> {
+    const DEPTH: u16 = 500;
+    let (homes, mut dossier) = (tempfile::tempdir()?, founded()?);
+    let founder = start_with(&homes.path().join("founder"), seed(0), &dossier).await?;
+    for nth in 0..DEPTH {
+        sign(&mut dossier, nth, &Deed::Grant(signer(nth + 1).key(), Role::Admin))?;
+    }
+    let chain = Message::Notices(credentials(&dossier, signer(DEPTH).key()));
+    assert!(chain.encode().len() > limits::HELLO_BYTES, "it fits what a stranger may send");
+    let last = start_with(&homes.path().join("last"), seed(DEPTH), &dossier).await?;
+    write(&founder, dossier.id(), "news".into()).await?;
+    let progress = last.sync(dossier.id(), founder.key(), &founder.addresses(), |_| {}).await?;
+    assert!(progress.is_in_sync && progress.received == 1, "{progress:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn someone_contestably_removed_is_dialled_and_someone_finally_removed_is_not() -> Result<()> {
+    let (home, mut dossier) = (tempfile::tempdir()?, founded()?);
+    sign(&mut dossier, 0, &Deed::Grant(signer(1).key(), Role::Admin))?;
+    sign(&mut dossier, 0, &Deed::Grant(signer(2).key(), Role::Editor))?;
+    for nth in [2, 0] {
+        let act = dossier.now().plan_removal(signer(1).key(), signer(nth).key(), None)?;
+        sign(&mut dossier, 1, &act.deeds[0])?;
+    }
+    let bob = start_with(home.path(), seed(1), &dossier).await?;
+    let listen = async |who: Key| -> Result<UdpSocket> {
+        let socket = UdpSocket::bind(LOOPBACK.parse::<SocketAddr>()?).await?;
+        bob.introduce(who, &[socket.local_addr()?]);
+        Ok(socket)
+    };
+    // The editor is offered first and alone, so a peer that would dial him has had its chance.
+    let editor = listen(signer(2).key()).await?;
+    bob.set_roaming(true);
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let founder = listen(signer(0).key()).await?;
+    timeout(PATIENCE, founder.recv(&mut [0; 2048])).await??;
+    assert!(editor.try_recv(&mut [0; 2048]).is_err());
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Revocations that go ahead of their content, and who can cut whom off with one.
+
+use anyhow::{Context, Result};
+use tideline_core::{Deed, Dossier, Role};
+use tideline_core_tests::signer_named;
+use tideline_sim::{Link, disk::Health};
+use tideline_sync::{Access, Incoming, Message, Notice, Opening};
+
+use crate::office::{Office, ROUND_TRIP, key};
+
+fn serves(office: &Office, on: &str, whom: &str) -> bool {
+    office.peer(on).replica.access(key(whom)) == Access::Member
+}
+
+/// Has someone sign deeds on a copy, and send the notices to a connected peer and nothing more.
+fn send_notices(
+    office: &mut Office,
+    by: &str,
+    mut copy: Dossier,
+    deeds: &[Deed],
+    to: &str,
+) -> Result<()> {
+    let (signer, known) = (signer_named(by), copy.graph().ledger().len());
+    let mut author = copy.author(&signer, 0);
+    deeds.iter().try_for_each(|deed| author.deed(deed).map(drop))?;
+    author.seal()?.commit();
+    let graph = copy.graph();
+    let new = graph.ledger().entries().skip(known).filter_map(|entry| Notice::of(graph, entry));
+    for part in Vec::from_iter(new).chunks(1000) {
+        let frame = Incoming::check(copy.id(), &Message::Notices(part.into()).encode())?;
+        let now = office.fleet.now;
+        office.fleet.laptop(key(to))?.replica.handle_frame(key(by), frame, now)?;
+    }
+    office.fleet.run(1000)
+}
+
+fn revocation(of: &str) -> [Deed; 1] {
+    [Deed::Revoke(key(of), Vec::new())]
+}
+
+/// Ann, then Bob, then Cy are admins. Everyone is connected to Dee, and Eve also to Fay.
+fn around_dee() -> Result<Office> {
+    let admins = ["bob", "cy"].map(|name| (name, Role::Admin));
+    let editors = ["dee", "eve", "fay"].map(|name| (name, Role::Editor));
+    let mut office = Office::with(&[&admins[..], &editors].concat())?;
+    ["ann", "bob", "cy", "eve"].iter().try_for_each(|name| office.connect(name, "dee"))?;
+    office.connect("eve", "fay")?;
+    office.fleet.run(1000)?;
+    Ok(office)
+}
+
+#[test]
+fn a_revocation_overtakes_a_long_import_and_is_passed_on() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "mal"])?;
+    office.fleet.connect(
+        key("ann"),
+        key("bob"),
+        Opening::Chosen,
+        Link { bytes_per_ms: 3, ..Link::OFFICE },
+    )?;
+    office.connect("bob", "cy")?;
+    office.connect("mal", "cy")?;
+    office.fleet.run(2000)?;
+    office.type_keys("ann", 'a', 400_000)?;
+    office.fleet.run(10)?;
+    office.remove("ann", "mal")?;
+    office.fleet.run(3 * ROUND_TRIP)?;
+    assert!(!serves(&office, "bob", "mal") && !serves(&office, "cy", "mal"));
+    assert!(
+        office.peer("cy").dossier().roster().role(key("mal")).is_some(),
+        "its content has come"
+    );
+
+    office.write("cy", "secret")?;
+    office.converge(&["ann", "bob", "cy"], 120_000)?.context("the import never came")?;
+    office.fleet.run(2000)?;
+    assert!(!office.text("mal").contains("secret"));
+    assert_eq!(office.peer("mal").dossier().roster().role(key("mal")), None);
+    Ok(())
+}
+
+#[test]
+fn a_revocation_is_enforced_by_a_peer_that_is_declining_content() -> Result<()> {
+    let mut office = around_dee()?;
+    office.peer("dee").replica.disk().set_health(Health::Full);
+    office.write("ann", "declined")?;
+    office.fleet.run(200)?;
+    office.remove("ann", "fay")?;
+    office.fleet.run(ROUND_TRIP + 5)?;
+    assert!(!serves(&office, "dee", "fay") && !serves(&office, "eve", "fay"));
+    Ok(())
+}
+
+#[test]
+fn a_demotion_that_comes_ahead_of_its_content_cuts_nobody_off() -> Result<()> {
+    let mut office = around_dee()?;
+    office.peer("dee").replica.disk().set_health(Health::Full);
+    office.grant("ann", "eve", Role::Reader)?;
+    office.fleet.run(2000)?;
+    assert!(office.peer("dee").replica.notices().len() == 2 && serves(&office, "dee", "eve"));
+    Ok(())
+}
+
+#[test]
+fn a_removed_admins_notice_cuts_nobody_off_even_if_it_would_stand() -> Result<()> {
+    for (remover, removed) in [("bob", "cy"), ("cy", "bob")] {
+        let mut office = around_dee()?;
+        let old = office.copy(removed);
+        office.remove(remover, removed)?;
+        office.fleet.run(1000)?;
+        send_notices(
+            &mut office,
+            removed,
+            old,
+            &[revocation(remover), revocation("eve")].concat(),
+            "dee",
+        )?;
+        assert_eq!(office.peer("dee").replica.notices().len(), 2);
+        assert!(serves(&office, "dee", remover) && serves(&office, "dee", "eve"));
+        assert!(!serves(&office, "dee", removed));
+    }
+    Ok(())
+}
+
+#[test]
+fn of_two_admins_notices_against_each_other_the_seniors_is_enforced() -> Result<()> {
+    for order in [[("bob", "cy"), ("cy", "bob")], [("cy", "bob"), ("bob", "cy")]] {
+        let mut office = around_dee()?;
+        let copy = office.copy("dee");
+        for (by, of) in order {
+            send_notices(&mut office, by, copy.clone(), &revocation(of), "dee")?;
+        }
+        assert!(
+            ["dee", "fay"]
+                .iter()
+                .all(|on| serves(&office, on, "bob") && !serves(&office, on, "cy"))
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn whoever_is_cut_off_by_a_withheld_revocation_is_let_back_by_a_grant_or_its_authors_removal()
+-> Result<()> {
+    for removes_author in [false, true] {
+        let mut office = around_dee()?;
+        let copy = office.copy("cy");
+        send_notices(&mut office, "cy", copy, &revocation("eve"), "dee")?;
+        assert!(!serves(&office, "ann", "eve") && office.peer("eve").replica.is_removal_expected());
+        if removes_author {
+            office.remove("ann", "cy")?;
+        } else {
+            office.grant("ann", "eve", Role::Editor)?;
+        }
+        office.write("ann", "welcome back")?;
+        assert!(office.converge(&["ann", "eve", "fay"], 5000)?.is_some());
+        assert!(!office.peer("eve").replica.is_removal_expected());
+    }
+    Ok(())
+}
+
+#[test]
+fn an_admins_flood_of_notices_does_not_crowd_out_a_juniors_revocation() -> Result<()> {
+    let mut office = around_dee()?;
+    let copy = office.copy("dee");
+    ["ann", "eve"].iter().for_each(|name| office.fleet.isolate(key(name)));
+    let flood =
+        Vec::from_iter((0..12_000).map(|nth| Deed::Grant(key(&nth.to_string()), Role::Admin)));
+    send_notices(&mut office, "bob", copy.clone(), &flood, "dee")?;
+    assert!(office.peer("dee").replica.notices().len() < flood.len(), "there was room for all");
+    send_notices(&mut office, "cy", copy, &revocation("fay"), "dee")?;
+    assert!(!serves(&office, "dee", "fay"));
+    Ok(())
+}
+
+#[test]
+fn a_live_edit_overtakes_a_long_transfer() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    for _ in 0..100 {
+        // Text that does not compress, so that the transfer outlasts the stream's window.
+        let text = String::from_iter(
+            (0..800).map(|nth| key(&format!("{} {nth}", office.fleet.now)).to_string()),
+        );
+        office.write("cy", &text)?;
+        office.fleet.run(1)?;
+    }
+    office.sync("cy", "ann")?;
+    office.fleet.connect(
+        key("bob"),
+        key("ann"),
+        Opening::Requested,
+        Link { bytes_per_ms: 200, ..Link::HOTEL },
+    )?;
+    office.fleet.run(500)?;
+    let now = office.fleet.now;
+    office.fleet.laptop(key("ann"))?.sign(now, |author| author.new_document("live"))?;
+    let has_come = |fleet: &tideline_sim::fleet::Fleet| {
+        fleet.laptops()[&key("bob")].dossier().now().documents().len() == 2
+    };
+    office.fleet.run_until(60_000, has_come)?.context("it never came")?;
+    let count = |name| office.peer(name).dossier().graph().end().0;
+    assert!(count("bob") + 50 < count("ann"), "it came behind the transfer");
+    Ok(())
+}

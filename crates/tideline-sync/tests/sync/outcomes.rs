@@ -1,0 +1,139 @@
+//! A sync is not called done while either side is left without counted work.
+
+use anyhow::Result;
+use tideline_core::Digest;
+use tideline_sim::disk::Health;
+use tideline_sync::{
+    CopyState, Decline, End, Incoming, Message, Obstacle, Opening, Outcome, Query, Status, Tips,
+    Violation,
+};
+
+use crate::office::{Office, key};
+
+/// What Ann, who asks for a sync, and Bob would each first be told.
+fn outcomes(office: &mut Office) -> Result<[Outcome; 2]> {
+    office.connect("ann", "bob")?;
+    let mut outcomes = [Outcome::Underway; 2];
+    office.fleet.run_until(10_000, |fleet| {
+        for (outcome, (on, with)) in outcomes.iter_mut().zip([("ann", "bob"), ("bob", "ann")]) {
+            let progress = fleet.laptops()[&key(on)].replica.progress(key(with));
+            if *outcome == Outcome::Underway {
+                *outcome = progress.map_or(Outcome::Underway, |progress| progress.outcome);
+            }
+        }
+        !outcomes.contains(&Outcome::Underway)
+    })?;
+    Ok(outcomes)
+}
+
+#[test]
+fn a_declined_pack_blocks_a_sync_on_both_sides() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.write("ann", "news")?;
+    office.peer("bob").replica.disk().set_health(Health::Full);
+    let expected = [Obstacle::DeclinedByThem(Decline::Disk), Obstacle::DeclinedByUs(Decline::Disk)];
+    assert_eq!(outcomes(&mut office)?, expected.map(Outcome::Blocked));
+    Ok(())
+}
+
+#[test]
+fn work_stranded_behind_damage_blocks_a_sync_unless_that_sync_mends_it() -> Result<()> {
+    for can_be_mended in [false, true] {
+        let mut office = Office::of_editors(&["bob"])?;
+        office.write("bob", "lost")?;
+        if can_be_mended {
+            office.sync("bob", "ann")?;
+        }
+        office.write("bob", " stranded")?;
+        let home = office.peer("bob").home();
+        home.disk.damage(home.disk.blocks() - 2);
+        office.start("bob", home);
+        let blocked = [Obstacle::TheirDamage, Obstacle::OurDamage].map(Outcome::Blocked);
+        assert_eq!(
+            outcomes(&mut office)?,
+            if can_be_mended { [Outcome::Done; 2] } else { blocked }
+        );
+        assert_eq!(office.text("ann"), if can_be_mended { "lost stranded" } else { "" });
+    }
+    Ok(())
+}
+
+/// Bob's side of a stream that Ann opened, spoken by hand.
+struct Script(Office);
+
+impl Script {
+    fn begin() -> Result<Self> {
+        let mut script = Self(Office::of_editors(&["bob"])?);
+        script.0.fleet.laptop(key("ann"))?.replica.attach(key("bob"), Opening::Requested, 0, 0);
+        Ok(script)
+    }
+
+    fn hello(&self) -> Message {
+        Message::Hello(self.0.peer("bob").replica.hello())
+    }
+
+    /// Tips, and an answer to Ann's, by which each holds all that the other does.
+    fn compare(epoch: u32) -> [Message; 2] {
+        let names = Some(Query { number: 1, names: Vec::new() });
+        [
+            Message::Holds(epoch + 1, vec![0xff]),
+            Message::Tips(Tips { epoch, pull: true, names, ..Tips::default() }),
+        ]
+    }
+
+    fn say(&mut self, messages: &[Message]) -> Result<Result<Outcome, Violation>> {
+        let ann = &mut self.0.fleet.laptop(key("ann"))?.replica;
+        for message in messages {
+            let frame = Incoming::check(ann.dossier().id(), &message.encode())?;
+            if let Err(violation) = ann.handle_frame(key("bob"), frame, 0) {
+                return Ok(Err(violation));
+            }
+            while ann.poll_message(key("bob"), 0).is_some() {}
+        }
+        Ok(Ok(self.0.progress("ann", "bob").outcome))
+    }
+}
+
+#[test]
+fn digests_that_differ_twice_running_block_a_sync() -> Result<()> {
+    let mut script = Script::begin()?;
+    script.say(&[script.hello()])??;
+    let status =
+        Some(Status { digest: Digest([9; 32]), copy: CopyState::Complete, has_other_news: false });
+    for (epoch, expected) in
+        [(0, Outcome::Underway), (1, Outcome::Blocked(Obstacle::DigestsDiffer))]
+    {
+        script.say(&Script::compare(epoch))??;
+        let end = End { epoch, status };
+        assert_eq!(script.say(&[Message::Flushed(end), Message::Stored(end)])??, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_message_out_of_phase_closes_the_stream() -> Result<()> {
+    let [holds, tips] = Script::compare(0);
+    let end = |epoch| End { epoch, status: None };
+    let (flushed, stored) = (Message::Flushed(end(0)), Message::Stored(end(0)));
+    let hello = Script::begin()?.hello();
+    let open = [&hello, &holds, &tips];
+    for (before, wrong) in [
+        (&[][..], &tips),
+        (&[&hello], &hello),
+        (&[&hello], &flushed),
+        (&[&hello, &tips], &stored),
+        (&open, &tips),
+        (&open, &Message::Flushed(end(1))),
+        (&[&open[..], &[&flushed]].concat(), &flushed),
+        (&[&open[..], &[&stored]].concat(), &stored),
+    ] {
+        let mut script = Script::begin()?;
+        script.say(&Vec::from_iter(before.iter().copied().cloned()))??;
+        assert_eq!(
+            script.say(std::slice::from_ref(wrong))?,
+            Err(Violation::OutOfTurn),
+            "{wrong:?}"
+        );
+    }
+    Ok(())
+}
