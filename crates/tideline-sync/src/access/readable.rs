@@ -2,11 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{
-    Key, Op, OpId,
-    graph::{Cut, Graph},
-    rule::Entry,
-};
+use tideline_core::{Key, OpId, graph::Cut, rule::Entry};
 
 use crate::notice::Permissions;
 
@@ -32,7 +28,7 @@ impl ReadablePast {
     }
 
     pub fn update(&mut self, permissions: Permissions, who: Key) {
-        let Permissions { graph, ledger, roster, .. } = permissions;
+        let Permissions { ledger, roster, .. } = permissions;
         let seats = ledger.seats_of(who).iter();
         let closures = BTreeSet::from_iter(seats.map(|seat| roster.behind_closure(ledger, seat)));
         let cause = |&entry: &Entry| (ledger.id(entry), permissions.op_of(entry).is_some());
@@ -50,8 +46,7 @@ impl ReadablePast {
                 shared.get_or_insert_with(|| past.clone()).intersect(past);
             }
             let shared = shared.unwrap_or_default();
-            let applied = revocations.iter().filter_map(|&entry| permissions.op_of(entry));
-            if is_proven_by(graph, &shared, applied) {
+            if is_proven_by(permissions, &shared, revocations) {
                 self.provable.merge(&shared);
             }
             self.past.merge(&shared);
@@ -69,8 +64,13 @@ fn past_of(permissions: Permissions, revocation: Entry) -> Cut {
     permissions.graph.history(entries.filter_map(|entry| permissions.op_of(entry)))
 }
 
-/// Whether each tip of `past` is a permission operation, or has its signature carried by a revocation.
-fn is_proven_by(graph: &Graph, past: &Cut, revocations: impl Iterator<Item = Op>) -> bool {
-    let signed = BTreeSet::from_iter(revocations.flat_map(|op| graph.piece(op).after()));
+/// Whether each tip of `past` is a permission operation, or has its signature carried by one of
+/// `revocations` or by an earlier revocation in their past.
+fn is_proven_by(permissions: Permissions, past: &Cut, revocations: Vec<Entry>) -> bool {
+    let Permissions { graph, ledger, .. } = permissions;
+    let carriers =
+        permissions.with_past(revocations, |_| false).filter(|&it| ledger.is_revocation(it));
+    let applied = carriers.filter_map(|entry| permissions.op_of(entry));
+    let signed = BTreeSet::from_iter(applied.flat_map(|op| graph.piece(op).after()));
     past.tips(graph).iter().all(|tip| signed.contains(tip) || graph.entry_of(*tip).is_some())
 }

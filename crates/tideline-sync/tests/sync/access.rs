@@ -262,3 +262,13 @@ fn a_member_whose_grant_comes_last_brings_a_long_history_at_full_speed() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn a_past_whose_signatures_came_with_an_earlier_revocation_is_sent_too() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.write("ann", "before")?;
+    ["cy", "bob"].iter().try_for_each(|name| office.remove("ann", name))?;
+    office.sync("bob", "ann")?;
+    assert_eq!((office.standing("bob", "bob"), office.text("bob")), (FINAL, "before".into()));
+    Ok(())
+}
