@@ -10,12 +10,14 @@
 //! | `program`, `mutation` | What an attacker may do, and how programs are varied |
 //! | `history`, `attack` | From a program to signed packs |
 //! | `allocator`, `meter` | What work costs |
-//! | `engine`, `victim`, `routes` | The stages |
+//! | `engine`, `victim`, `client`, `routes` | The stages |
+//! | `saves` | Saves timed by the clock, at full size |
 //! | `trial`, `search` | Growth between two scales, and selection by it |
 //! | `corpus` | The programs that once found something |
 
 mod allocator;
 mod attack;
+mod client;
 pub mod corpus;
 mod engine;
 mod history;
@@ -23,11 +25,13 @@ mod meter;
 mod mutation;
 mod program;
 mod routes;
+mod saves;
 mod search;
 mod trial;
 mod victim;
 
 pub use meter::Cost;
 pub use program::Program;
+pub use saves::SaveTimes;
 pub use search::Search;
 pub use trial::{Finding, Reach, Trial};

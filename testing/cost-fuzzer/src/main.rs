@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use serde_json::json;
-use tideline_cost_fuzzer::{Program, Reach, Search, Trial, corpus};
+use tideline_cost_fuzzer::{Program, Reach, SaveTimes, Search, Trial, corpus};
 
 /// Growth at least this steep is reported as soon as it is found.
 const SUSPICIOUS_EXPONENT: f64 = 1.35;
@@ -45,6 +45,14 @@ enum Command {
         /// The name of an entry in the corpus, or a program as JSON.
         program: String,
     },
+    /// Times saves while every view of one program's history is being asked for.
+    Saves {
+        /// As for `replay`.
+        program: String,
+        /// For at least how long.
+        #[arg(long, default_value_t = 10)]
+        seconds: u64,
+    },
 }
 
 fn main() -> Result<()> {
@@ -65,6 +73,10 @@ fn main() -> Result<()> {
                     );
                 }
             }
+        }
+        Command::Saves { program, seconds } => {
+            let times = SaveTimes::measure(&find(&program)?, scale, Duration::from_secs(seconds))?;
+            println!("{}", json!({"program": program, "scale": scale, "times": times}));
         }
         Command::Replay { program } => {
             let trial = Trial::run(&find(&program)?, scale, reach)?.context("it is too large")?;

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use crate::history::{History, Person, STORY};
 
 /// One request to measure.
+#[derive(Clone)]
 pub struct Request {
     /// The method and the route, as the description gives them.
     pub name: String,
@@ -14,6 +15,7 @@ pub struct Request {
     pub kind: Kind,
 }
 
+#[derive(Clone)]
 pub enum Kind {
     Get,
     Post(Value),
@@ -107,7 +109,7 @@ fn conversation(route: &str) -> Result<Vec<(Option<Value>, &'static str)>> {
             let open = json!({"type": "open", "writer": "w", "unconfirmed": []});
             let look = json!({"type": "look", "from": 0, "to": 2000, "anchor": 0, "head": 0});
             let edit = json!({"type": "edit", "steps": [{"at": 0, "delete": 0, "insert": "x"}]});
-            vec![(Some(open), "opened"), (Some(look), "marks"), (Some(edit), "saved")]
+            vec![(Some(open), "opened"), (Some(edit), "saved"), (Some(look), "marks")]
         }
         _ => bail!("{route} needs a conversation in routes.rs"),
     })

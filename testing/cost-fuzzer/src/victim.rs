@@ -5,27 +5,18 @@
 
 use std::{net::SocketAddr, path::Path, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use axum::{Router, body::Body, http};
-use futures_util::{SinkExt, StreamExt};
-use http_body_util::BodyExt;
-use serde_json::Value;
-use tideline_api::{
-    Service,
-    bundle::{Bundle, Extent},
-};
+use anyhow::Result;
 use tideline_core::OpId;
-use tideline_node::{Home, Network, Peer};
-use tokio::{net::TcpListener, time::timeout};
-use tokio_tungstenite::{connect_async, tungstenite::Message};
-use tower::ServiceExt;
+use tideline_node::{Network, Peer};
+use tokio::time::timeout;
 
 use crate::{
     allocator,
+    client::{Client, open_peer, stocked_peer},
     engine::Costs,
     history::{History, Person},
     meter::{Cost, Effort},
-    routes::{self, Kind, Request},
+    routes,
     trial::Reach,
 };
 
@@ -57,7 +48,6 @@ pub fn measure_stages(history: &History, reach: Reach) -> Result<Costs> {
 struct Victim {
     peer: Peer,
     dossier: OpId,
-    router: Router,
     costs: Costs,
 }
 
@@ -71,7 +61,7 @@ impl Victim {
         let opening = peer.with(dossier, |_| Effort::of_this_thread()).await?;
         let costs =
             Costs::from([("open".into(), Cost::of(opening, allocator::peak_bytes() - held))]);
-        Ok(Self { router: tideline_api::router(Service::new(peer.clone())), peer, dossier, costs })
+        Ok(Self { peer, dossier, costs })
     }
 
     async fn run(&mut self, history: &History, reach: Reach, homes: &Path) -> Result<()> {
@@ -83,12 +73,9 @@ impl Victim {
                 self.serve(name, stocked_peer(who, homes, self.dossier, start).await?).await?;
             }
         }
-        let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let address = listener.local_addr()?;
-        tokio::spawn(axum::serve(listener, self.router.clone()).into_future());
+        let client = Client::of(&self.peer).await?;
         for request in routes::requests(history)? {
-            let asking = ask(self.router.clone(), address, &request);
-            self.measure(&request.name, asking).await.context(request.name.clone())?;
+            self.measure(&request.name, client.ask(&request)).await?;
         }
         Ok(())
     }
@@ -137,71 +124,4 @@ impl Victim {
 
 fn loopback() -> Network {
     Network::on(SocketAddr::from(([127, 0, 0, 1], 0)))
-}
-
-fn open_peer(who: Person, homes: &Path) -> Result<Peer> {
-    let home = Home::open(homes.join(who.key().to_string()))?;
-    home.seed_or(who.seed())?;
-    let peer = Peer::open(home.lock(PATIENCE)?)?;
-    peer.set_roaming(false);
-    Ok(peer)
-}
-
-/// A peer that holds these packs. They come as a bundle, so that no limit on room keeps any out.
-async fn stocked_peer(who: Person, homes: &Path, dossier: OpId, packs: &[Vec<u8>]) -> Result<Peer> {
-    let peer = open_peer(who, homes)?;
-    let packs = packs.iter().map(Vec::as_slice).collect();
-    let bundle = Bundle { dossier, extent: Extent::Whole, packs }.encode();
-    let request = http::Request::post(format!("/api/dossiers/{dossier}/bundle"));
-    let router = tideline_api::router(Service::new(peer.clone()));
-    let status = send(router, request.body(bundle.into())?).await?;
-    ensure!(status.is_success(), "the history was refused with {status}");
-    Ok(peer)
-}
-
-async fn ask(router: Router, address: SocketAddr, request: &Request) -> Result<()> {
-    let uri = &request.uri;
-    let request = match &request.kind {
-        Kind::Get => http::Request::get(uri).body(Body::empty())?,
-        Kind::Post(body) => http::Request::post(uri)
-            .header(http::header::CONTENT_TYPE, "application/json")
-            .body(body.to_string().into())?,
-        Kind::Socket(turns) => return converse(&format!("ws://{address}{uri}"), turns).await,
-    };
-    let status = send(router, request).await?;
-    // An attack may delete the document or leave nothing to restore, and that is a fair answer. A
-    // request that was not understood would measure nothing.
-    let is_misread = matches!(status.as_u16(), 405 | 415 | 422 | 500);
-    ensure!(!is_misread, "the peer answered {status}");
-    Ok(())
-}
-
-/// Reads the answer to its end, and keeps none of it.
-async fn send(router: Router, request: http::Request<Body>) -> Result<http::StatusCode> {
-    let (head, mut body) = router.oneshot(request).await?.into_parts();
-    while body.frame().await.transpose()?.is_some() {}
-    Ok(head.status)
-}
-
-async fn converse(url: &str, turns: &[(Option<Value>, &str)]) -> Result<()> {
-    let (mut socket, _) = connect_async(url).await?;
-    let mut base = Value::Null;
-    for (message, awaited) in turns {
-        if let Some(mut message) = message.clone() {
-            message["base"] = base.clone();
-            socket.send(Message::text(message.to_string())).await?;
-        }
-        loop {
-            let reply = socket.next().await.context("the socket closed")??;
-            let reply: Value = serde_json::from_str(reply.to_text()?)?;
-            ensure!(reply["type"] != "refused", "{reply}");
-            if let Some(operations) = reply.pointer("/version/operations") {
-                base = operations.clone();
-            }
-            if reply["type"] == *awaited || reply["event"] == *awaited {
-                break;
-            }
-        }
-    }
-    Ok(socket.close(None).await?)
 }

@@ -1,0 +1,113 @@
+//! Starting peers in this process, and asking them things through their API.
+
+use std::{net::SocketAddr, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use axum::{Router, body::Body, http};
+use futures_util::{SinkExt, StreamExt};
+use http_body_util::BodyExt;
+use serde_json::Value;
+use tideline_api::{
+    Service,
+    bundle::{Bundle, Extent},
+};
+use tideline_core::OpId;
+use tideline_node::{Home, Peer};
+use tokio::net::TcpListener;
+use tokio_tungstenite::{connect_async, tungstenite::Message};
+use tower::ServiceExt;
+
+use crate::{
+    history::Person,
+    routes::{Kind, Request},
+};
+
+/// One peer's API. Only WebSockets go through the socket.
+#[derive(Clone)]
+pub struct Client {
+    router: Router,
+    address: SocketAddr,
+}
+
+impl Client {
+    pub async fn of(peer: &Peer) -> Result<Self> {
+        let router = tideline_api::router(Service::new(peer.clone()));
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?;
+        tokio::spawn(axum::serve(listener, router.clone()).into_future());
+        Ok(Self { router, address })
+    }
+
+    /// Fails if the request was not understood, since that would measure nothing. Any other refusal
+    /// is a fair answer: an attack may delete the document, or leave nothing to restore.
+    pub async fn ask(&self, Request { name, uri, kind }: &Request) -> Result<()> {
+        let request = match kind {
+            Kind::Get => http::Request::get(uri).body(Body::empty())?,
+            Kind::Post(body) => http::Request::post(uri)
+                .header(http::header::CONTENT_TYPE, "application/json")
+                .body(body.to_string().into())?,
+            Kind::Socket(turns) => {
+                let url = format!("ws://{}{uri}", self.address);
+                return converse(&url, turns).await.context(name.clone());
+            }
+        };
+        let status = send(self.router.clone(), request).await?;
+        ensure!(!matches!(status.as_u16(), 405 | 415 | 422 | 500), "{name} answered {status}");
+        Ok(())
+    }
+}
+
+pub fn open_peer(who: Person, homes: &Path) -> Result<Peer> {
+    let home = Home::open(homes.join(who.key().to_string()))?;
+    home.seed_or(who.seed())?;
+    let peer = Peer::open(home.lock(Duration::from_secs(60))?)?;
+    peer.set_roaming(false);
+    Ok(peer)
+}
+
+/// A peer that holds these packs. They come as a bundle, so that no limit on room keeps any out.
+pub async fn stocked_peer(
+    who: Person,
+    homes: &Path,
+    dossier: OpId,
+    packs: &[Vec<u8>],
+) -> Result<Peer> {
+    let peer = open_peer(who, homes)?;
+    let packs = packs.iter().map(Vec::as_slice).collect();
+    let bundle = Bundle { dossier, extent: Extent::Whole, packs }.encode();
+    let request = http::Request::post(format!("/api/dossiers/{dossier}/bundle"));
+    let router = tideline_api::router(Service::new(peer.clone()));
+    let status = send(router, request.body(bundle.into())?).await?;
+    ensure!(status.is_success(), "the history was refused with {status}");
+    Ok(peer)
+}
+
+/// Reads the answer to its end, and keeps none of it.
+async fn send(router: Router, request: http::Request<Body>) -> Result<http::StatusCode> {
+    let (head, mut body) = router.oneshot(request).await?.into_parts();
+    while body.frame().await.transpose()?.is_some() {}
+    Ok(head.status)
+}
+
+async fn converse(url: &str, turns: &[(Option<Value>, &str)]) -> Result<()> {
+    let (mut socket, _) = connect_async(url).await?;
+    let mut base = Value::Null;
+    for (message, awaited) in turns {
+        if let Some(mut message) = message.clone() {
+            message["base"] = base.clone();
+            socket.send(Message::text(message.to_string())).await?;
+        }
+        loop {
+            let reply = socket.next().await.context("the socket closed")??;
+            let reply: Value = serde_json::from_str(reply.to_text()?)?;
+            ensure!(reply["type"] != "refused", "{reply}");
+            if let Some(operations) = reply.pointer("/version/operations") {
+                base = operations.clone();
+            }
+            if reply["type"] == *awaited || reply["event"] == *awaited {
+                break;
+            }
+        }
+    }
+    Ok(socket.close(None).await?)
+}
