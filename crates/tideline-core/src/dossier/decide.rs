@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
 };
 
 use super::{
@@ -35,8 +35,9 @@ pub(super) struct Verdicts {
     pub windows: Vec<Windows>,
     /// The edits that an admin seat covers, on the few branches that have any.
     pub admin_windows: BTreeMap<BranchId, Windows>,
-    /// Worked out when first asked for, and forgotten when people or their names change.
-    pub name_warnings: OnceLock<NameWarnings>,
+    /// Worked out when first asked for, and forgotten when people or their names change. Until
+    /// then clones share it, so that a view of one need not work it out again.
+    pub name_warnings: Arc<OnceLock<NameWarnings>>,
     /// Worked out when first asked for, and forgotten when a permission operation arrives.
     pub essential_entries: OnceLock<Vec<Entry>>,
     loads: Vec<Load>,
@@ -89,7 +90,7 @@ impl Dossier {
         let revised = self.revise(news, &mut update);
         self.count_new(&update);
         if permissions || update.catalogue || self.graph.branches().len() > since.branches {
-            self.verdicts.name_warnings.take();
+            self.verdicts.name_warnings = Arc::default();
         }
         (update, revised)
     }

@@ -19,7 +19,7 @@ const CATALOGUE_EDIT: u64 = 256;
 const PERMISSION: u64 = 1024;
 /// One range of a deletion.
 const DELETED_RANGE: u64 = 32;
-/// A link in an `after` or a `keep`, which a block may have to spell out as a name.
+/// A link in an `after`, a `keep` or a settlement, which a block may have to spell out as a name.
 const LINK: u64 = 44;
 /// The salt that comes with the `after` of an edit.
 const SALT: u64 = 32;
@@ -41,6 +41,7 @@ impl Piece<'_> {
                 TEXT_EDIT + ranges.len() as u64 * DELETED_RANGE
             }
             Effect::NewDocument { name, .. } => CATALOGUE_EDIT + text_size(name.len()),
+            Effect::Edit(Edit::Settle { sides, .. }) => CATALOGUE_EDIT + sides.len() as u64 * LINK,
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {
                 return self.permission_size(entry, kept_edits);
