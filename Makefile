@@ -43,6 +43,17 @@ fuzz:
 		cargo fuzz run --fuzz-dir testing/fuzz --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit 1; \
 	done
 
+# Searches for the validly signed histories that cost a peer most for each byte, and lists the worst.
+COST_SECONDS ?= 600
+COST_SEED ?= 0
+.PHONY: fuzz-cost cost-mutants
+fuzz-cost:
+	cargo run --release --locked -p tideline-cost-fuzzer -- search --seconds $(COST_SECONDS) --seed $(COST_SEED)
+
+# Puts known defects of cost back, one at a time, and fails if the fuzzer's corpus does not notice.
+cost-mutants:
+	testing/core-tests/mutants.sh testing/cost-fuzzer/mutants.txt crates -p tideline-cost-fuzzer --test corpus
+
 # Real peers play a removal in mid-edit, a backdating attempt and a duel, and check every claim.
 .PHONY: demo
 demo: build

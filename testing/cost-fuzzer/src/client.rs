@@ -14,7 +14,10 @@ use tideline_api::{
 use tideline_core::OpId;
 use tideline_node::{Home, Peer};
 use tokio::net::TcpListener;
-use tokio_tungstenite::{connect_async, tungstenite::Message};
+use tokio_tungstenite::{
+    connect_async_with_config,
+    tungstenite::{Message, protocol::WebSocketConfig},
+};
 use tower::ServiceExt;
 
 use crate::{
@@ -90,7 +93,9 @@ async fn send(router: Router, request: http::Request<Body>) -> Result<http::Stat
 }
 
 async fn converse(url: &str, turns: &[(Option<Value>, &str)]) -> Result<()> {
-    let (mut socket, _) = connect_async(url).await?;
+    // A document comes as one frame, however long.
+    let config = WebSocketConfig::default().max_frame_size(None).max_message_size(None);
+    let (mut socket, _) = connect_async_with_config(url, Some(config), true).await?;
     let mut base = Value::Null;
     for (message, awaited) in turns {
         if let Some(mut message) = message.clone() {

@@ -14,7 +14,7 @@ const SUSPICIOUS_EXPONENT: f64 = 1.35;
 #[derive(Parser)]
 struct Arguments {
     /// How often a program's longer loops repeat in the smaller of its two histories.
-    #[arg(long, global = true, default_value_t = 256)]
+    #[arg(long, global = true, default_value_t = 512)]
     scale: usize,
     /// Leaves out serving other peers, which is the slowest stage to try.
     #[arg(long, global = true)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Choice, Dossier};
 use utoipa::ToSchema;
 
-use super::surroundings::{surroundings, text_at};
+use super::surroundings::surroundings;
 use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk};
 
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
@@ -162,7 +162,7 @@ fn describe(
         document_name: document.name.clone(),
         at: collision.positions.start,
         before,
-        text: text_at(dossier, collision.root, collision.positions.clone()),
+        text: dossier.text_at(collision.root, collision.positions.clone()),
         after,
         wordings,
     }

@@ -127,7 +127,6 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
     let root = dossier.root_of(thread.first);
     let at = dossier.position_of(thread.first);
     let positions = at..position_after(dossier, thread.last).min(at + QUOTE_CHARS);
-    let quoted = positions.map_while(|position| dossier.char_at(root, position));
     let remark = |remark: &core::Remark| Remark {
         author: Person::of(&view, remark.author),
         text: remark.text.into(),
@@ -137,7 +136,7 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
         id: graph.id(thread.op).to_string(),
         document: graph.id(thread.document).to_string(),
         at,
-        quote: quoted.flat_map(|char| graph.chars(char..char + 1)).collect(),
+        quote: dossier.text_at(root, positions),
         resolved: thread.resolved,
         remarks: thread.remarks.iter().map(remark).collect(),
     }

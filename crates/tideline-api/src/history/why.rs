@@ -75,18 +75,19 @@ pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {
 pub(crate) fn grounds(view: &View, op: Op) -> Vec<Ground> {
     /// An attacker's chain of puppets can be any length.
     const STEPS: usize = 16;
-    let fallen = std::iter::successors(Some(op), |&op| match view.reason(op) {
-        Reason::GrantFell { grant } => Some(grant),
+    let with_reason = |op| (op, view.reason(op));
+    let fallen = std::iter::successors(Some(with_reason(op)), |&(_, reason)| match reason {
+        Reason::GrantFell { grant } => Some(with_reason(grant)),
         _ => None,
     });
-    fallen.take(STEPS).map(|op| ground(view, op)).collect()
+    fallen.take(STEPS).map(|(op, reason)| ground(view, op, reason)).collect()
 }
 
-fn ground(view: &View, op: Op) -> Ground {
+fn ground(view: &View, op: Op, reason: Reason) -> Ground {
     let graph = view.graph();
     let by = |op| Person::of(view, graph.author(op));
     let author = by(op);
-    let (sentence, cause) = match view.reason(op) {
+    let (sentence, cause) = match reason {
         Reason::Create => ("It made the dossier, and always stands.".into(), None),
         Reason::Carried => ("The trustees have carried it.".into(), None),
         Reason::Seat { grant } if !view.takes_effect(op) => (

@@ -25,6 +25,11 @@ impl Dossier {
         self.text.char_at(root, position)
     }
 
+    /// As much of the text at some positions as there is.
+    pub fn text_at(&self, root: Char, positions: Range<u32>) -> String {
+        self.text.chars_at(root, positions).flat_map(|chars| self.graph.chars(chars)).collect()
+    }
+
     /// How many shown characters of its document come before `char`, which may itself be hidden.
     pub fn position_of(&self, char: Char) -> u32 {
         self.text.position_of(char)
@@ -69,27 +74,19 @@ impl Dossier {
             .anchor_at(root, at)
             .filter(|_| fits)
             .ok_or(ActError::OutOfRange { at, delete, length })?;
-        // Walking from the character before would cross any amount of hidden text.
-        let first = self.char_at(root, at).unwrap_or(root);
 
-        let (mut deleted, mut wanted) = (Vec::<Range<Char>>::new(), delete);
-        let view = self.now();
-        let mut shown = view.shown_chars(first);
-        let mut chars = first..first + 1;
-        while wanted > 0 {
-            if chars.is_empty() {
-                chars = shown.next().ok_or(ActError::OutOfRange { at, delete, length })?;
-            }
-            let origin = self.graph.origin(chars.start).1;
-            let part =
-                chars.start..chars.end.min(origin.end).min(chars.start.saturating_add(wanted));
-            chars.start = part.end;
-            wanted -= part.len() as u32;
-            match deleted.last_mut() {
-                Some(last) if last.end == part.start && last.start >= origin.start => {
-                    last.end = part.end
+        let mut deleted = Vec::<Range<Char>>::new();
+        for mut chars in self.text.chars_at(root, at..at + delete) {
+            while !chars.is_empty() {
+                let origin = self.graph.origin(chars.start).1;
+                let part = chars.start..chars.end.min(origin.end);
+                chars.start = part.end;
+                match deleted.last_mut() {
+                    Some(last) if last.end == part.start && last.start >= origin.start => {
+                        last.end = part.end
+                    }
+                    _ => deleted.push(part),
                 }
-                _ => deleted.push(part),
             }
         }
         Ok(Splice { deleted, anchor })

@@ -268,6 +268,20 @@ impl Text {
         self.order.select(self.order.rank(root) + position)
     }
 
+    /// As many of the shown characters at some positions as there are, as adjacent stretches. Each
+    /// stretch is found by its position, so hidden text between them costs nothing.
+    pub fn chars_at(&self, root: Char, positions: Range<u32>) -> impl Iterator<Item = Range<Char>> {
+        let (base, length) = (self.order.rank(root), self.length(root));
+        let mut ranks = base + positions.start.min(length)..base + positions.end.min(length);
+        std::iter::from_fn(move || {
+            let first = self.order.select(ranks.clone().next()?)?;
+            let adjacent = self.order.adjacent(&(first..first.saturating_add(ranks.len() as u32)));
+            let count = self.shown().window(first, adjacent.len() as u32).trailing_ones();
+            ranks.start += count;
+            Some(first..first + count)
+        })
+    }
+
     /// How many shown characters of its document come before `char`.
     pub fn position_of(&self, char: Char) -> u32 {
         self.order.rank(char) - self.order.rank(self.root_of(char))
