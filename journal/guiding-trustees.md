@@ -20,6 +20,10 @@ That last safeguard has a cost, which we saw on reading it back. After Ann propo
 Cat rightly refuses to vote for a charter with a stranger in it, and writes a rival. So an alert carries its own remedy, which
 here is a vote for Ann's charter, with the new key's fingerprint; and any preview that writes a charter names one that is pending.
 
+Our first version of that remedy offered *any* pending charter that left the removed person out. A junior admin could then
+write one naming only himself, and have it shown to the trustees as their step. Now only a charter that swaps one key, and that
+a trustee has voted for, is offered so. Anything else is a separate alert, and every vote for a new trustee carries a warning.
+
 ## Plans are rehearsed
 
 Replacing a key is three of the engine's acts, each planned on the result of the last. Signing them one at a time could

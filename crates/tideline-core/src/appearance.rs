@@ -56,7 +56,8 @@ pub enum NameWarning {
     SimilarKey,
     /// It looks like someone else's name.
     SimilarName,
-    /// It has [hidden](is_hidden) characters, or no letter or digit at all.
+    /// It has [hidden](is_hidden) characters, a gap that could push its end out of sight, or no
+    /// letter or digit at all.
     Unreadable,
     /// A word of it looks like the start of a key.
     LikeKey,
@@ -71,7 +72,7 @@ impl NameWarning {
         let is_gap = |char: char| char.is_whitespace() || char.is_ascii_punctuation();
         let words = || plain.split(is_gap).chain([plain.as_str()]);
         let you = Appearance::of("you");
-        if name.contains(is_hidden) || outline(name).is_empty() {
+        if name.contains(is_hidden) || has_wide_gap(name) || outline(name).is_empty() {
             Some(Self::Unreadable)
         } else if plain.split(is_gap).any(looks_like_key) {
             Some(Self::LikeKey)
@@ -79,6 +80,13 @@ impl NameWarning {
             words().any(|word| Appearance::of(word).resembles(&you)).then_some(Self::LikeYou)
         }
     }
+}
+
+fn has_wide_gap(name: &str) -> bool {
+    const WIDE_GAP_CHARS: usize = 4;
+    // The blank of Braille counts as a symbol, not as a space.
+    let mut gaps = name.split(|char: char| !char.is_whitespace() && char != '\u{2800}');
+    gaps.any(|gap| gap.chars().count() >= WIDE_GAP_CHARS)
 }
 
 fn looks_like_key(word: &str) -> bool {
@@ -143,6 +151,7 @@ mod tests {
             ("\u{202e}boB", Unreadable),
             ("Ann\u{200b}", Unreadable),
             ("\u{2800}", Unreadable),
+            ("Ann\u{2003}\u{2003}\u{2800}\u{2003}or so", Unreadable),
             ("3fa85f6", LikeKey),
             ("Bob (3fа85f64)", LikeKey),
             ("deadbeef", LikeKey),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Act, Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Preview, Refusal,
-    Signer, Update, VerifiedPack, graph::Cut,
+    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Refusal, Signer, Update,
+    VerifiedPack, graph::Cut,
 };
 
 use crate::{
@@ -230,20 +230,6 @@ impl<D: Disk> Replica<D> {
         let update = commit(batch, self.lists_changes);
         self.updated(update, Source::User, now);
         Ok(written)
-    }
-
-    /// What an act would change. Nothing that is signed to find out leaves this call.
-    pub fn preview(&mut self, signer: &Signer, act: &Act) -> Result<Preview, Refusal> {
-        let mut author = self.dossier.author(signer, 0);
-        author.act(act)?;
-        Ok(author.seal()?.preview())
-    }
-
-    /// What an act would change once the other trustees had voted as it does.
-    pub fn preview_with_quorum(&mut self, signer: &Signer, act: &Act) -> Result<Preview, Refusal> {
-        let mut author = self.dossier.author(signer, 0);
-        author.act(act)?;
-        Ok(author.seal()?.preview_with_quorum())
     }
 
     /// Signs the user's second endorsement of a charter that they voted for and now see adopted, if

@@ -81,8 +81,9 @@ impl Alerts<'_> {
         let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
         let lingering = members().filter(|&who| finality::can_strike_back(view, who));
         let mut proposals = view.proposals();
-        let explained =
-            BTreeSet::from_iter(contestable.iter().flat_map(|&who| self.charters_about(who)));
+        let explained = BTreeSet::from_iter(
+            contestable.iter().flat_map(|&who| finality::charters_about(view, who)),
+        );
         proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !explained.contains(&it.op));
 
         let mut alerts = Vec::from_iter(contestable.into_iter().map(|who| self.contestable(who)));
@@ -148,15 +149,6 @@ impl Alerts<'_> {
             Obstacle::NeedsRepair { .. } | Obstacle::BeyondRepair { .. } => false,
         };
         self.confirmation(who).filter(|_| obstacles.iter().any(is_mine))
-    }
-
-    /// The charters whose votes the alert about the removal of `who` already asks for.
-    fn charters_about(&self, who: Key) -> impl Iterator<Item = Op> {
-        let repairs = self.view.obstacles(who).into_iter().filter_map(|obstacle| match obstacle {
-            Obstacle::NeedsRepair { proposal, .. } => proposal,
-            _ => None,
-        });
-        repairs.chain(finality::proposal_without(self.view, who).map(|it| it.op))
     }
 
     fn lapsed(&self, who: Key) -> Alert {

@@ -154,8 +154,8 @@ fn weakness(trustees: usize, quorum: usize) -> Option<&'static str> {
         )
     } else if quorum == trustees {
         Some(
-            "Every trustee must agree, so none can be voted out, and one lost key stops all votes \
-             for ever. A majority of three or five trustees is safer.",
+            "Under this charter every trustee must agree, so none can be voted out, and one lost \
+             key stops all votes for ever. A majority of three or five trustees is safer.",
         )
     } else {
         None

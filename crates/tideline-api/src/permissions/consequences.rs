@@ -7,17 +7,11 @@ use serde_json::json;
 use tideline_core::{
     Key, Log, Preview, View,
     graph::{BranchId, Effect},
-    rule::Roster,
 };
 use utoipa::ToSchema;
 
-use super::{
-    charters::{Charter, motions_in_words},
-    finality,
-    names::IdentityCheck,
-    plan::Plan,
-};
-use crate::{Person, Problem, Standing, excerpt, list};
+use super::{cautions::cautions, charters::Charter, names::IdentityCheck, plan::Plan};
+use crate::{Person, Problem, Standing, excerpt};
 
 /// What an act would change, as far as this peer knows.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -111,7 +105,7 @@ impl Consequences {
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
             missing_steps: plan.missing_steps(),
-            cautions: cautions(plan, with_quorum.as_ref().unwrap_or(&preview)),
+            cautions: cautions(plan, &with_quorum.as_ref().unwrap_or(&preview).roster),
             outline: blake3::hash(outline.to_string().as_bytes()).to_string(),
             charter,
             at_once,
@@ -165,66 +159,10 @@ impl Effects {
 
 /// The checks for the act's subjects, and for those whom it would make trustees.
 fn identities(plan: &Plan) -> Vec<IdentityCheck> {
-    let (view, ledger) = (plan.before.now(), plan.after.graph().ledger());
-    let mut people = plan.subjects();
-    let trustees = plan.charter().into_iter().flat_map(|charter| ledger.trustees_of(charter));
-    let joining =
-        trustees.filter(|who| !view.roster().trustees().contains(who) && !people.contains(who));
-    people.extend(Vec::from_iter(joining.take(Plan::SUBJECTS_LISTED)));
+    let (view, mut people) = (plan.before.now(), plan.subjects());
+    let joining = Vec::from_iter(plan.new_trustees().filter(|who| !people.contains(who)));
+    people.extend(joining.into_iter().take(Plan::SUBJECTS_LISTED));
     people.into_iter().map(|who| IdentityCheck::of(&view, who, &plan.names)).collect()
-}
-
-fn cautions(plan: &Plan, outcome: &Preview) -> Vec<String> {
-    let (view, after, me) = (plan.before.now(), plan.after.now(), plan.me());
-    let mut cautions = Vec::new();
-    let is_opposed =
-        |&who: &Key| who != me && plan.opposes(who) && finality::can_strike_back(&after, who);
-    cautions.extend(plan.subjects().into_iter().filter(is_opposed).map(|who| {
-        let person = Person::of(&view, who);
-        format!(
-            "You cannot make this final yourself, as you are not senior to {person}. If they contest \
-             it first, that removes you too, unless a senior or the trustees then side with you."
-        )
-    }));
-
-    if has_quorum(view.roster()) && !has_quorum(after.roster()) {
-        cautions.push(
-            "Too few trustees would still be members to carry any motion, even one to replace \
-             the others."
-                .into(),
-        );
-    }
-
-    let ledger = view.ledger();
-    let is_dropped = |&it: &_| view.roster().is_carried(it) && !outcome.roster.is_carried(it);
-    let dropped = Vec::from_iter(ledger.entries().filter(is_dropped));
-    if !dropped.is_empty() {
-        let motions = list(&motions_in_words(&view, &dropped), "and");
-        cautions.push(format!("The trustees' backing would lapse for {motions}."));
-    }
-
-    let followed = plan.charter().and_then(|charter| after.ledger().follows(charter));
-    if followed.is_some() && followed != view.roster().charter() {
-        cautions.push(
-            "This charter would replace the one in force. From its first vote until it is adopted, \
-             former trustees may be able to cast the deciding vote, so see it through."
-                .into(),
-        );
-    }
-
-    let charter = plan.charter().map(|charter| after.graph().op_of(charter));
-    let rival = view.proposals().into_iter().find(|it| charter.is_some_and(|op| op != it.op));
-    cautions.extend(rival.map(|rival| {
-        let (id, author) = (view.graph().id(rival.op), Person::of(&view, rival.author));
-        format!("Another charter, {id:.12} by {author}, awaits votes. Only one can be in force.")
-    }));
-    cautions
-}
-
-/// Whether the trustees who are members are a quorum.
-fn has_quorum(roster: &Roster) -> bool {
-    let members = roster.trustees().iter().filter(|&&trustee| roster.role(trustee).is_some());
-    members.count() >= roster.quorum() as usize
 }
 
 fn last_seen(view: &View, who: Key) -> LastSeen {

@@ -61,8 +61,8 @@ async fn identify(service: &Service, who: &str) -> Result<Key, Problem> {
     let mut keys = BTreeSet::new();
     for dossier in service.summaries().await? {
         let who = who.to_owned();
-        let find = move |desk: &mut Desk| lookup::person(&desk.dossier().now(), &who);
-        match service.with(&dossier.id, find).await {
+        let copy = service.copy(&dossier.id).await?;
+        match service.aside(move || lookup::person(&copy.now(), &who)).await? {
             Ok(key) => _ = keys.insert(key),
             Err(problem) if problem.kind == Kind::NotFound => {}
             Err(problem) => return Err(problem),

@@ -2,6 +2,7 @@
 
 use tideline_core::{Ballot, Key, Obstacle, Op, Proposal, View, rule::Standing};
 
+use super::replacement::replacement_in;
 use crate::{Person, Removal, count, list};
 
 /// Whether `who` can undo their removal. Someone who has never had a seat that passed cannot.
@@ -80,14 +81,26 @@ fn ways_to_acknowledge(view: &View, me: Key, charter: Op, awaited: &[Key]) -> St
 }
 
 /// The charter that would leave out the trustee `who`: the one that confirming their removal votes
-/// for, or else the latest of any others, such as one that replaces their key.
+/// for, or else one that replaces their key. One that does more is no step toward their removal.
 pub(crate) fn proposal_without(view: &View, who: Key) -> Option<Proposal> {
     let dismissal = view.obstacles(who).into_iter().find_map(|obstacle| match obstacle {
         Obstacle::StillTrustee { proposal, .. } => Some(proposal),
         _ => None,
     })?;
-    let is_meant = |it: &Proposal| dismissal.map_or(!it.trustees.contains(&who), |op| op == it.op);
+    let is_meant = |it: &Proposal| match dismissal {
+        Some(op) => op == it.op,
+        None => !it.ballot.voted.is_empty() && replacement_in(view, it, who).is_some(),
+    };
     view.proposals().into_iter().find(is_meant)
+}
+
+/// The charters whose votes the [missing steps](missing_steps) of a removal already ask for.
+pub(crate) fn charters_about(view: &View, who: Key) -> impl Iterator<Item = Op> + use<> {
+    let repairs = view.obstacles(who).into_iter().filter_map(|obstacle| match obstacle {
+        Obstacle::NeedsRepair { proposal, .. } => proposal,
+        _ => None,
+    });
+    repairs.chain(proposal_without(view, who).map(|it| it.op))
 }
 
 /// How far a charter has got, unless it is adopted or can no longer be.

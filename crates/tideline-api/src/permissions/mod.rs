@@ -5,6 +5,7 @@
 
 pub(crate) mod acts;
 pub(crate) mod alerts;
+pub(crate) mod cautions;
 pub(crate) mod charters;
 pub(crate) mod consequences;
 pub(crate) mod dismissal;
@@ -14,4 +15,5 @@ pub(crate) mod intention;
 pub(crate) mod names;
 pub(crate) mod people;
 pub(crate) mod plan;
+pub(crate) mod replacement;
 pub(crate) mod room;

@@ -7,14 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Act, ActError, Action, Author, Dossier, Key, Op, Preview, Proposal, Refusal, Role, Setting,
-    Signer, View,
+    Act, ActError, Author, Dossier, Key, Op, Preview, Proposal, Refusal, Role, Setting, Signer,
+    View,
     rule::{Entry, Standing},
 };
 
 use super::{
     finality,
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
+    replacement::{replacement_in, with_replacement},
 };
 use crate::{Kind, Person, Problem, lookup};
 
@@ -120,6 +121,13 @@ impl<'a> Plan<'a> {
         self.entries().chain(self.motions()).find(|&motion| ledger.is_charter(motion))
     }
 
+    /// Those whom that charter names as trustees, and who are none now.
+    pub fn new_trustees(&self) -> impl Iterator<Item = Key> {
+        let ledger = self.after.graph().ledger();
+        let trustees = self.charter().into_iter().flat_map(|charter| ledger.trustees_of(charter));
+        trustees.copied().filter(|who| !self.before.roster().trustees().contains(who))
+    }
+
     /// The operation by which the act is known afterwards.
     pub fn principal(&self) -> Op {
         let (graph, ledger) = (self.after.graph(), self.after.graph().ledger());
@@ -150,16 +158,19 @@ impl<'a> Plan<'a> {
     /// Whose steps would still be missing afterwards.
     pub fn missing_steps(&self) -> Vec<String> {
         let (view, me) = (self.after.now(), self.me());
-        // Whoever a charter leaves out may be the reason for it, though it says nothing of them.
-        let electorate = self.charter().and_then(|charter| view.ledger().follows(charter));
+        let charter = self.charter().map(|charter| view.graph().op_of(charter));
         let mut people = BTreeSet::from_iter(self.subjects());
-        people
-            .extend(electorate.into_iter().flat_map(|charter| view.ledger().trustees_of(charter)));
-        let steps = people.into_iter().flat_map(|who| finality::missing_steps(&view, me, who));
-        let steps = Vec::from_iter(steps.take(Self::SUBJECTS_LISTED));
-        let charter = self.charter().filter(|_| steps.is_empty()).map(|it| view.graph().op_of(it));
-        let progress = charter.and_then(|charter| finality::progress_of(&view, me, charter));
-        steps.into_iter().chain(progress).collect()
+        // A repair is for the sake of former trustees, though it says nothing of them.
+        let followed = self.charter().and_then(|charter| view.ledger().follows(charter));
+        let electorate = followed.into_iter().flat_map(|it| view.ledger().trustees_of(it));
+        let removed = electorate.filter(|&&trustee| view.roster().role(trustee).is_none());
+        people.extend(removed.take(Self::SUBJECTS_LISTED));
+
+        let mut explained = people.iter().flat_map(|&who| finality::charters_about(&view, who));
+        let unexplained = charter.filter(|&charter| !explained.any(|it| it == charter));
+        let progress = unexplained.and_then(|charter| finality::progress_of(&view, me, charter));
+        let steps = people.iter().flat_map(|&who| finality::missing_steps(&view, me, who));
+        progress.into_iter().chain(steps).collect()
     }
 
     /// Its operations, the motions that they endorse, and what its charter newly upholds.
@@ -262,22 +273,7 @@ impl<'a> Plan<'a> {
             return Err(Kind::Invalid.because(cause, "another admin can replace your key"));
         }
         let is_trustee = roster.trustees().contains(&old);
-        let successors = roster.trustees().iter().map(|&it| if it == old { new } else { it });
-        let trustees =
-            BTreeSet::from_iter(successors.filter(|&it| it == new || roster.role(it).is_some()));
-        let quorum = (trustees.len() == roster.trustees().len()).then_some(roster.quorum());
-        // A proposal that does anything besides needs a vote of its own.
-        let is_harmless = |entry| match ledger.get(entry).action {
-            Action::Grant { who, .. } if who == new => true,
-            Action::Revoke { who, .. } if who == old => true,
-            _ => roster.is_carried(entry),
-        };
-        let is_wanted = |it: &Proposal| {
-            !it.is_repair
-                && BTreeSet::from_iter(it.trustees.iter().copied()) == trustees
-                && it.quorum == quorum.unwrap_or(trustees.len() as u32 / 2 + 1)
-                && it.upholds.iter().all(|&op| view.graph().entry_of(op).is_some_and(is_harmless))
-        };
+        let is_wanted = |it: &Proposal| replacement_in(&view, it, old) == Some(new);
         if is_trustee && let Some(proposal) = view.proposals().into_iter().find(is_wanted) {
             return self.vote(proposal.op);
         }
@@ -299,8 +295,10 @@ impl<'a> Plan<'a> {
         let grant = self.add(|view, me| view.plan_grant(me, new, role))?;
         let revocation = self.revoke(old, since.as_deref())?;
         if is_trustee {
-            let trustees = Vec::from_iter(trustees);
-            self.add(|view, me| view.plan_charter(me, &trustees, quorum, &[grant, revocation]))?;
+            let (trustees, quorum) = with_replacement(&view, old, new);
+            self.add(|view, me| {
+                view.plan_charter(me, &trustees, Some(quorum), &[grant, revocation])
+            })?;
         }
         if let (Some(name), None) = (view.person_name(old), view.person_name(new)) {
             let former =

@@ -124,6 +124,47 @@ fn among_five_trustees_three_steps_make_it_final() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_takeover_is_not_offered_as_the_step_that_confirms_a_removal() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, _cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    ann.run("revoke d Cat --yes")?;
+    mal.receive("d", &ann)?;
+    let takeover = mal.field(&format!("propose d {}", as_trustees(&[&mal])), "op")?;
+    ben.receive("d", &mal)?;
+
+    let alerts = alerts(&ben)?;
+    assert!(alerts[0]["remedy"]["confirm"].is_object(), "{alerts:?}");
+    assert_eq!(alerts[1]["concern"], "proposal");
+    let preview = answering(&ben, &format!("vote d {takeover}"), "n")?;
+    assert!(
+        preview.contains(&format!("Beware: This makes {} a trustee", named(&mal))),
+        "{preview}"
+    );
+    assert_ne!(ben.field("vote-out d Cat", "op")?, takeover);
+    Ok(())
+}
+
+#[test]
+fn trustees_take_back_a_removal_that_a_charter_upholds() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let revocation = ben.field("revoke d Ann", "op")?;
+    for trustee in [&ben, &cat] {
+        trustee.run("confirm d Ann --yes")?;
+        share(&[&ben, &cat])?;
+    }
+    assert_eq!(removal(&ben, &ann)?, "final");
+    for trustee in [&ben, &cat] {
+        let preview = trustee.run(&format!("repair d --undo {revocation} --yes"))?;
+        assert!(preview.contains("backing would lapse for the removal of Ann"), "{preview}");
+        share(&[&ben, &cat])?;
+    }
+    assert_eq!(removal(&ben, &ann)?, "contestable");
+    Ok(())
+}
+
 /// Under the rule's first version, Cy's last step removed Ann and excluded her work.
 #[test]
 fn a_trustee_who_was_voted_out_cannot_complete_an_old_motion() -> Result<()> {

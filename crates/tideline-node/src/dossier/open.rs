@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tideline_core::{Act, Author, Dossier, Key, Op, OpId, Preview, Refusal, Update, graph::Cut};
+use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
 use tideline_sync::{Damage, Loader, Progress, Replica};
 use tokio::sync::broadcast;
@@ -138,16 +138,6 @@ impl OpenDossier {
         self.publish();
         self.peer.note_signed(self.dossier().id());
         Ok(signed?)
-    }
-
-    /// What an act would change. Nothing is saved or sent.
-    pub fn preview(&mut self, act: &Act) -> Result<Preview, Error> {
-        Ok(self.replica.preview(self.peer.signer(), act)?)
-    }
-
-    /// What an act would change once the other trustees had voted as it does.
-    pub fn preview_with_quorum(&mut self, act: &Act) -> Result<Preview, Error> {
-        Ok(self.replica.preview_with_quorum(self.peer.signer(), act)?)
     }
 
     /// Takes a pack from a bundle. Says whether it was applied, rather than held for want of an

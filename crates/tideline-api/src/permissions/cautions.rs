@@ -1,0 +1,90 @@
+//! The risks of an act that its signer might not expect, each as a sentence or two.
+
+use tideline_core::{Key, rule::Roster};
+
+use super::{charters::motions_in_words, finality, plan::Plan};
+use crate::{Person, list};
+
+/// The risks of a plan. `outcome` is the roster once every vote that it asks for has been cast.
+pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
+    let others = [
+        lost_quorum(plan),
+        lapsing_motions(plan, outcome),
+        new_trustees(plan),
+        outsiders_charter(plan),
+        unfinished_repair(plan),
+        rival_charter(plan),
+    ];
+    contests(plan).chain(others.into_iter().flatten()).collect()
+}
+
+/// A contest revokes the author of a revocation, and each of its endorsers.
+fn contests(plan: &Plan) -> impl Iterator<Item = String> {
+    let can_answer = |&who: &Key| {
+        who != plan.me() && plan.opposes(who) && finality::can_strike_back(&plan.after.now(), who)
+    };
+    plan.subjects().into_iter().filter(can_answer).map(|who| {
+        format!(
+            "You cannot make this final yourself, as you are not senior to {}. If they contest it \
+             first, that removes you too, unless a senior or the trustees then side with you.",
+            Person::of(&plan.before.now(), who)
+        )
+    })
+}
+
+fn lost_quorum(plan: &Plan) -> Option<String> {
+    let has_quorum = |roster: &Roster| {
+        let members = roster.trustees().iter().filter(|&&trustee| roster.role(trustee).is_some());
+        members.count() >= roster.quorum() as usize
+    };
+    let caution = "Too few trustees would still be members to carry any motion, even one to \
+        replace the others.";
+    (has_quorum(plan.before.roster()) && !has_quorum(plan.after.roster())).then(|| caution.into())
+}
+
+fn lapsing_motions(plan: &Plan, outcome: &Roster) -> Option<String> {
+    let view = plan.before.now();
+    let lapses = |&it: &_| view.roster().is_carried(it) && !outcome.is_carried(it);
+    let lapsing = motions_in_words(&view, &Vec::from_iter(view.ledger().entries().filter(lapses)));
+    (!lapsing.is_empty())
+        .then(|| format!("The trustees' backing would lapse for {}.", list(&lapsing, "and")))
+}
+
+/// Whoever writes a charter has chosen its trustees. A voter must make sure of them.
+fn new_trustees(plan: &Plan) -> Option<String> {
+    let view = plan.before.now();
+    let joining = Vec::from_iter(plan.new_trustees().map(|who| Person::of(&view, who)));
+    (charter_author(plan)? != plan.me() && !joining.is_empty()).then(|| {
+        format!(
+            "This makes {} a trustee. Check the fingerprint with them, not with whoever asks you \
+             to vote.",
+            list(&joining, "and")
+        )
+    })
+}
+
+fn outsiders_charter(plan: &Plan) -> Option<String> {
+    let (view, author) = (plan.before.now(), charter_author(plan)?);
+    let is_outsider = author != plan.me() && view.roster().role(author).is_none();
+    is_outsider
+        .then(|| format!("This charter is by {}, who is not a member.", Person::of(&view, author)))
+}
+
+fn unfinished_repair(plan: &Plan) -> Option<String> {
+    let charter = plan.charter().filter(|it| !plan.after.roster().line().contains(it))?;
+    let caution = "This charter would replace the one in force. From its first vote until it is \
+        adopted, former trustees may be able to cast the deciding vote, so see it through.";
+    (plan.after.graph().ledger().follows(charter) != plan.before.roster().charter())
+        .then(|| caution.into())
+}
+
+fn rival_charter(plan: &Plan) -> Option<String> {
+    let (view, charter) = (plan.before.now(), plan.after.graph().op_of(plan.charter()?));
+    let rival = view.proposals().into_iter().find(|it| it.op != charter)?;
+    let (id, author) = (view.graph().id(rival.op), Person::of(&view, rival.author));
+    Some(format!("Another charter, {id:.12} by {author}, awaits votes. Only one can be in force."))
+}
+
+fn charter_author(plan: &Plan) -> Option<Key> {
+    Some(plan.after.graph().ledger().get(plan.charter()?).author)
+}
