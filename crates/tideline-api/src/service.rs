@@ -111,6 +111,29 @@ impl Service {
         self.with(dossier, |desk| Ok(desk.dossier().clone())).await
     }
 
+    /// As [`Service::copy`], with the excluded work that is set aside, which can take a second or two.
+    pub(crate) async fn whole_copy(&self, dossier: &str) -> Result<Dossier, Problem> {
+        let work = self.with(dossier, |desk| Ok(desk.open.whole_copy())).await?;
+        if let Some(copy) = self.aside(work).await?? {
+            return Ok(copy);
+        }
+        let what_is_left = |desk: &mut Desk| {
+            desk.open.bring_back()?;
+            Ok(desk.dossier().clone())
+        };
+        self.with(dossier, what_is_left).await
+    }
+
+    /// As [`Service::view`], from a [whole copy](Service::whole_copy).
+    pub(crate) async fn view_whole<R: IntoResponse>(
+        &self,
+        dossier: &str,
+        answer: impl FnOnce(&Dossier) -> Result<R, Problem> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        let copy = self.whole_copy(dossier).await?;
+        self.aside(move || answer(&copy).map(R::into_response)).await?
+    }
+
     /// Runs slow work on a thread that neither a dossier nor another request is waiting for.
     pub(crate) async fn aside<T: Send + 'static>(
         &self,

@@ -26,6 +26,8 @@ pub struct Status {
     pub operations: u32,
     /// How many of those are excluded.
     pub excluded: usize,
+    /// How many of the excluded are set aside on the disk, and cost nothing else until they are read.
+    pub set_aside: usize,
     /// How many more are held, and not applied, for want of an ancestor.
     pub held: usize,
     /// What in the text is waiting for a person. It is given only on request.
@@ -164,8 +166,9 @@ fn survey(
     alerts.extend(room::alerts(dossier, me));
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
-        operations: view.graph().end().0,
-        excluded: view.excluded_count(),
+        operations: view.graph().end().0 + report.set_aside as u32,
+        excluded: view.excluded_count() + report.set_aside,
+        set_aside: report.set_aside,
         held: report.held,
         review: (reviewing.review == Some(true)).then(|| Review {
             collisions: collisions::find(dossier).len(),

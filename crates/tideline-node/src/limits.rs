@@ -12,6 +12,10 @@ pub const SNAPSHOT_LAG: u32 = 100_000;
 pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
 /// New operations are listed in the inventory within this long. A removal is listed at once.
 pub const INVENTORY_DELAY: Duration = Duration::from_secs(10);
+/// Excluded work that comes with no change of permissions is weighed for setting aside after this long.
+pub const SET_ASIDE_DELAY: Duration = Duration::from_secs(2);
+/// The pause after a log is rewritten starts as that long too, and doubles up to this.
+pub const SET_ASIDE_LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// How many dossiers load at once for the network's sake. The user's never wait.
 pub const BACKGROUND_LOADS: usize = 2;
 /// How many events a watcher may fall behind before it must read the dossier afresh.

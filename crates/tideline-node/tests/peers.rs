@@ -184,6 +184,32 @@ async fn a_lost_block_is_fetched_again_and_the_unsent_edit_after_it_survives() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn keystrokes_that_come_one_to_a_pack_and_twice_over_take_little_more_disk_than_their_size() {
+    const KEYSTROKES: u64 = 20_000;
+    /// The write-ahead log and the blocks that are not yet joined, however many keystrokes there are.
+    const FIXED_BYTES: u64 = 3 << 20;
+    let (_homes, id, mut laptops) = newsroom(2, false).await;
+    let (ann, dee) = (laptops.remove(0), laptops.remove(0));
+    dee.peer.disconnect_all();
+    let mut copy = dee.peer.with(id, |open| open.dossier().clone()).await.unwrap();
+    let anchor = Anchor::after(copy.now().documents()[0].root);
+    for _ in 0..KEYSTROKES {
+        let mut author = copy.author(dee.peer.signer(), 0);
+        author.insert(anchor, "x").unwrap();
+        let batch = author.seal().unwrap();
+        let pack = batch.blocks().next().unwrap().1.pack;
+        batch.commit();
+        let twice = move |open: &mut OpenDossier| [(); 2].map(|()| open.import(&pack).unwrap());
+        assert_eq!(ann.peer.with(id, twice).await.unwrap(), [true; 2]);
+    }
+    let log = ann.peer.home().log_path(&id.0);
+    let bytes = |path: &std::path::Path| path.metadata().unwrap().len();
+    let (file, wal) = (bytes(&log), bytes(&log.with_extension("db-wal")));
+    // A keystroke's size is 48 bytes. In a block of its own it takes over 250.
+    assert!(file + wal < 48 * KEYSTROKES + FIXED_BYTES, "{file} and {wal} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_first_copy_cut_off_after_its_last_operation_is_completed_by_a_closed_dossier() {
     let (_homes, id, mut laptops) = newsroom(2, false).await;
     let dee = laptops.remove(1).stop().await;

@@ -97,6 +97,11 @@ impl Home {
         self.path.join(DOSSIERS).join(format!("{}.db", hex::encode(dossier)))
     }
 
+    /// The file of a dossier's second log, which holds what is set aside from the first.
+    pub fn set_aside_path(&self, dossier: &DossierId) -> PathBuf {
+        self.path.join(DOSSIERS).join(format!("{}-set-aside.db", hex::encode(dossier)))
+    }
+
     /// Takes the home for this process, waiting up to `patience` before [`Error::InUse`].
     pub fn lock(&self, patience: Duration) -> Result<LockedHome, Error> {
         let path = self.path.join("lock");
@@ -138,6 +143,11 @@ impl LockedHome {
     /// Opens a dossier's log. A new one is empty, and has no file until its first append.
     pub fn log(&self, dossier: &DossierId) -> Result<Log, Error> {
         Log::open(self.log_path(dossier), *dossier, Arc::clone(&self.lock))
+    }
+
+    /// Opens a dossier's second log, likewise.
+    pub fn set_aside_log(&self, dossier: &DossierId) -> Result<Log, Error> {
+        Log::open(self.set_aside_path(dossier), *dossier, Arc::clone(&self.lock))
     }
 }
 

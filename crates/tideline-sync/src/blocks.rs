@@ -71,19 +71,6 @@ pub(crate) struct BlockIndex {
     pub stranded: Vec<Stranded>,
 }
 
-/// The blocks of all that a graph holds from the seam `start` on, with the operations in each.
-pub(crate) fn blocks_from(
-    graph: &Graph,
-    mut start: Op,
-) -> Result<Vec<(Range<Op>, Block)>, Refusal> {
-    let ends = &graph.seams()[graph.seams().partition_point(|&seam| seam <= start)..];
-    let block = |&end: &Op| {
-        let ops = std::mem::replace(&mut start, end)..end;
-        Ok((ops.clone(), graph.block(ops)?))
-    };
-    ends.iter().map(block).collect()
-}
-
 impl BlockIndex {
     /// Makes a batch durable.
     pub fn store<D: Disk>(&mut self, disk: &mut D, batch: &Batch) -> Result<(), D::Error> {
@@ -104,16 +91,20 @@ impl BlockIndex {
         self.tail.len() > 4 * limits::LOOSE_BLOCKS
     }
 
-    /// Replaces all that is on the disk by all that is in memory, stranded blocks included.
-    pub fn store_afresh<D: Disk>(
+    /// Gives `replace` the blocks of all that `graph` holds from `start` on, and the stranded ones,
+    /// for a fresh log. If any of them cannot be made, nothing is replaced.
+    pub fn store_from<E>(
         &mut self,
-        disk: &mut D,
         graph: &Graph,
-    ) -> Result<(), SaveError<D::Error>> {
+        mut start: Op,
+        replace: impl FnOnce(&[Block]) -> Result<Range<Position>, E>,
+    ) -> Result<(), SaveError<E>> {
         self.tail.clear();
-        let mut blocks = Vec::from_iter(blocks_from(graph, Op(0))?.into_iter().map(|it| it.1));
+        let ends = &graph.seams()[graph.seams().partition_point(|&seam| seam <= start)..];
+        let blocks = ends.iter().map(|&end| graph.block(std::mem::replace(&mut start, end)..end));
+        let mut blocks = blocks.collect::<Result<Vec<_>, _>>().map_err(Refusal::from)?;
         blocks.extend(self.stranded.iter().map(|stranded| stranded.block.clone()));
-        let positions = disk.replace_all(&blocks).map_err(SaveError::Disk)?;
+        let positions = replace(&blocks).map_err(SaveError::Disk)?;
         for (stranded, position) in self.stranded.iter_mut().rev().zip(positions.rev()) {
             stranded.position = position;
         }

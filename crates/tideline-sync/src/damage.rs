@@ -21,7 +21,7 @@ use crate::{Disk, Millis, Position, Replica, blocks::Stranded, replica::Origin};
 pub struct Inventory {
     /// It covers every block before this position.
     end: Position,
-    tips: Vec<Name>,
+    tips: BTreeSet<Name>,
     /// Everyone who is removed, in order.
     removed: Vec<Key>,
     /// The first id in each unapplied block that the user has given up waiting for.
@@ -32,7 +32,7 @@ impl Inventory {
     /// Its bytes.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::from(self.end.to_le_bytes());
-        out.put_list(&self.tips, Name::encode);
+        out.put_list(&Vec::from_iter(&self.tips), |tip, out| tip.encode(out));
         out.put_list(&self.removed, |key, out| out.put(&key.0));
         out.put_list(&self.given_up, |id, out| out.put(&id.0));
         out
@@ -44,7 +44,7 @@ impl Inventory {
         let from = &mut Reader::new(bytes);
         Ok(Self {
             end: Position::from_le_bytes(from.array()?),
-            tips: from.list(usize::MAX, WHAT, Name::decode)?,
+            tips: BTreeSet::from_iter(from.list(usize::MAX, WHAT, Name::decode)?),
             removed: from.list(usize::MAX, WHAT, Key::decode)?,
             given_up: from.list(usize::MAX, WHAT, OpId::decode)?,
         })
@@ -84,6 +84,11 @@ impl Loss {
     /// The loss of a disk that had `inventory`, and has lost no block from `intact_from` on.
     pub fn new(inventory: Inventory, intact_from: Position) -> Self {
         Self { has_unlisted_blocks: intact_from > inventory.end, lacking: inventory }
+    }
+
+    /// Adds tips that were lost from somewhere other than the log.
+    pub fn add(&mut self, tips: impl Iterator<Item = Name>) {
+        self.lacking.tips.extend(tips);
     }
 
     /// Strikes off what `graph` holds.
@@ -145,13 +150,11 @@ impl<D: Disk> Replica<D> {
 
     /// What the disk should hold, whose next block will be at `end`. It includes what is missing.
     pub fn inventory(&self, end: Position) -> Inventory {
-        self.inventory_of(self.dossier.graph(), end)
-    }
-
-    /// As [`Replica::inventory`], for a disk that is to hold `graph`.
-    pub fn inventory_of(&self, graph: &Graph, end: Position) -> Inventory {
+        let (graph, set_aside) = (self.dossier.graph(), self.manifest().tips());
         let Loss { lacking, has_unlisted_blocks } = &self.loss;
-        let held = graph.whole().tips(graph).into_iter().map(|tip| graph.name(tip));
+        // The part of a branch that counts stays in the log when the rest is set aside.
+        let held = [graph.whole().tips(graph), self.essentials.cut.tips(graph)].concat();
+        let held = held.into_iter().map(|tip| graph.name(tip)).filter(|it| !set_aside.contains(it));
         Inventory {
             // A later inventory knows no more of the lost blocks than the one that missed them.
             end: if *has_unlisted_blocks { lacking.end } else { end },
@@ -159,6 +162,11 @@ impl<D: Disk> Replica<D> {
             removed: self.removed(),
             given_up: lacking.given_up.clone(),
         }
+    }
+
+    /// Notes that the host has lost something of which it cannot say what it was.
+    pub fn note_unlisted_loss(&mut self) {
+        self.loss.has_unlisted_blocks = true;
     }
 
     /// Stops waiting for what is missing, and so lifts every bar. Stranded blocks stay on the disk,

@@ -33,6 +33,7 @@ mod notice;
 mod progress;
 mod replica;
 mod session;
+pub mod set_aside;
 mod sources;
 
 pub use access::{Access, credentials, is_genuine_chain};

@@ -127,5 +127,13 @@ pub(crate) const STILLNESS: Millis = 1000;
 /// The longest wait between attempts to repair a difference of digests.
 pub(crate) const REPAIR_BACKOFF: Millis = 300_000;
 
+/// One person's excluded edits, with their puppets', stay loaded up to this size, which is about
+/// 130,000 keystrokes. Beyond any of these three limits, all of that work is set aside.
+pub const LOADED_EXCLUDED_BYTES: u64 = 6 * MIB;
+/// The branches that end in excluded work, likewise.
+pub const LOADED_EXCLUDED_BRANCHES: usize = 64;
+/// The permission operations that do not pass, likewise.
+pub const LOADED_EXCLUDED_PERMISSIONS: usize = 1024;
+
 /// How many small blocks may gather before they are joined.
 pub(crate) const LOOSE_BLOCKS: usize = 256;

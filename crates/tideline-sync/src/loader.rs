@@ -6,6 +6,7 @@ use crate::{
     Inventory, Position,
     blocks::{BlockIndex, Stranded},
     damage::Loss,
+    set_aside::Manifest,
 };
 
 /// Takes the blocks of one dossier, for [`Replica::new`](crate::Replica::new).
@@ -13,6 +14,7 @@ pub struct Loader {
     dossier: Dossier,
     index: BlockIndex,
     loss: Loss,
+    manifest: Manifest,
     /// While a snapshot is standing in for the blocks: it, and how many operations they have held.
     restoring: Option<(Restore, u32)>,
     restored: Option<Op>,
@@ -27,6 +29,7 @@ impl Loader {
             dossier,
             index,
             loss: Loss::default(),
+            manifest: Manifest::default(),
             restoring: None,
             restored: None,
             is_misled: false,
@@ -53,6 +56,11 @@ impl Loader {
     /// Says what the blocks should hold, and that the host has lost none from `intact_from` on.
     pub fn expect(&mut self, inventory: Inventory, intact_from: Position) {
         self.loss = Loss::new(inventory, intact_from);
+    }
+
+    /// Says what is set aside.
+    pub fn set_manifest(&mut self, manifest: Manifest) {
+        self.manifest = manifest;
     }
 
     /// Takes the next block, whose checksum the host has checked.
@@ -94,8 +102,8 @@ impl Loader {
         }
     }
 
-    pub(crate) fn finish(mut self) -> (Dossier, BlockIndex, Loss) {
+    pub(crate) fn finish(mut self) -> (Dossier, BlockIndex, Loss, Manifest) {
         self.loss.review(self.dossier.graph());
-        (self.dossier, self.index, self.loss)
+        (self.dossier, self.index, self.loss, self.manifest)
     }
 }

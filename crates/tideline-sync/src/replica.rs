@@ -17,6 +17,7 @@ use crate::{
     limits,
     notice::Outlook,
     session::{Essentials, Growth, Session, Source},
+    set_aside::SetAside,
 };
 
 /// Something that the host should act on.
@@ -92,8 +93,9 @@ pub struct Replica<D> {
     pub(crate) disk: D,
     pub(crate) index: BlockIndex,
     pub(crate) loss: Loss,
+    pub(crate) set_aside: SetAside,
     pub(crate) is_complete: bool,
-    lists_changes: bool,
+    pub(crate) lists_changes: bool,
 
     pub(crate) essentials: Essentials,
     pub(crate) outlook: Outlook,
@@ -112,7 +114,7 @@ pub struct Replica<D> {
 impl<D: Disk> Replica<D> {
     /// Takes over a loaded dossier. `is_complete` is false until a first copy has been.
     pub fn new(me: Key, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
-        let (dossier, index, loss) = loaded.finish();
+        let (dossier, index, loss, manifest) = loaded.finish();
         let mut replica = Self {
             me,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
@@ -125,7 +127,8 @@ impl<D: Disk> Replica<D> {
             loss,
             outlook: Outlook::default(),
             sessions: BTreeMap::new(),
-            no_room_for: Vec::new(),
+            no_room_for: manifest.sponsors(),
+            set_aside: SetAside::new(manifest),
             accounts: BTreeMap::new(),
             imported: OrphanBuffer::new(limits::IMPORTED_ORPHANS),
             events: VecDeque::new(),
@@ -285,7 +288,7 @@ impl<D: Disk> Replica<D> {
 
     /// Stores every operation again, because the disk may have lost some that are still in memory.
     pub fn store_afresh(&mut self) -> Result<(), SaveError<D::Error>> {
-        self.index.store_afresh(&mut self.disk, self.dossier.graph())
+        self.index.store_from(self.dossier.graph(), Op(0), |blocks| self.disk.replace_all(blocks))
     }
 
     /// Joins some small blocks. A failure loses nothing.
@@ -311,7 +314,8 @@ impl<D: Disk> Replica<D> {
             return Ok(0);
         }
         if let Origin::Peer { sender, needed } = origin {
-            let offer = Offer { batch: &batch, sender, is_member, is_needed: needed };
+            let set_aside = &self.set_aside.manifest;
+            let offer = Offer { batch: &batch, sender, is_member, is_needed: needed, set_aside };
             offer.check_totals().map_err(NotTaken::Declined)?;
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
@@ -336,12 +340,12 @@ impl<D: Disk> Replica<D> {
         });
     }
 
-    fn updated(&mut self, update: Update, source: Source, now: Millis) {
+    pub(crate) fn updated(&mut self, update: Update, source: Source, now: Millis) {
         self.loss.review(self.dossier.graph());
         self.essentials = Essentials::new(self.dossier.now().essentials());
         // First, so that nobody hears of operations that came along with their own removal.
         if update.permissions {
-            self.no_room_for.clear();
+            self.no_room_for = self.set_aside.manifest.sponsors();
             self.review_access(now);
         }
         let pieces = self.dossier.graph().pieces(update.added.clone());
@@ -361,6 +365,6 @@ impl<D: Disk> Replica<D> {
     }
 }
 
-fn commit(batch: Batch, lists_changes: bool) -> Update {
+pub(crate) fn commit(batch: Batch, lists_changes: bool) -> Update {
     if lists_changes { batch.commit_with_changes() } else { batch.commit() }
 }

@@ -9,6 +9,7 @@ mod armoury;
 mod bombs;
 mod forgery;
 mod greeting;
+pub mod junk;
 mod talk;
 
 use std::collections::BTreeMap;

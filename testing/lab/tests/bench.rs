@@ -54,6 +54,8 @@ fn the_other_benchmarks_of_real_peers_pass_their_own_checks() -> Result<()> {
     assert!(bench(&format!("first-copy {SMALL} --trials 1"))?["ms"]["p50"].is_number());
     assert!(bench(&format!("start {SMALL} --trials 1"))?["ms"]["p50"].is_number());
     assert!(bench(&format!("laptop {SMALL} --dossiers 3 --behind 500"))?["all_ms"].is_number());
+    let flags = "--junk-mib 7 --kill-after-s 0.2 --different 200 --trials 1";
+    assert!(bench(&format!("removal {SMALL} {flags}"))?["worst_ratio"].is_number());
     let idle = bench(&format!("idle {SMALL} --dossiers 2 --settle-s 0 --watch-s 1"))?;
     assert!(idle["resident_mb"].is_number());
     Ok(())

@@ -286,6 +286,7 @@ impl Fleet {
     /// Fills a peer's pipes, and sets its alarm.
     fn flush(&mut self, who: Key) -> Result<()> {
         if let Some(laptop) = self.laptops.get_mut(&who) {
+            laptop.review_set_aside(self.now);
             laptop.endorse_adoption(self.now);
         }
         while let Some(event) = self.laptops.get_mut(&who).and_then(|it| it.replica.poll_event()) {

@@ -6,7 +6,7 @@ use tideline_core::{
 };
 use tideline_sync::{Disk, Inventory, Millis, Replica};
 
-use crate::disk::MemoryDisk;
+use crate::{disk::MemoryDisk, set_aside::SetAside};
 
 /// A key, a disk, and the replica that was loaded from it.
 pub struct Laptop {
@@ -16,6 +16,8 @@ pub struct Laptop {
     pub replica: Replica<MemoryDisk>,
     /// How wrong the times are that they claim.
     pub clock_skew_s: u32,
+    /// The excluded work that is kept outside the replica's blocks.
+    pub set_aside: SetAside,
 }
 
 /// All that outlasts a process.
@@ -27,12 +29,19 @@ pub struct Home {
     pub is_complete: bool,
     /// What the blocks should hold.
     pub inventory: Inventory,
+    /// The excluded work that is kept outside them.
+    pub set_aside: SetAside,
 }
 
 /// A clone shares no blocks with its original.
 impl Clone for Home {
     fn clone(&self) -> Self {
-        Self { disk: self.disk.copy(), inventory: self.inventory.clone(), ..*self }
+        Self {
+            disk: self.disk.copy(),
+            inventory: self.inventory.clone(),
+            set_aside: self.set_aside.clone(),
+            ..*self
+        }
     }
 }
 
@@ -51,11 +60,13 @@ impl Laptop {
     pub fn start(signer: Signer, dossier: OpId, home: Home, now: Millis) -> Self {
         let mut loaded = home.disk.load(dossier);
         loaded.expect(home.inventory, 0);
-        Self {
-            replica: Replica::new(signer.key(), loaded, home.disk, home.is_complete, now),
-            signer,
-            clock_skew_s: 0,
+        loaded.set_manifest(home.set_aside.manifest.clone());
+        let mut replica = Replica::new(signer.key(), loaded, home.disk, home.is_complete, now);
+        let has_packs = !home.set_aside.packs.is_empty();
+        if has_packs && (replica.is_damaged() || replica.needs_set_aside_work()) {
+            replica.bring_back(&home.set_aside.packs, now);
         }
+        Self { replica, signer, clock_skew_s: 0, set_aside: home.set_aside }
     }
 
     /// Whose it is.
@@ -67,7 +78,12 @@ impl Laptop {
     pub fn home(&self) -> Home {
         let disk = self.replica.disk().copy();
         let inventory = self.replica.inventory(disk.next_position());
-        Home { disk, is_complete: self.replica.is_complete(), inventory }
+        Home {
+            disk,
+            is_complete: self.replica.is_complete(),
+            inventory,
+            set_aside: self.set_aside.clone(),
+        }
     }
 
     /// What is stored and decided.

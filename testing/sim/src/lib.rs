@@ -14,6 +14,7 @@ pub mod fleet;
 pub mod frames;
 pub mod laptop;
 mod pipe;
+pub mod set_aside;
 pub mod story;
 pub mod worlds;
 

@@ -346,7 +346,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** How many excluded passages are neither restored nor dismissed. */
+        /** How many excluded passages are neither restored nor dismissed, leaving out what is set aside. */
         get: operations["count_waiting"];
         put?: never;
         post?: never;
@@ -2246,6 +2246,8 @@ export interface components {
             /** @description The peers with which it is being synced. */
             peers: components["schemas"]["Partner"][];
             review?: components["schemas"]["Review"] | null;
+            /** @description How many of the excluded are set aside on the disk, and cost nothing else until they are read. */
+            set_aside: number;
             standing?: components["schemas"]["Standing"] | null;
         };
         /** @description Changes how this peer finds company. It does these in the order listed. */

@@ -16,6 +16,12 @@ export function Sync({ dossier }: Within) {
     <div class="page">
       <h1>Sync</h1>
       <p class="lead">{count(status.operations, "edit")} saved on this computer.</p>
+      {status.set_aside > 0 && (
+        <p class="soft">
+          {count(status.set_aside, "excluded edit")} set aside, so as not to slow this dossier. You
+          can still read and restore that work under Excluded work.
+        </p>
+      )}
       {obstacles(status, isReachable).map((obstacle) => (
         <p class="note warning">{obstacle}</p>
       ))}

@@ -109,10 +109,12 @@ pub(crate) async fn excluded(
     Query(listing): Query<Listing>,
 ) -> Result<Response, Problem> {
     let records = service.records(&dossier).await?;
-    service.view(&dossier, move |it| listing.survey(it, &Dismissed::load(&records)).map(Json)).await
+    service
+        .view_whole(&dossier, move |it| listing.survey(it, &Dismissed::load(&records)).map(Json))
+        .await
 }
 
-/// How many excluded passages are neither restored nor dismissed.
+/// How many excluded passages are neither restored nor dismissed, leaving out what is set aside.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/excluded/waiting",
     responses((status = OK, body = PassageCount)))]
 pub(crate) async fn count_waiting(
@@ -141,6 +143,7 @@ pub(crate) async fn restore(
         desk.sign(|author| plans.iter().try_for_each(|plan| author.restore(plan)))?;
         Ok(Json(PassageCount { passages: plans.len() }))
     };
+    service.with(&dossier, |desk| Ok(desk.open.bring_back()?)).await?;
     service.plan_and_sign(&dossier, plan, sign).await
 }
 
@@ -158,7 +161,7 @@ pub(crate) async fn dismiss(
         Dismissed::load(&records).add(dossier, &passages, &records)?;
         Ok(Json(PassageCount { passages: passages.len() }))
     };
-    service.view(&dossier, dismiss).await
+    service.view_whole(&dossier, dismiss).await
 }
 
 impl PassageFilter {

@@ -74,12 +74,13 @@ impl Moment {
         Self { operations, last: graph.id(Op(operations - 1)).to_string() }
     }
 
-    pub fn is_in(&self, graph: &Graph) -> bool {
-        let last = self
-            .operations
-            .checked_sub(1)
-            .and_then(|it| (it < graph.end().0).then(|| graph.id(Op(it))));
-        last.is_some_and(|id| id.to_string() == self.last)
+    /// Where it ends in `graph`, if it is a version of that. Up to `set_aside` operations may have been
+    /// taken out from before that place, and the rest have kept their order.
+    pub fn locate(&self, graph: &Graph, set_aside: usize) -> Option<Op> {
+        let last = self.last.parse().ok()?;
+        let places = (0..self.operations).rev().take(set_aside + 1);
+        let mut held = places.filter(|&place| place < graph.end().0);
+        held.find(|&place| graph.id(Op(place)) == last).map(|place| Op(place + 1))
     }
 }
 
@@ -100,4 +101,20 @@ pub(super) fn steps_between(old: &View, new: &View, root: Char) -> Vec<Step> {
         }
     }
     steps
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Dossier, Founding, Signer};
+
+    use super::*;
+
+    #[test]
+    fn a_version_is_found_again_after_earlier_operations_are_set_aside() {
+        let ann = Signer::from_seed([1; 32]);
+        let dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let before = Moment { operations: 1001, ..Moment::now(dossier.graph()) };
+        assert_eq!(before.locate(dossier.graph(), 1000), Some(Op(1)));
+        assert_eq!(before.locate(dossier.graph(), 999), None);
+    }
 }

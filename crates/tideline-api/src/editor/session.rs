@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex, PoisonError, Weak},
 };
 
-use tideline_core::{Char, Document, Dossier, Key, Op, Role};
+use tideline_core::{Char, Document, Dossier, Key, Role};
 use tideline_node::Event;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
@@ -74,6 +74,8 @@ pub(super) struct Session {
     has_new_comments: bool,
     /// Whether the editor's text has changed since then, which would put its marks out of place.
     has_new_text: bool,
+    /// How many operations were set aside when it began, which earlier versions may have counted.
+    set_aside: usize,
     sent_marks: Option<Marks>,
 }
 
@@ -92,6 +94,7 @@ impl Session {
             has_new_comments: true,
             has_new_text: false,
             sent_marks: None,
+            set_aside: desk.open.report().set_aside,
         })
     }
 
@@ -145,10 +148,10 @@ impl Session {
         unconfirmed: &[Vec<Step>],
     ) -> Reply {
         let (graph, root) = (dossier.graph(), self.document.root);
-        let (saved, then) = match from.filter(|version| version.is_in(graph)) {
-            Some(Moment { operations, .. }) if operations < graph.end().0 => {
+        let (saved, then) = match from.and_then(|it| it.locate(graph, self.set_aside)) {
+            Some(since) if since < graph.end() => {
                 let (saved, version) =
-                    resume::recognize(dossier, (self.me, root), Op(operations), unconfirmed);
+                    resume::recognize(dossier, (self.me, root), since, unconfirmed);
                 (Some(saved), Some(dossier.at(version)))
             }
             present => (present.map(|_| 0), None),

@@ -51,7 +51,7 @@ pub(crate) async fn log(
     Path(dossier): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
     // The copy gives a slow reader the verdicts of one moment.
-    let copy = Arc::new(service.copy(&dossier).await?);
+    let copy = Arc::new(service.whole_copy(&dossier).await?);
     let chunks = stream::try_unfold(Op(0), move |start| {
         let (service, copy) = (service.clone(), copy.clone());
         async move { service.aside(move || chunk(&copy.now(), start)).await? }

@@ -93,12 +93,9 @@ pub(crate) async fn write_bundle(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Result<Vec<u8>, Problem> {
-    let copy = |desk: &mut Desk| {
-        // Its reader would take part of a history for the whole.
-        desk.require_complete()?;
-        Ok((desk.dossier().clone(), Extent::of(desk.open)))
-    };
-    let (copy, extent) = service.with(&dossier, copy).await?;
+    let copy = service.whole_copy(&dossier).await?;
+    let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk.open));
+    let extent = service.with(&dossier, extent).await?;
     let pack = move || bundle::between(copy.graph(), Cut::default(), &copy.graph().whole(), extent);
     service.aside(pack).await?
 }

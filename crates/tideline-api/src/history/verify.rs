@@ -87,12 +87,13 @@ pub(crate) async fn verify_dossier(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Answer<Verified> {
+    let copy = service.whole_copy(&dossier).await?;
     let read = |desk: &mut Desk| {
         Damage::of(desk.open).map_or(Ok(()), Err)?;
         desk.require_complete()?;
-        Ok((desk.dossier().clone(), Extent::of(desk.open)))
+        Ok(Extent::of(desk.open))
     };
-    let (copy, extent) = service.with(&dossier, read).await?;
+    let extent = service.with(&dossier, read).await?;
     let check = move || {
         let bytes = bundle::between(copy.graph(), Cut::default(), &copy.graph().whole(), extent)?;
         let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);

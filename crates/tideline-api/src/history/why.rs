@@ -49,7 +49,7 @@ pub(crate) async fn why(
     let answer = move |dossier: &Dossier| {
         Ok(Json(explain(dossier, lookup::operation(dossier.graph(), &op)?)))
     };
-    service.view(&dossier, answer).await
+    service.view_whole(&dossier, answer).await
 }
 
 pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {

@@ -27,6 +27,10 @@ fn saved(status: &Status) -> Vec<String> {
     ];
     lines.extend(status.digest.iter().map(|digest| format!("Digest   {digest}")));
     lines.extend(status.review.iter().flat_map(review));
+    if status.set_aside > 0 {
+        let set_aside = count(status.set_aside, "excluded operation");
+        lines.push(format!("Aside    {set_aside}, loaded only to be read or restored"));
+    }
     if status.held > 0 {
         let held = count(status.held, "operation");
         lines.push(format!("Held     {held}, not applied until missing ancestors arrive"));

@@ -3,35 +3,22 @@
 use std::fs;
 
 use anyhow::Result;
-use tideline_api::bundle::{Bundle, Extent};
-use tideline_core::{Author, Dossier, Refusal, Setting, Signer};
+use tideline_api::bundle::Bundle;
+use tideline_core::Setting;
 use tideline_harness::{Laptop, Sandbox};
-use tideline_store::Home;
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, founder, refusal, write_unchecked};
 
-/// Has `laptop` take in operations that its own program would refuse to sign.
-fn sign_unchecked(
-    sandbox: &Sandbox,
-    laptop: &Laptop,
-    title: &str,
-    write: impl FnOnce(&mut Author) -> Result<(), Refusal>,
-) -> Result<()> {
-    let file = sandbox.path().join("unchecked");
-    laptop.run("bundle write d unchecked")?;
-    let bytes = fs::read(&file)?;
-    let bundle = Bundle::decode(&bytes)?;
-    let mut dossier = Dossier::new(bundle.dossier);
-    bundle.packs.iter().try_for_each(|pack| dossier.receive(pack).map(drop))?;
-    let signer = Signer::from_seed(Home::open(laptop.home())?.seed()?);
-    let retitle = dossier.now().set(Setting::Title(title.into()));
-    let mut author = dossier.author(&signer, 0);
-    author.edit(&retitle)?;
-    write(&mut author)?;
-    let batch = author.seal()?;
-    let block = batch.graph().block(batch.added()).expect("a sealed batch");
-    fs::write(&file, Bundle { extent: Extent::Part, packs: vec![&block.pack], ..bundle }.encode())?;
-    laptop.run("bundle read unchecked").map(drop)
+/// Gives the dossier a title and documents with names that the program would refuse.
+fn misname(sandbox: &Sandbox, laptop: &Laptop, title: &str, documents: &[&str]) -> Result<()> {
+    write_unchecked(sandbox, laptop, |dossier, signer| {
+        let retitle = dossier.now().set(Setting::Title(title.into()));
+        let mut author = dossier.author(signer, 0);
+        author.edit(&retitle)?;
+        documents.iter().try_for_each(|name| author.new_document(name).map(drop))?;
+        author.seal()?.commit();
+        Ok(())
+    })
 }
 
 #[test]
@@ -95,7 +82,7 @@ fn no_name_starts_a_line_or_drives_the_terminal() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
     let id = ann.field("status d", "dossier")?;
-    sign_unchecked(&sandbox, &ann, NAME, |author| author.new_document(NAME).map(drop))?;
+    misname(&sandbox, &ann, NAME, &[NAME])?;
     let op = ann.field(&format!("edit {id} notes --at 0 --insert '{NAME}'"), "op")?;
     let lines =
         ["list".into(), format!("list {id}"), format!("status {id}"), format!("why {id} {op}")];
@@ -114,9 +101,7 @@ fn every_document_is_exported_inside_the_folder_whatever_it_is_called() -> Resul
     let ann = founder(&sandbox)?;
     let (long, deep) = ("é".repeat(500), "/".repeat(1000));
     let names = ["", "", " ", "..", "a/../../b", "\0", &long, &long, &deep, "link/through"];
-    let make =
-        |author: &mut Author| names.iter().try_for_each(|it| author.new_document(it).map(drop));
-    sign_unchecked(&sandbox, &ann, "d", make)?;
+    misname(&sandbox, &ann, "d", &names)?;
     assert_eq!(ann.json("export d in/out")?["documents"], names.len() + 1);
     assert_eq!(fs::read_dir(sandbox.path().join("in"))?.count(), 1);
 

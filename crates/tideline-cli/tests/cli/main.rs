@@ -13,12 +13,14 @@ mod old_formats;
 mod permissions;
 mod review;
 mod room;
+mod set_aside;
 mod sharing;
 mod terminal;
 mod trustees;
 
 use anyhow::Result;
-use tideline_core::OpId;
+use tideline_api::bundle::{Bundle, Extent};
+use tideline_core::{Dossier, OpId, Signer};
 use tideline_harness::{Laptop, Sandbox};
 use tideline_lab::demo;
 use tideline_store::Home;
@@ -53,6 +55,26 @@ fn write_a_fork(author: &Laptop, old: &Laptop, holder: &Laptop, nth: usize) -> R
     author.receive("d", old)?;
     author.run(&format!("edit d notes --at 0 --insert {nth}"))?;
     holder.receive("d", author)
+}
+
+/// Has `laptop` take in operations of its own key that its program would refuse to sign.
+fn write_unchecked<T>(
+    sandbox: &Sandbox,
+    laptop: &Laptop,
+    write: impl FnOnce(&mut Dossier, &Signer) -> Result<T>,
+) -> Result<T> {
+    let file = sandbox.path().join("unchecked");
+    laptop.run("bundle write d unchecked")?;
+    let bytes = std::fs::read(&file)?;
+    let bundle = Bundle::decode(&bytes)?;
+    let mut dossier = Dossier::new(bundle.dossier);
+    bundle.packs.iter().try_for_each(|pack| dossier.receive(pack).map(drop))?;
+    let mut have = dossier.graph().whole();
+    let written = write(&mut dossier, &Signer::from_seed(Home::open(laptop.home())?.seed()?))?;
+    let packs = dossier.graph().packs(&mut have, &dossier.graph().whole())?;
+    let packs = packs.iter().map(Vec::as_slice).collect();
+    std::fs::write(&file, Bundle { extent: Extent::Part, packs, ..bundle }.encode())?;
+    laptop.run("bundle read unchecked").map(|_| written)
 }
 
 /// Runs a command that must fail with a cause and a hint, and returns those.

@@ -74,7 +74,9 @@ impl DamageRecords {
     /// Saves the inventory, unless it is up to date. After a failure it falls due again.
     pub fn save_inventory(&mut self, replica: &mut Replica<LogDisk>) {
         self.due = None;
-        if let Err(error) = self.try_to_save_inventory(replica) {
+        if self.listed != Some(replica.dossier().graph().end())
+            && let Err(error) = self.save_inventory_now(replica)
+        {
             tracing::debug!(%error, "the inventory could not be saved");
         }
     }
@@ -88,29 +90,32 @@ impl DamageRecords {
         replica.disk_mut().write(Log::accept_damage)?;
         self.symptom = None;
         replica.accept_loss(now);
-        self.listed = None;
-        self.try_to_save_inventory(replica)
-    }
-
-    /// Saves this inventory durably.
-    pub fn put(&mut self, inventory: Inventory) -> Result<(), Error> {
-        self.listed = None;
-        if inventory != self.saved {
-            let bytes = inventory.encode();
-            for name in INVENTORIES {
-                self.records.put(name, &bytes, Durability::Durable)?;
-            }
-            self.saved = inventory;
+        // With every block lost there is no graph to list, and the old inventory would stand.
+        if replica.dossier().graph().end() == Op(0) {
+            INVENTORIES.iter().try_for_each(|name| self.records.remove(name))?;
         }
-        Ok(())
+        self.save_inventory_now(replica)
     }
 
-    fn try_to_save_inventory(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
+    /// Says that the inventory has changed, though the graph has not.
+    pub fn outdate_inventory(&mut self) {
+        self.listed = None;
+    }
+
+    /// Saves the inventory durably, whatever has changed.
+    pub fn save_inventory_now(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
         let graph_end = replica.dossier().graph().end();
         // A first copy that has not begun has no log, and must not be given one.
-        if graph_end > Op(0) && self.listed != Some(graph_end) {
+        if graph_end > Op(0) {
             let end = replica.disk_mut().next_position()?;
-            self.put(replica.inventory(end))?;
+            let inventory = replica.inventory(end);
+            if inventory != self.saved {
+                let bytes = inventory.encode();
+                for name in INVENTORIES {
+                    self.records.put(name, &bytes, Durability::Durable)?;
+                }
+                self.saved = inventory;
+            }
         }
         self.listed = Some(graph_end);
         Ok(())

@@ -4,5 +4,6 @@ pub(crate) mod damage;
 pub(crate) mod delivery;
 pub(crate) mod disk;
 pub(crate) mod open;
+pub(crate) mod set_aside;
 pub(crate) mod summary;
 pub(crate) mod worker;

@@ -7,13 +7,16 @@ use tideline_store::{Durability, Records};
 use tideline_sync::{Damage, Loader, Progress, Replica};
 use tokio::sync::broadcast;
 
-use super::{damage::DamageRecords, disk::LogDisk};
+use super::{
+    damage::DamageRecords,
+    disk::LogDisk,
+    set_aside::{SNAPSHOT, SetAsideWork},
+};
 use crate::{Error, Peer, Summary, limits, network::outlet::Outlet};
 
 /// A record that exists from before a dossier's first block is stored until its last is.
 const INCOMPLETE: &str = "incomplete";
 
-const SNAPSHOT: &str = "snapshot";
 const SHARED: &str = "shared";
 const NOTICES: &str = "notices";
 
@@ -40,6 +43,8 @@ pub struct Report {
     pub complete: bool,
     /// How many operations are held, and not applied, for want of an ancestor.
     pub held: usize,
+    /// How many excluded operations are set aside on the disk, and are not in the graph.
+    pub set_aside: usize,
     /// What the disk has lost, until it is back or the loss is accepted.
     pub damage: Option<Damage>,
     /// Whether the last write found the disk full.
@@ -57,6 +62,7 @@ pub struct OpenDossier {
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
     pub(crate) damage_records: DamageRecords,
+    pub(crate) set_aside: SetAsideWork,
     /// Whether it was damaged when its summary was last made.
     was_damaged: bool,
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
@@ -82,9 +88,16 @@ impl OpenDossier {
         }
         let snapshot_covers = loader.restored();
         let damage_records = DamageRecords::read(records.clone(), damage, &mut loader);
+        let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
+        let has_manifest = manifest.is_some();
+        loader.set_manifest(manifest.unwrap_or_default());
         let is_complete = !records.contains(INCOMPLETE)?;
         let mut replica =
             Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
+        // What looks like damage may be blocks that build on work which is set aside.
+        if !has_manifest || replica.is_damaged() || replica.needs_set_aside_work() {
+            set_aside.bring_back(&mut replica, has_manifest, peer.now())?;
+        }
         if let Some(Ok(shared)) = records.get(SHARED).ok().flatten().map(TryFrom::try_from) {
             replica.recall_shared(Op(u32::from_le_bytes(shared)));
             // After a crash it would be stale, and no hint is better than one that resends days.
@@ -108,6 +121,7 @@ impl OpenDossier {
             snapshot_covers,
             has_unsaved_notices: false,
             damage_records,
+            set_aside,
             may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
@@ -172,9 +186,26 @@ impl OpenDossier {
     /// Stops waiting for what the disk has lost. Whoever was barred is then served as a member.
     pub fn accept_loss(&mut self) -> Result<(), Error> {
         let accepted = self.damage_records.accept_loss(&mut self.replica, self.peer.now());
+        self.set_aside.handle_update(true, self.peer.now());
         self.peer.set_summary(self.summary());
         _ = self.events.send(Event::Sync);
         Ok(accepted?)
+    }
+
+    /// The work of making a copy of the dossier that includes the excluded work which is set aside.
+    /// Any thread can do it. It gives no copy if some of that work is lost, which
+    /// [`OpenDossier::bring_back`] then puts on record.
+    pub fn whole_copy(&self) -> impl FnOnce() -> Result<Option<Dossier>, Error> + Send + use<> {
+        self.set_aside.whole_copy(&self.replica)
+    }
+
+    /// Loads the excluded work that is set aside, so that new operations can refer to it.
+    pub fn bring_back(&mut self) -> Result<(), Error> {
+        if self.replica.operations_set_aside() > 0 {
+            self.set_aside.bring_back(&mut self.replica, true, self.peer.now())?;
+            self.publish();
+        }
+        Ok(())
     }
 
     /// How things stand.
@@ -183,6 +214,7 @@ impl OpenDossier {
         Report {
             complete: replica.is_complete(),
             held: replica.held(),
+            set_aside: replica.operations_set_aside(),
             damage: replica.damage(),
             disk_full: replica.disk().is_full,
             peers: replica.peers().filter_map(|peer| replica.progress(peer)).collect(),
@@ -223,6 +255,7 @@ impl OpenDossier {
                 tideline_sync::Event::Updated(update) => {
                     is_outdated |= update.permissions || update.catalogue;
                     has_permissions |= update.permissions;
+                    self.set_aside.handle_update(update.permissions, self.peer.now());
                     Event::Updated(Arc::new(update))
                 }
                 tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
@@ -255,6 +288,12 @@ impl OpenDossier {
         is_outdated |= std::mem::replace(&mut self.was_damaged, is_damaged) != is_damaged;
         if is_outdated {
             self.peer.set_summary(self.summary());
+        }
+        if has_permissions
+            && self.replica.needs_set_aside_work()
+            && let Err(error) = self.bring_back()
+        {
+            tracing::error!(%error, "work that may count again could not be read from the disk");
         }
     }
 
@@ -305,6 +344,7 @@ impl OpenDossier {
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
         _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
+        self.set_aside.complete(&mut self.replica, &mut self.damage_records, self.peer.now());
         self.damage_records.save_inventory(&mut self.replica);
         // The disk may have been full when they came.
         self.has_unsaved_notices = true;
@@ -318,15 +358,17 @@ impl OpenDossier {
     /// Whether the next load would have many operations to replay.
     pub(crate) fn needs_snapshot(&self) -> bool {
         self.is_complete()
+            && !self.replica.is_ahead_of_log()
+            && !self.set_aside.is_busy()
             && self.dossier().graph().end().0 - self.snapshot_covers >= limits::SNAPSHOT_LAG
     }
 
-    /// Makes a snapshot, and returns the work of saving it, which any thread can do.
+    /// Returns the work of making a snapshot and saving it, which any thread can do.
     pub(crate) fn take_snapshot(&mut self) -> impl FnOnce() + Send + use<> {
         self.snapshot_covers = self.dossier().graph().end().0;
-        let (records, snapshot) = (self.records(), self.dossier().snapshot());
+        let (records, copy) = (self.records(), self.dossier().clone());
         move || {
-            if let Err(error) = records.put(SNAPSHOT, &snapshot, Durability::Cache) {
+            if let Err(error) = records.put(SNAPSHOT, &copy.snapshot(), Durability::Cache) {
                 tracing::debug!(%error, "the next load will be slower");
             }
         }

@@ -47,7 +47,7 @@ impl Summary {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
             role: dossier.roster().role(me),
-            operations: dossier.graph().end().0,
+            operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),
             members: members.filter(|&key| replica.access(key) == Access::Member).collect(),

@@ -213,6 +213,7 @@ impl OpenDossier {
             .poll_timeout(now)
             .into_iter()
             .chain(self.damage_records.due())
+            .chain(self.set_aside.due(now))
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
         let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
             .then_some(limits::TIDY_PAUSE);
@@ -230,6 +231,7 @@ impl OpenDossier {
         if self.damage_records.due().is_some_and(|due| due <= self.peer.now()) {
             self.damage_records.save_inventory(&mut self.replica);
         }
+        self.set_aside.advance(&mut self.replica, &mut self.damage_records, self.peer.now());
         // Under traffic that never pauses, tidying cannot wait for a pause.
         if self.replica.is_cluttered() {
             self.tidy();

@@ -21,7 +21,7 @@ use tideline_core::{
     rule::{Removal, Roster, Standing},
 };
 
-use crate::Decline;
+use crate::{Decline, set_aside::Manifest};
 
 /// A batch, and who is offering it.
 pub(crate) struct Offer<'a> {
@@ -31,6 +31,8 @@ pub(crate) struct Offer<'a> {
     pub is_member: bool,
     /// The sender says that the batch is in the past of something that counts.
     pub is_needed: bool,
+    /// The excluded work that is held here outside the graph, and so outside its totals.
+    pub set_aside: &'a Manifest,
 }
 
 impl Offer<'_> {
@@ -48,7 +50,13 @@ impl Offer<'_> {
             if is_relay && sponsor != self.sender {
                 continue;
             }
-            match totals.writing_role(sponsor, log).filter(|_| account == Account::Own(sponsor)) {
+            let role =
+                totals.writing_role(sponsor, log).filter(|_| account == Account::Own(sponsor));
+            // Work is set aside only when there is a great deal, so it uses up any allowance.
+            if (role.is_none() || !self.is_needed) && self.set_aside.has_work_of(sponsor, log) {
+                return Err(Decline::Allowance(sponsor));
+            }
+            match role {
                 Some(role) if totals.fits_room(sponsor, log, role) => {}
                 Some(_) => return Err(Decline::NoRoom(sponsor)),
                 None if totals.fits_allowance(account, log) => {}

@@ -12,4 +12,5 @@ mod lane;
 mod office;
 mod outcomes;
 mod secrecy;
+mod set_aside;
 mod spreading;

@@ -43,6 +43,8 @@ enum Benchmark {
     FirstCopy(peers::first_copy::Arguments),
     /// A real peer starts and shows the text: time, memory and disk
     Start(peers::start::Arguments),
+    /// Two real peers restart after an attacker's removal: what the junk still costs
+    Removal(peers::removal::Arguments),
     /// Two real peers share many dossiers, and nothing happens: memory and processor
     Idle(peers::shelf::IdleArguments),
     /// A real peer is days behind on many dossiers
@@ -71,6 +73,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
         Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
         Benchmark::Start(arguments) => peers::start::run(arguments),
+        Benchmark::Removal(arguments) => peers::removal::run(arguments),
         Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
         Benchmark::Import(arguments) => peers::import::run(arguments),

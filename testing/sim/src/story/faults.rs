@@ -7,7 +7,7 @@ use rand::Rng;
 use tideline_core::OpId;
 
 use super::{HONEST, Story};
-use crate::{disk::Health, laptop::Home};
+use crate::{disk::Health, laptop::Home, set_aside};
 
 impl Story {
     /// Drops one stream, or all that cross a partition, with whatever is on its way.
@@ -32,7 +32,13 @@ impl Story {
         let replica = &mut self.laptop(who)?.replica;
         let disk = replica.disk().clone();
         let what = match roll {
-            0..3 => self.crash(who).map(|()| "crashes")?,
+            0..3 => {
+                // Most crashes come after any junk is set aside, and the rest in the middle of that.
+                let steps = usize::from(block) % (2 * set_aside::STEPS);
+                let had_junk = self.laptop(who)?.set_junk_aside(steps)?;
+                self.crash(who)?;
+                if had_junk { "crashes, having set junk aside" } else { "crashes" }
+            }
             3..5 => {
                 let home = self.laptop(who)?.home();
                 self.backups.insert(who, home);
@@ -89,9 +95,9 @@ impl Story {
 
     /// Returns what the laptop held before and does not now.
     fn restart(&mut self, who: &str, home: Home) -> Result<BTreeSet<OpId>> {
-        let mut lost = BTreeSet::from_iter(self.laptop(who)?.dossier().graph().ids());
+        let mut lost = BTreeSet::from_iter(self.laptop(who)?.whole_copy().graph().ids());
         self.fleet.start(self.signers[who].clone(), home);
-        self.laptop(who)?.dossier().graph().ids().for_each(|id| _ = lost.remove(&id));
+        self.laptop(who)?.whole_copy().graph().ids().for_each(|id| _ = lost.remove(&id));
         Ok(lost)
     }
 }

@@ -8,6 +8,7 @@ pub mod import;
 mod laptops;
 
 mod race;
+pub mod removal;
 pub mod shelf;
 pub mod siege;
 pub mod start;

@@ -1,0 +1,154 @@
+//! After a removal, excluded junk leaves the log, and nothing is lost whenever the power fails.
+
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tideline_attacks::junk::Junk;
+use tideline_disk_faults::{Disk, copy_home};
+use tideline_harness::{Laptop, Sandbox};
+use tideline_store::Home;
+
+use crate::{colleague, founder, write_unchecked};
+
+const JUNK_BYTES: usize = 8 << 20;
+
+/// Has Mal fill the dossier on `holder`'s laptop, and returns the id of the first of that.
+fn litter(sandbox: &Sandbox, mal: &Laptop, holder: &Laptop, junk: Junk) -> Result<String> {
+    let first = write_unchecked(sandbox, mal, |dossier, signer| {
+        let first = junk.write(dossier, signer, JUNK_BYTES)?;
+        Ok(dossier.graph().id(first).to_string())
+    })?;
+    holder.receive("d", mal).map(|()| first)
+}
+
+fn count(laptop: &Laptop, field: &str) -> Result<u64> {
+    Ok(laptop.json("status d")?[field].as_u64().unwrap_or_default())
+}
+
+fn log_bytes(laptop: &Laptop) -> Result<u64> {
+    let home = Home::open(laptop.home())?;
+    Ok(fs::metadata(home.log_path(&home.dossiers()?[0]))?.len())
+}
+
+fn await_a_small_log(laptop: &Laptop) -> Result<()> {
+    let began = Instant::now();
+    while log_bytes(laptop)? > 200_000 {
+        ensure!(began.elapsed() < Duration::from_secs(60), "the junk is still in the log");
+        thread::sleep(Duration::from_millis(2));
+    }
+    Ok(())
+}
+
+#[test]
+fn junk_is_set_aside_and_can_still_be_counted_read_exported_and_restored() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    let before = count(&ann, "operations")?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+
+    assert!(log_bytes(&ann)? < 200_000);
+    let (set_aside, all) = (count(&ann, "set_aside")?, count(&ann, "operations")?);
+    assert!(set_aside > 0 && set_aside == count(&ann, "excluded")? && all > before);
+    assert_eq!(ann.run("log d")?.lines().count() as u64, all);
+    assert!(ann.run("excluded d")?.contains("JUNK 0"));
+    assert_eq!(ann.json(&format!("why d {first}"))?["excluded"], true);
+    ann.run("bundle write d whole")?;
+    for subject in ["d", "whole"] {
+        assert_eq!(ann.json(&format!("verify {subject}"))?["operations"], all);
+    }
+
+    // Taking it all in again leaves one copy of it, as before.
+    let size = tideline_harness::size_of_files(ann.home());
+    ann.run("bundle read whole")?;
+    assert_eq!((count(&ann, "set_aside")?, count(&ann, "operations")?), (set_aside, all));
+    assert!(tideline_harness::size_of_files(ann.home()) < size * 5 / 4);
+
+    ann.run(&format!("restore d {first}"))?;
+    assert!(ann.run("cat d notes")?.contains("JUNK 0"));
+    assert!(ann.json("status d")?["damage"].is_null());
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn a_running_peer_shows_it_again_as_soon_as_the_revocation_lapses() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let first = litter(&sandbox, &mal, &bob, Junk::Keystrokes)?;
+    bob.run(&format!("revoke d Mal --since {first} --yes"))?;
+    cy.receive("d", &bob)?;
+    assert!(count(&cy, "set_aside")? > 0);
+
+    cy.up()?;
+    ann.run("revoke d Bob --yes")?;
+    cy.receive("d", &ann)?;
+    assert_eq!(cy.run("cat d notes")?, mal.run("cat d notes")?);
+    cy.down()?;
+    assert_eq!((count(&cy, "set_aside")?, cy.run("cat d notes")?), (0, mal.run("cat d notes")?));
+    Ok(())
+}
+
+#[test]
+fn a_lost_manifest_loses_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    let status = ann.json("status d")?;
+    fs::remove_dir_all(ann.home().join("records"))?;
+    assert_eq!(count(&ann, "operations")?, status["operations"]);
+    assert_eq!(ann.json("status d")?, status);
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_setting_junk_aside_loses_nothing() -> Result<()> {
+    const ROUNDS: u32 = 12;
+    let sandbox = Sandbox::new()?;
+    let mut random = ChaCha8Rng::seed_from_u64(4);
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    let (junk, backup) = (count(&ann, "operations")?, sandbox.path().join("backup"));
+    copy_home(ann.home(), &backup)?;
+    let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
+
+    let mut span = None;
+    for round in 0..=ROUNDS {
+        disk.restore(&backup)?;
+        ann.up_with(|command| disk.attach(command.arg("--manual")))?;
+        ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+        let (began, api) = (Instant::now(), ann.process()?.api().clone());
+        let edit = serde_json::json!({ "document": "notes", "at": 0, "insert": "x" });
+        let typist = thread::spawn(move || {
+            let save = || api.post::<serde_json::Value>("/dossiers/d/edit", &edit).ok();
+            std::iter::from_fn(save).count()
+        });
+        // The first round times the whole of it, and is cut just after the log is replaced.
+        match span {
+            None => span = await_a_small_log(&ann).map(|()| Some(began.elapsed()))?,
+            Some(span) => thread::sleep(span.mul_f64(random.random_range(0.0..1.3))),
+        }
+        drop(ann.take_process());
+        let saved = typist.join().unwrap_or_default();
+        disk.cut_power()?;
+
+        let typed = ann.run("cat d notes")?.matches('x').count();
+        assert!(typed >= saved, "round {round}: {typed} of {saved}");
+        let verified = ann.json("verify d")?["operations"].as_u64();
+        assert!(verified > Some(junk + typed as u64), "round {round}");
+        assert_eq!(verified, Some(count(&ann, "operations")?), "round {round}");
+        assert!(count(&ann, "set_aside")? > 0, "round {round}");
+    }
+    Ok(())
+}

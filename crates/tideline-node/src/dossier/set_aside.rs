@@ -1,0 +1,320 @@
+//! The steps by which a dossier's excluded junk is [set aside](tideline_sync::set_aside) on disk, and
+//! brought back. All that is slow in setting it aside is done on a thread of its own.
+
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use tideline_core::{Dossier, OpId};
+use tideline_store::{Block, Durability, LockedHome, Log, Position, Records, Replacement};
+use tideline_sync::{
+    Millis, Replica,
+    set_aside::{self, Divided, Division, Manifest},
+};
+
+use super::{
+    damage::DamageRecords,
+    disk::{LogDisk, borrowed},
+};
+use crate::{Error, limits};
+
+const MANIFEST: &str = "set-aside";
+/// The record of the snapshot, which a division replaces together with the log.
+pub(super) const SNAPSHOT: &str = "snapshot";
+
+/// The packs that are set aside, in a log of their own, and the record of their manifest.
+#[derive(Clone)]
+struct Files {
+    home: LockedHome,
+    id: OpId,
+    /// Held while that log is open, which only one thread can have it.
+    turn: Arc<Mutex<()>>,
+}
+
+/// A manifest as it is saved.
+#[derive(Default)]
+struct Saved {
+    manifest: Manifest,
+    /// It describes the packs before this position. Any others are left from an unfinished division.
+    end: Position,
+}
+
+impl Files {
+    fn records(&self) -> Records {
+        self.home.dossier_records(&self.id.0)
+    }
+
+    fn exist(&self) -> bool {
+        self.home.set_aside_path(&self.id.0).exists()
+    }
+
+    fn read_manifest(&self) -> Option<Saved> {
+        let bytes = self.records().get(MANIFEST).ok()??;
+        let (&end, manifest) = bytes.split_first_chunk()?;
+        Some(Saved {
+            manifest: Manifest::decode(manifest).ok()?,
+            end: Position::from_le_bytes(end),
+        })
+    }
+
+    fn write_manifest(&self, manifest: &Manifest, end: Position) -> Result<(), Error> {
+        let bytes = [&end.to_le_bytes()[..], &manifest.encode()].concat();
+        Ok(self.records().put(MANIFEST, &bytes, Durability::Durable)?)
+    }
+
+    fn with_log<T>(&self, work: impl FnOnce(&mut Log) -> Result<T, Error>) -> Result<T, Error> {
+        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
+        work(&mut self.home.set_aside_log(&self.id.0)?)
+    }
+
+    /// Every pack that is intact, and whether any was lost.
+    fn read_packs(&self) -> Result<(Vec<Vec<u8>>, bool), Error> {
+        self.with_log(|log| {
+            let mut packs = Vec::new();
+            let damage = log.load(|_, block| packs.push(block.pack.to_vec()))?;
+            let has_lost_some = damage.as_ref().is_some_and(|damage| damage.intact_from > 0);
+            if damage.is_some() && !has_lost_some {
+                // If this fails, the damage is only found again.
+                _ = log.discard_damage();
+            }
+            Ok((packs, has_lost_some))
+        })
+    }
+
+    /// Adds packs, and returns their positions.
+    fn add_packs(&self, packs: &[Vec<u8>]) -> Result<std::ops::Range<Position>, Error> {
+        if !self.exist() {
+            self.write_manifest(&Manifest::default(), 0)?;
+        }
+        self.with_log(|log| {
+            if let Some(Saved { end, .. }) = self.read_manifest()
+                && end < log.next_position()?
+            {
+                log.remove(end..=Position::MAX)?;
+            }
+            let start = log.next_position()?;
+            for pack in packs {
+                log.append(&[Block { pack, ids: &[] }])?;
+            }
+            Ok(start..log.next_position()?)
+        })
+    }
+
+    /// Removes the packs before `start`. Whatever was damaged among them is kept for good.
+    fn remove_packs_before(&self, start: Position) -> Result<(), Error> {
+        self.with_log(|log| {
+            if let Some(last) = start.checked_sub(1) {
+                log.remove(0..=last)?;
+            }
+            Ok(log.accept_damage()?)
+        })
+    }
+}
+
+/// A division whose packs are stored, and whose log is ready to be installed.
+struct Prepared {
+    /// Its blocks and packs have been taken out.
+    divided: Divided,
+    replacement: Replacement,
+    /// The positions of its packs.
+    packs: std::ops::Range<Position>,
+}
+
+/// One open dossier's part in setting work aside.
+pub(crate) struct SetAsideWork {
+    files: Files,
+    /// When to ask the replica whether there is anything to divide.
+    next_look: Option<Millis>,
+    /// No division begins before this, and each rewrite doubles the pause after it. Otherwise a
+    /// member could keep the disk busy with a trickle of somebody's junk.
+    not_before: Millis,
+    pause: Duration,
+    dividing: Option<JoinHandle<Result<Option<Prepared>, Error>>>,
+    /// What is left to do after a log was replaced.
+    clearing_up: Option<JoinHandle<()>>,
+}
+
+impl SetAsideWork {
+    /// Also returns the manifest, unless there are packs and it is lost.
+    pub fn open(home: LockedHome, id: OpId) -> (Self, Option<Manifest>) {
+        let files = Files { home, id, turn: Arc::default() };
+        let saved = files.read_manifest().or_else(|| (!files.exist()).then(Saved::default));
+        let work = Self {
+            files,
+            next_look: Some(0),
+            not_before: 0,
+            pause: limits::SET_ASIDE_DELAY,
+            dividing: None,
+            clearing_up: None,
+        };
+        (work, saved.map(|saved| saved.manifest))
+    }
+
+    /// Brings back all that is set aside. Without a manifest, only the packs' own log can say whether
+    /// any of them is lost.
+    pub fn bring_back(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        has_manifest: bool,
+        now: Millis,
+    ) -> Result<(), Error> {
+        if self.files.exist() || replica.operations_set_aside() > 0 {
+            let (packs, has_lost_some) = self.files.read_packs()?;
+            replica.bring_back(&packs, now);
+            if has_lost_some && !has_manifest {
+                replica.note_unlisted_loss();
+            }
+        }
+        Ok(())
+    }
+
+    /// The work of making a copy of the dossier that includes what is set aside. It gives none
+    /// if some of that is lost.
+    pub fn whole_copy(
+        &self,
+        replica: &Replica<LogDisk>,
+    ) -> impl FnOnce() -> Result<Option<Dossier>, Error> + Send + use<> {
+        let (files, mut copy) = (self.files.clone(), replica.dossier().clone());
+        let manifest = (replica.operations_set_aside() > 0).then(|| replica.manifest().clone());
+        move || match manifest {
+            Some(it) if !set_aside::add_to_copy(&mut copy, &files.read_packs()?.0, &it) => Ok(None),
+            _ => Ok(Some(copy)),
+        }
+    }
+
+    /// Operations have been added. Only a change of permissions can exclude a great deal at once.
+    pub fn handle_update(&mut self, has_permissions: bool, now: Millis) {
+        let delay = if has_permissions { 0 } else { limits::SET_ASIDE_DELAY.as_millis() as Millis };
+        self.next_look = Some(self.next_look.unwrap_or(Millis::MAX).min(now + delay));
+    }
+
+    /// Whether the log is about to be replaced, or only just has been.
+    pub fn is_busy(&self) -> bool {
+        self.dividing.is_some() || self.clearing_up.is_some()
+    }
+
+    /// When to call [`SetAsideWork::advance`].
+    pub fn due(&self, now: Millis) -> Option<Millis> {
+        if self.is_busy() {
+            Some(now + limits::TIDY_PAUSE.as_millis() as Millis)
+        } else {
+            self.next_look.map(|due| due.max(self.not_before))
+        }
+    }
+
+    /// Takes the next step, if one is ready.
+    pub fn advance(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        damage: &mut DamageRecords,
+        now: Millis,
+    ) {
+        self.clearing_up.take_if(|thread| thread.is_finished());
+        if let Some(thread) = self.dividing.take_if(|thread| thread.is_finished()) {
+            self.finish(thread, replica, damage, now);
+        } else if !self.is_busy() && self.due(now).is_some_and(|due| due <= now) {
+            self.next_look = None;
+            self.begin(replica);
+        }
+    }
+
+    /// Takes every step that is left, because the dossier is closing.
+    pub fn complete(
+        &mut self,
+        replica: &mut Replica<LogDisk>,
+        damage: &mut DamageRecords,
+        now: Millis,
+    ) {
+        while self.is_busy() || self.next_look.is_some() {
+            if let Some(thread) = self.dividing.take() {
+                self.finish(thread, replica, damage, now);
+            } else if let Some(thread) = self.clearing_up.take() {
+                _ = thread.join();
+            } else if self.next_look.take().is_some() {
+                self.begin(replica);
+            }
+        }
+    }
+
+    fn begin(&mut self, replica: &mut Replica<LogDisk>) {
+        let Some(division) = replica.begin_division() else { return };
+        match replica.disk_mut().write(Log::replacement) {
+            Ok(replacement) => {
+                let files = self.files.clone();
+                self.dividing = Some(thread::spawn(move || prepare(division, replacement, &files)));
+            }
+            Err(error) => tracing::warn!(%error, "excluded work could not be set aside"),
+        }
+    }
+
+    fn finish(
+        &mut self,
+        thread: JoinHandle<Result<Option<Prepared>, Error>>,
+        replica: &mut Replica<LogDisk>,
+        damage: &mut DamageRecords,
+        now: Millis,
+    ) {
+        let outcome = match thread.join().unwrap_or(Err(Error::Interrupted)) {
+            Ok(Some(prepared)) if !replica.is_damaged() => self.install(prepared, replica, damage),
+            Ok(_) => return,
+            // The packs that were set aside before lack something.
+            Err(Error::Refused(_)) if replica.operations_set_aside() > 0 => {
+                self.bring_back(replica, true, now)
+            }
+            Err(error) => Err(error),
+        };
+        self.not_before = now + self.pause.as_millis() as Millis;
+        self.pause = limits::SET_ASIDE_LONGEST_PAUSE.min(2 * self.pause);
+        if let Err(error) = outcome {
+            tracing::warn!(%error, "excluded work could not be set aside");
+        }
+    }
+
+    fn install(
+        &mut self,
+        Prepared { divided, mut replacement, packs }: Prepared,
+        replica: &mut Replica<LogDisk>,
+        damage: &mut DamageRecords,
+    ) -> Result<(), Error> {
+        let Divided { snapshot, manifest, end, .. } = divided;
+        replica.adopt_manifest(manifest);
+        damage.save_inventory_now(replica)?;
+        self.files.write_manifest(replica.manifest(), packs.end)?;
+        // Freeing a large file takes a while, and happens when the last handle to it is closed.
+        let old_log = std::fs::File::open(self.files.home.log_path(&self.files.id.0));
+        replica.replace_log(end, |disk, later| {
+            let positions = replacement.append(&Vec::from_iter(later.iter().map(borrowed)))?;
+            disk.write(|log| log.install(replacement)).map(|()| positions)
+        })?;
+        damage.outdate_inventory();
+        tracing::info!(id = %self.files.id, "the log was rewritten, with excluded work set aside");
+        let files = self.files.clone();
+        self.clearing_up = Some(thread::spawn(move || {
+            _ = files.records().put(SNAPSHOT, &snapshot, Durability::Cache);
+            drop(old_log);
+            if let Err(error) = files.remove_packs_before(packs.start) {
+                tracing::debug!(%error, "some excluded work is stored twice");
+            }
+        }));
+        Ok(())
+    }
+}
+
+fn prepare(
+    division: Division,
+    mut replacement: Replacement,
+    files: &Files,
+) -> Result<Option<Prepared>, Error> {
+    if !division.is_worthwhile() {
+        return Ok(None);
+    }
+    let mut divided = division.run(&files.read_packs()?.0)?;
+    for block in std::mem::take(&mut divided.blocks) {
+        replacement.append(&[borrowed(&block)])?;
+    }
+    replacement.flush()?;
+    let packs = files.add_packs(&std::mem::take(&mut divided.packs))?;
+    Ok(Some(Prepared { divided, replacement, packs }))
+}

@@ -1,0 +1,70 @@
+//! Whose excluded work is too much to keep loaded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{
+    Dossier, Key, Log,
+    graph::{BranchId, Cut},
+    rule::{Removal, Standing},
+};
+
+use super::Manifest;
+use crate::{admission::accounts_of, limits};
+
+/// What one person and their puppets have in a graph beyond what must stay in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Burden {
+    pub branches: Vec<BranchId>,
+    /// The size of the excluded edits on those branches.
+    edit_bytes: u64,
+    permissions: usize,
+}
+
+impl Burden {
+    fn is_modest(&self) -> bool {
+        self.branches.len() <= limits::LOADED_EXCLUDED_BRANCHES
+            && self.edit_bytes <= limits::LOADED_EXCLUDED_BYTES
+            && self.permissions <= limits::LOADED_EXCLUDED_PERMISSIONS
+    }
+}
+
+/// Each person's whole burden beyond `needed`, whether or not it is modest.
+pub(super) fn burdens(dossier: &Dossier, needed: &Cut) -> BTreeMap<Key, Burden> {
+    let graph = dossier.graph();
+    let spare = || graph.branches().filter(|(id, branch)| needed.end(*id) < branch.seqs.end);
+    let accounts = accounts_of(graph.ledger(), dossier.roster(), spare().map(|(_, it)| it.author));
+    let mut burdens = BTreeMap::<Key, Burden>::new();
+    for (id, branch) in spare() {
+        let (burden, load) =
+            (burdens.entry(accounts[&branch.author].sponsor()).or_default(), dossier.load_of(id));
+        burden.branches.push(id);
+        match branch.log {
+            Log::Edits => burden.edit_bytes += load.total - load.counted,
+            Log::Permissions => {
+                burden.permissions += (needed.seqs(graph, id).end..branch.seqs.end).len();
+            }
+        }
+    }
+    burdens
+}
+
+/// Those of the [burdens] that should be set aside on the laptop of `me`. Whoever is in
+/// `manifest` already has no modest share.
+///
+/// Someone who can still contest their removal is spared: the contest would follow their excluded
+/// work, and admission does not take in again what is set aside.
+pub(super) fn heavy_burdens(
+    dossier: &Dossier,
+    needed: &Cut,
+    me: Key,
+    manifest: &Manifest,
+) -> BTreeMap<Key, Burden> {
+    let can_contest =
+        |who| dossier.roster().standing(who) == Some(Standing::Removed(Removal::Contestable));
+    let mut burdens = burdens(dossier, needed);
+    let listed = BTreeSet::from_iter(manifest.parts.iter().map(|part| part.sponsor));
+    burdens.retain(|&who, burden| {
+        who != me && !can_contest(who) && (listed.contains(&who) || !burden.is_modest())
+    });
+    burdens
+}

@@ -1,0 +1,141 @@
+//! What is known of the work that is set aside without reading it: whose it is, how much there is,
+//! and on what grounds it does not count.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{
+    Dossier, Key, Log, Malformed, OpId,
+    codec::{Put, Reader},
+    graph::{Graph, Name},
+};
+
+use crate::limits;
+
+/// A small description of the work that is set aside, which the host keeps beside that work.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Manifest {
+    pub(super) parts: Vec<Part>,
+    /// The grants to its authors that had passed, each with whether it stood, in order.
+    grants: Vec<(OpId, bool)>,
+    /// The revocations of its authors that stood, each with the grant that gave it its authority.
+    revocations: Vec<(OpId, Option<OpId>)>,
+}
+
+/// The end of one branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Part {
+    pub tip: Name,
+    pub author: Key,
+    /// Who answers for the author: see [`Account`](crate::admission::Account).
+    pub sponsor: Key,
+    pub operations: u32,
+}
+
+impl Manifest {
+    /// The manifest of `parts`, none of which counts in `dossier` or would if it were there.
+    pub(super) fn new(parts: Vec<Part>, dossier: &Dossier) -> Self {
+        let (ledger, roster) = (dossier.graph().ledger(), dossier.roster());
+        let revocations = authors(&parts).flat_map(|author| ledger.revocations_of(author));
+        let ground = |&entry| (ledger.id(entry), roster.appointment(entry).map(|it| ledger.id(it)));
+        let revocations = revocations.filter(|&&entry| roster.stands(entry)).map(ground).collect();
+        Self { grants: passed_grants(&parts, dossier), revocations, parts }
+    }
+
+    /// Whether it is certain that none of the work would count or pass in `dossier`.
+    ///
+    /// An operation's verdict depends only on its author's seats and on the revocations that close
+    /// them. So it is enough that no seat has gained, and that no revocation has fallen or been
+    /// given another authority, except the quorum's, which keeps less and outranks all.
+    pub(super) fn is_still_excluded(&self, dossier: &Dossier) -> bool {
+        let (ledger, roster) = (dossier.graph().ledger(), dossier.roster());
+        let holds = |&(revocation, appointment): &(OpId, Option<OpId>)| {
+            ledger.find(revocation).is_some_and(|entry| {
+                let now = roster.appointment(entry).map(|grant| ledger.id(grant));
+                roster.stands(entry) && (now.is_none() || now == appointment)
+            })
+        };
+        let is_no_gain = |&(grant, stands): &(OpId, bool)| {
+            [stands, true].iter().any(|&stood| self.grants.binary_search(&(grant, stood)).is_ok())
+        };
+        self.revocations.iter().all(holds)
+            && passed_grants(&self.parts, dossier).iter().all(is_no_gain)
+    }
+
+    /// The parts that `graph` does not hold.
+    pub(super) fn absent(&self, graph: &Graph) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| graph.locate(&part.tip).is_none())
+    }
+
+    /// Whether it lists anything in this log of `sponsor` or their puppets.
+    pub(crate) fn has_work_of(&self, sponsor: Key, log: Log) -> bool {
+        self.parts.iter().any(|part| (part.sponsor, part.tip.log) == (sponsor, log))
+    }
+
+    /// As many of those who answer for the work as a partner can be told to spare us.
+    pub(crate) fn sponsors(&self) -> Vec<Key> {
+        let sponsors = BTreeSet::from_iter(self.parts.iter().map(|part| part.sponsor));
+        sponsors.into_iter().take(limits::SPONSORS_WITHOUT_ROOM).collect()
+    }
+
+    /// The last operation of each part.
+    pub(crate) fn tips(&self) -> BTreeSet<Name> {
+        self.parts.iter().map(|part| part.tip).collect()
+    }
+
+    /// Its bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_list(&self.parts, |part, out| {
+            part.tip.encode(out);
+            out.put(&part.author.0);
+            out.put_option(Some(part.sponsor).filter(|&it| it != part.author), |it, out| {
+                out.put(&it.0)
+            });
+            out.put_number(part.operations);
+        });
+        out.put_list(&self.grants, |(grant, stands), out| {
+            out.put(&grant.0);
+            out.put_byte((*stands).into());
+        });
+        out.put_list(&self.revocations, |(revocation, appointment), out| {
+            out.put(&revocation.0);
+            out.put_option(*appointment, |grant, out| out.put(&grant.0));
+        });
+        out
+    }
+
+    /// Reads what [`Manifest::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        const WHAT: &str = "a manifest";
+        let part = |from: &mut Reader| -> Result<_, Malformed> {
+            let (tip, author) = (Name::decode(from)?, Key::decode(from)?);
+            let sponsor = from.option(Key::decode)?.unwrap_or(author);
+            Ok(Part { tip, author, sponsor, operations: from.number()? })
+        };
+        let grant =
+            |from: &mut Reader| -> Result<_, Malformed> { Ok((OpId::decode(from)?, from.flag()?)) };
+        let revocation = |from: &mut Reader| -> Result<_, Malformed> {
+            Ok((OpId::decode(from)?, from.option(OpId::decode)?))
+        };
+        let from = &mut Reader::new(bytes);
+        Ok(Self {
+            parts: from.list(usize::MAX, WHAT, part)?,
+            grants: from.list(usize::MAX, WHAT, grant)?,
+            revocations: from.list(usize::MAX, WHAT, revocation)?,
+        })
+    }
+}
+
+fn authors(parts: &[Part]) -> impl Iterator<Item = Key> {
+    BTreeSet::from_iter(parts.iter().map(|part| part.author)).into_iter()
+}
+
+/// The grants to the authors of `parts` that have passed, each with whether it stands, in order.
+fn passed_grants(parts: &[Part], dossier: &Dossier) -> Vec<(OpId, bool)> {
+    let (ledger, roster) = (dossier.graph().ledger(), dossier.roster());
+    let grants = authors(parts).flat_map(|author| ledger.seats_of(author)).map(|seat| seat.grant);
+    let passed = grants.filter(|&grant| roster.passed(grant));
+    let mut passed = Vec::from_iter(passed.map(|grant| (ledger.id(grant), roster.stands(grant))));
+    passed.sort_unstable();
+    passed
+}

@@ -1,0 +1,136 @@
+//! Setting excluded work aside, so that a removal ends its cost.
+//!
+//! When one person has more excluded work than any honest absence explains, and nothing that counts
+//! has it in its past, the log is rewritten without it and it is stored elsewhere, as packs. The
+//! replica in memory is left alone, so no session or editor notices. From the next load on, the work
+//! is as if it had never come, except that admission does not take it in again.
+//!
+//! It is brought back as soon as a change of permissions could make any of it count, or the log turns
+//! out to need it. The log is then rewritten again.
+//!
+//! A host takes these steps in this order. After a crash between any two, every operation is in the
+//! log or among the packs, and perhaps in both.
+//!
+//! 1. [`Replica::begin_division`], and on any thread [`Division::run`] if it
+//!    [is worthwhile](Division::is_worthwhile).
+//! 2. Add [`Divided::packs`] to those that are set aside.
+//! 3. [`Replica::adopt_manifest`]; save the [inventory](Replica::inventory), and then the manifest.
+//! 4. [`Replica::replace_log`].
+//! 5. Remove the earlier packs.
+
+mod burden;
+mod division;
+mod manifest;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use burden::{Burden, heavy_burdens};
+use division::take_all;
+pub use division::{Divided, Division, add_to_copy};
+pub use manifest::Manifest;
+use tideline_core::{Block, Key, Op, graph::Cut};
+
+use crate::{Disk, Millis, Position, Replica, SaveError, session::Source};
+
+/// What a replica knows of the work that is set aside.
+#[derive(Debug, Default)]
+pub(crate) struct SetAside {
+    pub manifest: Manifest,
+    /// Whether the graph holds operations that the log does not.
+    is_graph_ahead: bool,
+    /// Where those end, if a division took them out of it.
+    unstored: Cut,
+    /// Whether some of those belong in the log.
+    is_rewrite_due: bool,
+    /// The heavy burdens when a division was last begun. The same ones would divide the same way.
+    examined: BTreeMap<Key, Burden>,
+}
+
+impl SetAside {
+    pub fn new(manifest: Manifest) -> Self {
+        Self { manifest, ..Self::default() }
+    }
+}
+
+impl<D: Disk> Replica<D> {
+    /// The manifest of what is set aside.
+    pub fn manifest(&self) -> &Manifest {
+        &self.set_aside.manifest
+    }
+
+    /// How many operations are set aside and not in the graph. All of them are excluded.
+    pub fn operations_set_aside(&self) -> usize {
+        self.manifest().absent(self.dossier.graph()).map(|part| part.operations as usize).sum()
+    }
+
+    /// Whether the graph holds operations that the log does not, so that no snapshot of it would fit.
+    pub fn is_ahead_of_log(&self) -> bool {
+        self.set_aside.is_graph_ahead
+    }
+
+    /// Whether the host must [bring back](Replica::bring_back) what is set aside, because some of it
+    /// could count. Ask after loading, and after each change of permissions.
+    pub fn needs_set_aside_work(&self) -> bool {
+        !self.manifest().is_still_excluded(&self.dossier) && self.operations_set_aside() > 0
+    }
+
+    /// Applies the packs that were set aside. Whatever they should have held and do not is damage.
+    pub fn bring_back(&mut self, packs: &[Vec<u8>], now: Millis) {
+        // Blocks on either side of these operations are not neighbours in the graph.
+        self.index.tail.clear();
+        take_all(packs, |pack| {
+            let Ok(batch) = self.dossier.stage(pack) else { return false };
+            let update = crate::replica::commit(batch, self.lists_changes);
+            self.updated(update, Source::Elsewhere, now);
+            true
+        });
+        let graph = self.dossier.graph();
+        self.loss.add(self.set_aside.manifest.absent(graph).map(|part| part.tip));
+        self.set_aside.manifest.parts.retain(|part| graph.locate(&part.tip).is_some());
+        self.set_aside.is_graph_ahead = true;
+        self.set_aside.is_rewrite_due = true;
+        self.release_held(now);
+    }
+
+    /// The work of dividing the dossier afresh, if that may be worth doing. A damaged log is left as
+    /// it is, since what it lacks could change what is needed.
+    pub fn begin_division(&mut self) -> Option<Division> {
+        if !self.is_complete || self.is_damaged() || self.needs_set_aside_work() {
+            return None;
+        }
+        let SetAside { manifest, is_rewrite_due, examined, unstored, .. } = &mut self.set_aside;
+        let is_required =
+            std::mem::take(is_rewrite_due) || !manifest.is_still_excluded(&self.dossier);
+        let heavy = heavy_burdens(&self.dossier, &self.essentials.cut, self.me, manifest);
+        let is_new = !heavy.is_empty() && std::mem::replace(examined, heavy) != *examined;
+        (is_required || is_new).then(|| Division {
+            copy: self.dossier.clone(),
+            me: self.me,
+            earlier: manifest.clone(),
+            unstored: unstored.clone(),
+            is_required,
+        })
+    }
+
+    /// Takes up the manifest of a division, so that the inventory no longer expects its work of the log.
+    pub fn adopt_manifest(&mut self, manifest: Manifest) {
+        self.set_aside.manifest = manifest;
+    }
+
+    /// Replaces the log, given the `end` of a [`Divided`]. `install` must put that one's blocks in the
+    /// place of the log's, followed by the blocks that it is given, and return the latter's positions.
+    pub fn replace_log(
+        &mut self,
+        end: Op,
+        install: impl FnOnce(&mut D, &[Block]) -> Result<Range<Position>, D::Error>,
+    ) -> Result<(), SaveError<D::Error>> {
+        // Even an installation that fails may have taken effect.
+        self.set_aside.is_graph_ahead = true;
+        let disk = &mut self.disk;
+        self.index.store_from(self.dossier.graph(), end, |blocks| install(disk, blocks))?;
+        let (graph, parts) = (self.dossier.graph(), &self.set_aside.manifest.parts);
+        self.set_aside.unstored = graph.cut_of(parts.iter().filter_map(|it| graph.locate(&it.tip)));
+        self.set_aside.is_graph_ahead = !parts.is_empty();
+        Ok(())
+    }
+}
