@@ -4,7 +4,10 @@
 use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
-use tideline_core::{Anchor, Deed, Founding, OpId, Role, Signer};
+use tideline_core::{
+    Anchor, Deed, Founding, OpId, Role, Signer,
+    rule::{Removal, Standing},
+};
 use tideline_net::{Config, Endpoint};
 use tideline_node::{Error, Network, OpenDossier, Peer};
 use tideline_store::{Durability, Home};
@@ -84,6 +87,45 @@ async fn newsroom(count: usize, roaming: bool) -> (TempDir, OpId, Vec<Laptop>) {
         laptop.peer.join(&founder.ticket(id), |_| {}).await.unwrap();
     }
     (homes, id, laptops)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trustee_who_hears_that_a_charter_was_adopted_endorses_it_again_unasked_and_once() {
+    let homes = tempfile::tempdir().unwrap();
+    let ben = Laptop::start(homes.path().join("ben"), false).await;
+    let cat = Laptop::start(homes.path().join("cat"), false).await;
+    let ann = Signer::from_seed([9; 32]).key();
+    let admins = vec![ben.peer.key(), cat.peer.key(), ann];
+    let founding = Founding { salt: [1; 32], trustees: admins.clone(), admins, quorum: 2 };
+    let id = ben.peer.create(founding, Vec::new()).await.unwrap();
+    let confirm = move |open: &mut OpenDossier, by| {
+        let act = open.dossier().now().plan_confirmation(by, ann).unwrap();
+        open.sign(|author| author.act(&act)).unwrap();
+    };
+    let state = move |open: &mut OpenDossier| {
+        (open.dossier().roster().standing(ann), open.dossier().graph().ledger().len())
+    };
+
+    let [bens, cats] = [ben.peer.key(), cat.peer.key()];
+    let remove = move |open: &mut OpenDossier| {
+        open.sign(|author| author.deed(&Deed::Revoke(ann, Vec::new()))).unwrap();
+        confirm(open, bens);
+    };
+    ben.peer.with(id, remove).await.unwrap();
+    cat.peer.join(&ben.peer.ticket(id), |_| {}).await.unwrap();
+    let ben = ben.stop().await;
+    cat.peer.with(id, move |open| confirm(open, cats)).await.unwrap();
+    let (standing, signed) = cat.peer.with(id, state).await.unwrap();
+    assert_eq!(standing, Some(Standing::Removed(Removal::Contestable)));
+
+    // One sync carries the adoption to Ben and his answer back, and a restart adds nothing.
+    let settled = (Some(Standing::Removed(Removal::Final)), signed + 1);
+    let ben = Laptop::start(ben, false).await;
+    cat.sync_with(id, &ben).await.unwrap();
+    assert_eq!(cat.peer.with(id, state).await.unwrap(), settled);
+    let ben = Laptop::start(ben.stop().await, false).await;
+    ben.peer.with(id, |_| ()).await.unwrap();
+    assert_eq!(ben.peer.with(id, state).await.unwrap(), settled);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,12 +1,15 @@
 //! Thousands of revocations and re-grants, half of them concurrent.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use tideline_core::{Key, Role, graph::Cut};
+use tideline_core::{Dossier, Key, Role, Signer, graph::Cut};
+use tideline_sim::laptop::{Home, Laptop};
 
 use super::{Stopwatch, report};
 use crate::{
     bench::{
-        measure::milliseconds,
+        measure::{milliseconds, timed},
         newsroom::{History, Newsroom},
     },
     world::Bulk,
@@ -25,6 +28,9 @@ pub struct Arguments {
     /// The revocations and re-grants
     #[arg(long, default_value_t = 3000)]
     changes: usize,
+    /// How many editors they are spread over [default: all]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
+    among: Option<u16>,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -36,7 +42,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let start = newsroom.world.graph().whole();
 
     let rounds = arguments.changes / CHANGES_PER_ROUND;
-    let editors = newsroom.authors[2..].to_vec();
+    let mut editors = newsroom.authors[2..].to_vec();
+    editors.truncate(arguments.among.map_or(usize::MAX, usize::from));
     let mut recording = Recording { newsroom, sent: start.clone(), packs: Vec::new() };
     for pair in editors.chunks_exact(2).cycle().take(rounds) {
         recording.round(admins, [pair[0], pair[1]])?;
@@ -44,6 +51,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let world = &mut recording.newsroom.world;
     let together = world.packs(&start, &recording.sent)?;
 
+    report! {
+        "bench": "churn",
+        "arriving": "one at a time, at a replica of the protocol with a disk in memory",
+        "verifying_and_all_ms": milliseconds(time_replica(&before, &recording.packs)?),
+    }?;
     for (arriving, packs) in [("together", together), ("one at a time", recording.packs)] {
         let (replica, _) = Stopwatch::replay(&before, &packs)?;
         let now = replica.dossier.now();
@@ -60,6 +72,19 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }?;
     }
     Ok(())
+}
+
+/// All that a peer does for each arrival, but for the disk and the network.
+fn time_replica(before: &Dossier, packs: &[Vec<u8>]) -> Result<Duration> {
+    let mut reader = Laptop::start(Signer::from_seed([0; 32]), before.id(), Home::default(), 0);
+    for pack in before.graph().packs(&mut Cut::default(), &before.graph().whole())? {
+        reader.replica.import(&pack, 0)?;
+    }
+    let mut time = Duration::ZERO;
+    for pack in packs {
+        ensure!(timed(&mut time, || reader.replica.import(pack, 0))?, "a pack was held");
+    }
+    Ok(time)
 }
 
 /// A newsroom, and a pack for each thing that has happened in it.

@@ -1,7 +1,7 @@
 //! What people do to a dossier.
 //!
 //! Whoever has a running peer acts through its API, as a user would. What that refuses, and all that
-//! is done by people with no running peer, the lab signs with their key, as anyone could.
+//! is done by people with no running peer, the lab signs with their key, as they could themselves.
 
 use std::{
     rc::Rc,
@@ -140,6 +140,9 @@ impl Run<'_> {
         let case = self.desk(dossier, actor)?;
         ensure!(case.is_held_by(key), "{by} does not hold `{dossier}`");
         let view = case.world.seen(case.world.view(key));
+        if !is_named(&view, by, key, Role::Admin) {
+            return Ok(());
+        }
         let act = match plan(&view) {
             Ok(act) => act,
             Err(refusal) => {
@@ -188,6 +191,17 @@ impl Run<'_> {
         case.world.set_clock(claimed_s.try_into().unwrap_or(u32::MAX));
         Ok(case)
     }
+}
+
+/// Whether a version names `who` with at least this role. If not, nothing that they signed would be
+/// well formed, so their step comes to nothing and the script goes on.
+pub(super) fn is_named(view: &View, name: &str, who: Key, role: Role) -> bool {
+    let mut seats = view.ledger().seats_of(who).iter().filter(|seat| seat.role >= role);
+    let is_named = seats.any(|seat| view.holds(view.graph().op_of(seat.grant)));
+    if !is_named {
+        eprintln!("{name} has never been named {role}, so every peer would refuse this step");
+    }
+    is_named
 }
 
 /// The tips of all that a version holds by one author.

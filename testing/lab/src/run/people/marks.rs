@@ -2,11 +2,11 @@
 
 use std::{ops::Range, slice};
 
-use anyhow::{Result, ensure};
-use tideline_core::{Char, Edit, Key, Op, graph::Cut};
+use anyhow::{Context, Result, ensure};
+use tideline_core::{Char, Edit, Key, Op, Role, graph::Cut};
 use tideline_harness::remote::{self, Landmark};
 
-use super::token::token;
+use super::{acts::is_named, token::token};
 use crate::{
     run::{Run, stage::Case},
     script::Type,
@@ -22,6 +22,9 @@ impl Run<'_> {
         let case = self.stage.case(dossier);
         let view = base.as_ref().map_or(case.world.view(key), |pin| &case.pins[pin]).clone();
         ensure!(view.contains(case.world.graph(), Op(0)), "{by} does not hold `{dossier}`");
+        if !is_named(&case.world.seen(&view), by, key, Role::Editor) {
+            return Ok(());
+        }
         let (left, right) = case.gap(&view, step)?;
         let request = ("edit", remote::typing(left.map(|char| case.landmark(char)), &text));
 
@@ -45,7 +48,10 @@ impl Run<'_> {
         let (author, key) = (slice::from_ref(by), self.stage.key(by));
         self.pull(dossier, author)?;
         let case = self.stage.case(dossier);
-        let chars = case.marks[mark].clone();
+        if !is_named(&case.world.seen(case.world.view(key)), by, key, Role::Editor) {
+            return Ok(());
+        }
+        let chars = case.mark(mark)?;
         // A user deletes a selection, which would take any token inside this one with it.
         let shown = case.world.shown(case.world.view(key));
         let from_start = shown.into_iter().skip_while(|&char| char != chars.start);
@@ -61,6 +67,10 @@ impl Run<'_> {
 }
 
 impl Case {
+    fn mark(&self, name: &str) -> Result<Range<Char>> {
+        self.marks.get(name).cloned().with_context(|| format!("`{name}` was refused when typed"))
+    }
+
     pub fn landmark(&self, char: Char) -> Landmark {
         let (op, chars) = self.world.graph().origin(char);
         Landmark { op: self.world.graph().name(op), offset: char - chars.start }
@@ -69,7 +79,7 @@ impl Case {
     /// The characters between which a step types. `None` is an end of the text.
     fn gap(&self, view: &Cut, step: &Type) -> Result<(Option<Char>, Option<Char>)> {
         if let Some(outer) = &step.inside {
-            let first = self.marks[outer].start;
+            let first = self.mark(outer)?.start;
             let graph = self.world.graph();
             let is_seen = |&char: &Char| view.contains(graph, graph.origin(char).0);
             ensure!(is_seen(&first), "{} has not seen `{outer}`", step.by);
