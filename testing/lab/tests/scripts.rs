@@ -129,6 +129,44 @@ fn odd_but_valid_steps_mean_what_they_say() -> Result<()> {
 }
 
 #[test]
+fn trustees_who_confirm_a_founders_removal_make_it_outlast_her_revenge() -> Result<()> {
+    let everyone = ["p0", "p1", "p2"];
+    let step = |verb, by, who| json!({"do": verb, "dossier": "e", "by": by, "who": who});
+    let share = |peers: &[&str]| json!({"do": "share", "dossier": "e", "peers": peers});
+    let roles = json!({"p0": "none", "p1": "admin", "p2": "admin"});
+    let report = Report::of_steps(&[
+        json!({"do": "create", "dossier": "e", "by": "p0", "trustees": everyone}),
+        share(&everyone),
+        step("revoke", "p1", "p0"),
+        step("confirm", "p1", "p0"),
+        share(&["p1", "p2"]),
+        step("confirm", "p2", "p0"),
+        step("revoke", "p0", "p1"),
+        json!({"do": "deliver", "dossier": "e", "sources": ["p0"], "to": ["p1"]}),
+        json!({"do": "sync", "a": "p1", "b": "p2"}),
+        check("ousted", &json!({"dossier": "e", "peers": ["p1", "p2"], "roles": roles})),
+    ])?;
+    assert_eq!((report.succeeded, report.verdicts()), (true, vec![true]), "{}", report.transcript);
+    Ok(())
+}
+
+#[test]
+fn a_step_by_someone_who_was_never_named_for_it_does_nothing() -> Result<()> {
+    let report = Report::of_steps(&[
+        json!({"do": "peers", "prefix": "r", "count": 1}),
+        json!({"do": "grant", "dossier": "d", "by": "p0", "to": ["r0"], "role": "reader"}),
+        json!({"do": "deliver", "dossier": "d", "sources": ["p0"], "to": ["r0"]}),
+        json!({"do": "type", "dossier": "d", "by": "r0", "mark": "graffiti", "at": 0}),
+        json!({"do": "revoke", "dossier": "d", "by": "p1", "who": "p0"}),
+        json!({"do": "deliver", "dossier": "d", "sources": ["r0"], "to": ["p1"]}),
+        sync(),
+        check("unmoved", &json!({"hidden": ["graffiti"], "roles": {"p0": "admin"}})),
+    ])?;
+    assert_eq!((report.succeeded, report.verdicts()), (true, vec![true]), "{}", report.transcript);
+    Ok(())
+}
+
+#[test]
 fn the_full_size_scripts_are_well_formed() -> Result<()> {
     for entry in fs::read_dir(Path::new(SCRIPTS).join("full"))? {
         Script::read(&entry?.path())?;

@@ -105,9 +105,6 @@ fn ground(view: &View, op: Op, reason: Reason) -> Ground {
             format!("{author} had a seat from {}, but that grant is excluded.", by(grant)),
             Some(grant),
         ),
-        Reason::RoleTooLow { grant } => {
-            (format!("The role that {} gave {author} does not allow it.", by(grant)), Some(grant))
-        }
         Reason::NoSeat => (format!("{author} held no seat when signing it."), None),
     };
     Ground { sentence, op: cause.map(|op| graph.id(op).to_string()) }

@@ -31,12 +31,8 @@ pub enum Reason {
         /// The grant, whose own reason leads on.
         grant: Op,
     },
-    /// Excluded: this grant gave its author too low a role.
-    RoleTooLow {
-        /// The grant.
-        grant: Op,
-    },
-    /// Excluded: no grant to its author is in its past.
+    /// Its author held no seat with the role for it. Only named keys sign, so this is said only of an
+    /// operation that is outside the version asked about.
     NoSeat,
 }
 
@@ -79,8 +75,6 @@ impl View<'_> {
         let mut coverage = Coverage::new(graph, roster, &mut pasts);
         if coverage.held_from(seat, branch).is_none_or(|from| seq < from) {
             Reason::NoSeat
-        } else if seat.role < Role::Editor {
-            Reason::RoleTooLow { grant }
         } else if !roster.stands(seat.grant) {
             Reason::GrantFell { grant }
         } else {
@@ -100,10 +94,8 @@ impl View<'_> {
         let is_grant = ledger.is_grant(entry);
         let seat_survives =
             if is_grant { roster.stands(seat.grant) } else { roster.passed(seat.grant) };
-        if !ledger.in_past(seat.grant, entry) {
+        if seat.role < Role::Admin || !ledger.in_past(seat.grant, entry) {
             Reason::NoSeat
-        } else if seat.role < Role::Admin {
-            Reason::RoleTooLow { grant }
         } else if !seat_survives {
             Reason::GrantFell { grant }
         } else {

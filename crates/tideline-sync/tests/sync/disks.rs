@@ -1,7 +1,11 @@
 //! Disks that fill up, are damaged, or are compacted.
 
 use anyhow::Result;
-use tideline_sim::disk::Health;
+use tideline_core::Role;
+use tideline_sim::{
+    disk::Health,
+    laptop::{Home, Laptop},
+};
 use tideline_sync::Decline;
 
 use crate::office::{Office, key};
@@ -47,6 +51,32 @@ fn a_damaged_block_is_fetched_again_and_unshared_work_after_it_survives() -> Res
         office.start("bob", office.peer("bob").home());
         assert!(office.agree(&["ann", "bob"]));
         assert_eq!(office.peer("bob").replica.held(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_second_endorsement_of_a_charter_waits_for_a_copy_that_lacks_nothing() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    // Ann, the one trustee, has Bob join her, and then votes to hand over to him alone.
+    let both = [key("ann"), key("bob")];
+    office.act("ann", |view, by| view.plan_grant(by, both[1], Role::Admin))?;
+    office.act("ann", |view, by| view.plan_charter(by, &both, None, &[]))?;
+    office.act("ann", |view, by| view.plan_charter(by, &both[1..], None, &[]))?;
+    office.sync("bob", "ann")?;
+    office.fleet.isolate(key("bob"));
+    office.act("bob", |view, by| view.plan_vote(by, view.proposals()[0].op))?;
+
+    let whole = office.peer("bob").home();
+    let incomplete = Home { is_complete: false, ..whole.clone() };
+    office.write("bob", "lost")?;
+    let damaged = Home { inventory: office.peer("bob").home().inventory, ..whole.clone() };
+    let id = office.peer("ann").dossier().id();
+    for (home, signed) in [(incomplete, 0), (damaged, 0), (whole, 1)] {
+        let mut ann = Laptop::start(office.peer("ann").signer.clone(), id, home, 0);
+        let before = ann.dossier().graph().ledger().len();
+        (0..3).for_each(|now| ann.endorse_adoption(now));
+        assert_eq!(ann.dossier().graph().ledger().len() - before, signed);
     }
     Ok(())
 }

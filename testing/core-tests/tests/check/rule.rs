@@ -246,8 +246,7 @@ fn every_reason_agrees_with_its_verdict_and_names_what_is_responsible() -> Resul
                     !counts && is_theirs(revocation) && view.counts(revocation)
                 }
                 Reason::GrantFell { grant } => !counts && held(grant) && !view.counts(grant),
-                Reason::RoleTooLow { grant } => !counts && held(grant),
-                Reason::NoSeat => !counts,
+                Reason::NoSeat => false,
             };
             assert!(is_sound, "seed {seed}: {op:?} has {reason:?}");
         }

@@ -1,8 +1,8 @@
 //! Why a removal is not final, whose step is missing, and what the trustees have yet to decide.
 
-use super::{Act, View};
+use super::Act;
 use crate::{
-    Key, Op, Role,
+    Key, Op, Role, View,
     rule::{Entry, Removal, Roster, Standing, UnsafeStep},
 };
 

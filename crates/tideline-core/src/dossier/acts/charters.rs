@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Act, ActError, Deed, View};
-use crate::{Key, Op, Role, limits, rule::Entry};
+use super::{Act, ActError};
+use crate::{Deed, Key, Op, Role, View, limits, rule::Entry};
 
 /// How many endorsements of one charter may carry a trustee's signature before software stops adding
 /// more. One vote and one second endorsement are enough, but for a restored backup.

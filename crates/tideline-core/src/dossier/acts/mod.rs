@@ -1,0 +1,65 @@
+//! From what a person means to the operations that do it: "A person's act" in `docs/RULE.md`.
+//! These only plan. [`Batch::preview`](super::Batch::preview) shows what a plan would change.
+
+mod charters;
+mod confirmation;
+mod error;
+mod finality;
+mod keep;
+mod removals;
+
+pub use error::ActError;
+pub use finality::{Ballot, Obstacle, Proposal};
+
+use crate::{Deed, Key, Op, Refusal, Role, View};
+
+/// The permission operations that carry out one intention.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Act {
+    /// In order. Never empty.
+    pub deeds: Vec<Deed>,
+    /// Whether the signer, a trustee, also votes for each revocation and charter among them.
+    pub endorses: bool,
+}
+
+impl Act {
+    /// Has `sign` make each operation of the act in turn. A charter also upholds the revocations made
+    /// before it. Returns the charter if there is one, and otherwise the first operation.
+    pub(super) fn perform(
+        &self,
+        mut sign: impl FnMut(&Deed) -> Result<Op, Refusal>,
+    ) -> Result<Option<Op>, Refusal> {
+        let (mut principal, mut revocations) = (None, Vec::new());
+        for mut deed in self.deeds.iter().cloned() {
+            if let Deed::Charter { upholds, .. } = &mut deed {
+                upholds.append(&mut revocations);
+                principal = None;
+            }
+            let op = sign(&deed)?;
+            principal.get_or_insert(op);
+            if matches!(deed, Deed::Revoke(..)) {
+                revocations.push(op);
+            }
+            if self.endorses && matches!(deed, Deed::Revoke(..) | Deed::Charter { .. }) {
+                sign(&Deed::Endorse(op))?;
+            }
+        }
+        Ok(principal)
+    }
+}
+
+impl From<Vec<Deed>> for Act {
+    fn from(deeds: Vec<Deed>) -> Self {
+        Self { deeds, endorses: false }
+    }
+}
+
+impl View<'_> {
+    /// Fails unless `who` is a member with at least this role.
+    pub fn require(&self, who: Key, needed: Role) -> Result<(), ActError> {
+        if self.roster().role(who) >= Some(needed) {
+            return Ok(());
+        }
+        Err(ActError::NotAllowed { needed, standing: self.roster().standing(who) })
+    }
+}
