@@ -1,8 +1,16 @@
 //! Honest people are never stopped: not by a restored backup, nor by a large import.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::Path,
+    process::Command,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder};
@@ -69,5 +77,44 @@ fn work_beyond_an_editors_room_waits_on_their_laptop_until_an_admin_gives_more()
     ann.run("room d Dee")?;
     assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
     assert!(!concerns(&ann)?.contains("little_room"));
+    Ok(())
+}
+
+#[test]
+fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let mut twin = Laptop::new(&sandbox, "Twin")?;
+    copy_folder(bob.home(), twin.home())?;
+    for laptop in [&mut ann, &mut bob, &mut twin] {
+        laptop.up_with(|roaming| roaming)?;
+    }
+    for round in 0..40 {
+        for (copy, letter) in [(&bob, 'b'), (&twin, 't')] {
+            copy.run(&format!("edit d notes --at 0 --insert '<{letter}{round}>'"))?;
+            if round % 2 == 0 {
+                copy.sync("d", &ann)?;
+            }
+        }
+    }
+
+    // Nobody asks for the last edits to be synced.
+    let digest = |laptop: &Laptop| laptop.field("status d", "digest");
+    let began = Instant::now();
+    while digest(&ann)? != digest(&bob)? || digest(&ann)? != digest(&twin)? {
+        ensure!(began.elapsed() < Duration::from_secs(60), "the copies never agreed");
+        sleep(Duration::from_millis(100));
+    }
+    eprintln!("agreed after {:?}", began.elapsed());
+    assert_eq!(ann.run("cat d notes")?.matches('<').count(), 80);
+    assert_eq!(ann.json("room d")?[0]["used_mib"], 1);
+    let mut prevs = Vec::new();
+    for line in ann.run("log d")?.lines() {
+        let operation: Value = serde_json::from_str(line)?;
+        prevs.extend((operation["by"] == *bob.key).then(|| operation["prev"].to_string()));
+    }
+    let forks = prevs.len() - BTreeSet::from_iter(&prevs).len();
+    assert!(forks <= 2, "{forks} forks");
     Ok(())
 }
