@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use testbed::Opened;
-use tideline_core::Key;
 use tideline_lab::output::print_line;
 
 use crate::{rival::Rival, with_automerge::Automerge, with_loro::Loro, with_yrs::Yrs};
@@ -23,7 +22,7 @@ pub fn run(Arguments { library, path }: &Arguments) -> Result<()> {
         Loro::NAME => open::<Loro>(path)?,
         Yrs::NAME => open::<Yrs>(path)?,
         TIDELINE => {
-            let load = || testbed::load(path, Key([0; 32]));
+            let load = || testbed::load(path);
             Opened::measure(load, |laptop| testbed::text_of(laptop.dossier()))?.0
         }
         _ => bail!("{library} is not one of the libraries"),

@@ -55,7 +55,7 @@ pub fn catch_up(case: &mut Case, acquaintance: Acquaintance) -> Result<Talk> {
     let mut open = |side: usize| {
         let blocks = case.world.blocks(&Cut::default(), &case.sides[side])?;
         write_log(homes[side].path(), case.world.dossier().id(), &blocks)?;
-        load(homes[side].path(), case.laptops[side])
+        load(homes[side].path())
     };
     let mut laptops = [open(0)?, open(1)?];
     if acquaintance == Acquaintance::HavingMet {
@@ -144,7 +144,7 @@ impl Pair {
             }
             worked(self.talk.work(frame.is_pack), || -> Result<()> {
                 let incoming = Incoming::check(laptop.dossier().id(), &frame.bytes)?;
-                Ok(laptop.handle_frame(peer, incoming, self.now)?)
+                Ok(laptop.handle_frame(peer, incoming, self.now).map(drop)?)
             })?;
         }
         Ok(())

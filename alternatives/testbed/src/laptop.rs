@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::{Block, Dossier, Key, OpId};
+use tideline_core::{Block, Dossier, OpId, Signer};
 use tideline_lab::{bench::timed, world::DOCUMENT};
 use tideline_store::{Durability, Error, Home, Log};
 use tideline_sync::{Disk, Loader, Position, Replica};
@@ -67,7 +67,7 @@ pub fn write_log(home: &Path, dossier: OpId, blocks: &[Block]) -> Result<u64> {
 
 /// Leaves the snapshot that a peer does when it closes a dossier, and returns its size.
 pub fn write_snapshot(home: &Path) -> Result<u64> {
-    let laptop = load(home, Key([0; 32]))?;
+    let laptop = load(home)?;
     let (id, snapshot) = (laptop.dossier().id(), laptop.dossier().snapshot());
     Home::open(home)?.dossier_records(&id.0).put(SNAPSHOT, &snapshot, Durability::Cache)?;
     Ok(snapshot.len() as u64)
@@ -79,7 +79,7 @@ pub fn read_snapshot(home: &Home, dossier: OpId) -> Result<Vec<u8>> {
 }
 
 /// Opens the one dossier in a home, as a peer does.
-pub fn load(home: &Path, me: Key) -> Result<Laptop> {
+pub fn load(home: &Path) -> Result<Laptop> {
     let home = Home::open(home)?.lock(Duration::ZERO)?;
     let id = *home.dossiers()?.first().context("the home has no dossier")?;
     let mut loader = Loader::from_snapshot(OpId(id), read_snapshot(&home, OpId(id))?);
@@ -87,7 +87,7 @@ pub fn load(home: &Path, me: Key) -> Result<Laptop> {
     let damage = log.load(|position, block| loader.block(position, block.pack, block.ids))?;
     ensure!(damage.is_none() && !loader.is_misled(), "what was just written is damaged");
     Ok(Replica::new(
-        me,
+        Signer::from_seed(home.seed()?),
         loader,
         Shelf { log, writing: Duration::ZERO, work: Duration::ZERO },
         true,

@@ -227,6 +227,11 @@ fn way_round(obstacle: Obstacle) -> &'static str {
             "make room on the other side's disk, and sync again"
         }
         Obstacle::DeclinedByUs(Decline::Disk) => "make room on this disk, and sync again",
+        Obstacle::DeclinedByThem(Decline::NoRoom(_))
+        | Obstacle::DeclinedByUs(Decline::NoRoom(_)) => {
+            "nothing is lost; an admin gives more with `tideline room`, and an admin who needs it \
+             themselves then hands any colleague a bundle"
+        }
         Obstacle::DeclinedByThem(_) | Obstacle::DeclinedByUs(_) => {
             "nothing is lost; `tideline status` on each side says what an admin can do"
         }

@@ -123,7 +123,7 @@ impl<D: Disk> Replica<D> {
         self.is_damaged().then(|| Damage {
             missing: tips.iter().map(gap).sum::<usize>().max(self.stranded()),
             stranded: self.stranded(),
-            has_own_work: tips.iter().any(|tip| self.me.0.starts_with(&tip.author)),
+            has_own_work: tips.iter().any(|tip| self.signer.key().0.starts_with(&tip.author)),
             has_permissions: self.loss.has_permissions(),
             has_unlisted_blocks: self.loss.has_unlisted_blocks,
             barred: members.filter(|&member| self.is_barred(member)).collect(),

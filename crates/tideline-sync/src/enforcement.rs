@@ -32,8 +32,8 @@ impl<D: Disk> Replica<D> {
 
     /// Whether the user is a member, whom the notices that are held would remove.
     pub fn is_removal_expected(&self) -> bool {
-        self.dossier.roster().role(self.me).is_some()
-            && !self.outlook.expected(&self.dossier).is_member(self.me)
+        self.dossier.roster().role(self.signer.key()).is_some()
+            && !self.outlook.expected(&self.dossier).is_member(self.signer.key())
     }
 
     /// The members who are not served, because of an admin's notice whose content has not come.
@@ -62,7 +62,7 @@ impl<D: Disk> Replica<D> {
     pub fn recall_notices(&mut self, kept: &[u8], now: Millis) {
         if let Ok(notices) = Reader::new(kept).list(usize::MAX, "notices", Notice::decode)
             && Notice::verify_all(self.dossier.id(), &notices)
-            && self.outlook.hold(&self.dossier, Some(self.me), notices)
+            && self.outlook.hold(&self.dossier, Some(self.signer.key()), notices)
         {
             self.review_access(now);
         }

@@ -6,7 +6,7 @@ use tideline_core::{Key, Op, Refusal, VerifiedPack};
 
 use crate::{
     Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening,
-    Progress, Replica,
+    Progress, Replica, Reservation,
     access::{chain_leads_to, introducer},
     fair_share::is_mostly_new,
     incoming::Content,
@@ -38,6 +38,8 @@ pub enum Handled {
     NoNews,
     /// It was interrupted and nothing has changed. It must come again before the peer's next frame.
     PutAside(Incoming),
+    /// The same, but it must come again at this time, when this peer's turn allows it.
+    Postponed(Incoming, Millis),
 }
 
 /// A pack, and what came with it.
@@ -126,12 +128,13 @@ impl<D: Disk> Replica<D> {
 
     fn local(&self, now: Millis) -> Local<'_> {
         Local {
-            me: self.me,
+            me: self.signer.key(),
             graph: self.dossier.graph(),
             essentials: &self.essentials,
             permissions: self.outlook.enforced(&self.dossier),
             copy: self.copy_state(),
             no_room_for: &self.no_room_for,
+            own_room: self.dossier.now().room_given(self.signer.key()).map(|(op, _)| op),
             partners: self.sessions.len(),
             now,
         }
@@ -168,8 +171,8 @@ impl<D: Disk> Replica<D> {
         peer: Key,
         frame: Incoming,
         now: Millis,
-    ) -> Result<(), Violation> {
-        self.handle_frame_unless(peer, frame, &|| false, now).map(drop)
+    ) -> Result<Handled, Violation> {
+        self.handle_frame_unless(peer, frame, &|| false, now)
     }
 
     /// As [`Replica::handle_frame`], but puts a pack aside if `is_interrupted` while it is being read.
@@ -213,6 +216,7 @@ impl<D: Disk> Replica<D> {
     ) -> Result<(), Violation> {
         match message {
             Message::Hello(hello) => return self.handle_hello(peer, &hello, now),
+            Message::Reservation(it) => self.handle_reservation(peer, it, now),
             Message::Notices(notices) => self.handle_notices(peer, notices, now),
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
@@ -299,6 +303,10 @@ impl<D: Disk> Replica<D> {
                 let content = Content::Pack { epoch, spare, pack: arrival.pack };
                 return Ok(Handled::PutAside(Incoming { content }));
             }
+            Err(NotTaken::Postponed(until)) => {
+                let content = Content::Pack { epoch, spare, pack: arrival.pack };
+                return Ok(Handled::Postponed(Incoming { content }, until));
+            }
             // An outsider must not learn whether a link was missing, a guess wrong or a proof bad.
             Err(NotTaken::Refused(refusal))
                 if refusal == Refusal::MissingAncestor || view.is_some() =>
@@ -374,6 +382,9 @@ impl<D: Disk> Replica<D> {
 
     /// The next message for a peer's main stream. Call this only when the stream can take one.
     pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
+        if let Some(pack) = self.sessions.get_mut(&peer)?.take_reserved_pack() {
+            return Some(pack);
+        }
         let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
         let (message, operations) =
             self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
@@ -382,7 +393,9 @@ impl<D: Disk> Replica<D> {
         let whole = if is_member { self.dossier.graph().end().0.into() } else { 0 };
         let share = operations as u64 * 1_000_000 / limits::SERVED_LEAST_OPERATIONS.max(whole);
         self.account(peer).served.spend(limits::SERVED, share, now);
-        Some(message)
+        let sign =
+            || Reservation::new(self.dossier.id(), &self.signer, peer, self.turns.next_nonce(now));
+        Some(self.sessions.get_mut(&peer)?.reserve_ahead_of(message, sign))
     }
 
     /// When to call [`Replica::handle_timeout`], and then poll every session.

@@ -31,6 +31,9 @@ impl Incoming {
             {
                 return Err(Refusal::BadSignature);
             }
+            Message::Reservation(reservation) if !reservation.is_genuine(dossier) => {
+                return Err(Refusal::BadSignature);
+            }
             other => Content::Other(other),
         };
         Ok(Self { content })

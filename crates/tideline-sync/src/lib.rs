@@ -35,9 +35,10 @@ mod replica;
 mod session;
 pub mod set_aside;
 mod sources;
+mod turns;
 
 pub use access::{Access, credentials, is_genuine_chain};
-pub use admission::RoomUse;
+pub use admission::{Reservation, RoomUse};
 pub use blocks::{Disk, Position};
 pub use damage::{Damage, Inventory};
 pub use exchange::{Handled, Violation};

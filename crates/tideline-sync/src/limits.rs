@@ -80,6 +80,31 @@ pub(crate) const PUPPET_ALLOWANCE_BYTES: u64 = 8 * MIB;
 /// largest revocation fits.
 pub(crate) const PERMISSION_ALLOWANCE_BYTES: u64 = 3 * MIB;
 
+/// All the members together may take half of what is left of someone's room in a period, first hand
+/// and without a turn; or this, if it is more. Among 300 that is from 290 to 1,700 keystrokes each.
+pub(crate) const LEAST_TRICKLES_BYTES: u64 = 4 * MIB;
+/// On how many branches a peer may take its part. Each becomes a fork if the others' parts differ.
+pub(crate) const TRICKLE_BRANCHES: usize = 4;
+/// That period.
+pub(crate) const TRICKLE_PERIOD: Millis = 4000;
+/// How many peers may take more at once. With one, a member who withheld would stop an import.
+pub(crate) const TURNS: usize = 2;
+/// How fast each may. A whole room takes six seconds.
+pub(crate) const TURN_BYTES_PER_SECOND: u64 = 8 * MIB;
+/// How often a peer that is using its turn says so again.
+pub(crate) const TURN_RENEWAL: Millis = 1000;
+/// How long a turn lasts after that.
+pub(crate) const TURN_LIFE: Millis = 4000;
+/// What a member is given to pass a claim on, besides the time that it spends on the link.
+pub(crate) const HOP_HANDLING: Millis = 30;
+/// How many of one account's used reservations are remembered.
+pub(crate) const SPENT_RESERVATIONS: usize = 1024;
+/// A pack this long goes behind a reservation. Should a shorter one call for a turn, it is declined
+/// and sent again.
+pub(crate) const RESERVED_BYTES: usize = 512;
+/// How many claims to a turn may wait for one member's lane.
+pub(crate) const QUEUED_CLAIMS: usize = 64;
+
 /// The microseconds of processor time that a peer may cause besides bringing new operations.
 pub(crate) const PROCESSOR_TIME: Rate = Rate { burst: 500_000, per_second: 100_000 };
 /// How much of the dossier a peer may be sent, in millionths.

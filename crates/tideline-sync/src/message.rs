@@ -6,7 +6,7 @@ use tideline_core::{
     graph::Name,
 };
 
-use crate::{Millis, Notice, compression, limits};
+use crate::{Millis, Notice, Reservation, compression, limits};
 
 /// The first byte of a frame.
 mod tag {
@@ -23,6 +23,7 @@ mod tag {
     pub const STORED: u8 = 10;
     pub const DIGEST: u8 = 11;
     pub const PRESENCE: u8 = 12;
+    pub const RESERVATION: u8 = 13;
 }
 
 /// The first frame each way.
@@ -109,6 +110,9 @@ pub struct Query {
 /// Why a pack was not accepted for now. It stays with its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Decline {
+    /// It is more than the receiver takes first hand without a turn, and the receiver has none.
+    #[error("this much must first reach the other members through one or two of them")]
+    NoTurn,
     /// The receiver cannot store anything.
     #[error("the receiver's disk is full or failing")]
     Disk,
@@ -163,6 +167,9 @@ pub enum Message {
     Digest(Digest),
     /// Where the sender's cursor is, in whatever form editors like.
     Presence(Vec<u8>),
+    /// From its author to its receiver, it goes ahead of a large pack. Otherwise it goes by the lane,
+    /// and is its receiver's claim to a turn.
+    Reservation(Reservation),
 }
 
 impl Message {
@@ -212,6 +219,7 @@ impl Message {
             Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
             Self::Presence(bytes) => tagged(tag::PRESENCE, out).put_bytes(bytes),
+            Self::Reservation(it) => it.encode(tagged(tag::RESERVATION, out)),
         }
         frame
     }
@@ -228,7 +236,7 @@ impl Message {
 
     /// Whether a frame is of a kind that may come by a lane.
     pub fn is_for_lane(frame: &[u8]) -> bool {
-        frame.first() == Some(&tag::NOTICES)
+        matches!(frame.first(), Some(&(tag::NOTICES | tag::RESERVATION)))
     }
 
     /// Reads a frame. A stranger's must go to [`Hello::decode`] instead, which never decompresses.
@@ -277,6 +285,7 @@ impl Message {
             tag::PRESENCE => {
                 Self::Presence(from.bytes(limits::PRESENCE_BYTES, "a message of presence")?.into())
             }
+            tag::RESERVATION => Self::Reservation(Reservation::decode(from)?),
             _ => return Err(Malformed::Unknown("kind of message")),
         };
         reader.finish()?;
@@ -379,11 +388,12 @@ impl Decline {
 
     /// Whether time alone may cure it.
     pub(crate) fn is_brief(self) -> bool {
-        self == Self::Disk
+        matches!(self, Self::NoTurn | Self::Disk)
     }
 
     fn encode(self, out: &mut Vec<u8>) {
         match self {
+            Self::NoTurn => out.put_byte(0),
             Self::Disk => out.put_byte(1),
             Self::NoRoom(author) => tagged(2, out).put(&author.0),
             Self::Allowance(author) => tagged(3, out).put(&author.0),
@@ -392,6 +402,7 @@ impl Decline {
 
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         match from.byte()? {
+            0 => Ok(Self::NoTurn),
             1 => Ok(Self::Disk),
             2 => Key::decode(from).map(Self::NoRoom),
             3 => Key::decode(from).map(Self::Allowance),

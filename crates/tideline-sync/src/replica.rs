@@ -10,7 +10,7 @@ use tideline_core::{
 use crate::{
     Access, CopyState, Decline, Disk, Hello, Loader, Millis,
     access::credentials,
-    admission::{Offer, sponsor_of},
+    admission::{Admission, Offer, sponsor_of},
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
@@ -18,6 +18,7 @@ use crate::{
     notice::Outlook,
     session::{Essentials, Growth, Session, Source},
     set_aside::SetAside,
+    turns::Turns,
 };
 
 /// Something that the host should act on.
@@ -56,6 +57,7 @@ pub enum SaveError<E> {
 pub(crate) enum NotTaken<E> {
     Refused(Refusal),
     Declined(Decline),
+    Postponed(Millis),
     Disk(E),
 }
 
@@ -88,7 +90,7 @@ impl From<Origin> for Delivery<'_> {
 
 /// A dossier, its disk, and a session with each connected peer.
 pub struct Replica<D> {
-    pub(crate) me: Key,
+    pub(crate) signer: Signer,
     pub(crate) dossier: Dossier,
     pub(crate) disk: D,
     pub(crate) index: BlockIndex,
@@ -106,6 +108,7 @@ pub struct Replica<D> {
     /// The sponsors for whose excluded work there is no room. Our tips tell every member.
     pub(crate) no_room_for: Vec<Key>,
     pub(crate) accounts: BTreeMap<Option<Key>, Share>,
+    pub(crate) turns: Turns,
     imported: OrphanBuffer,
     pub(crate) events: VecDeque<Event>,
 }
@@ -113,10 +116,10 @@ pub struct Replica<D> {
 /// Opening and reading.
 impl<D: Disk> Replica<D> {
     /// Takes over a loaded dossier. `is_complete` is false until a first copy has been.
-    pub fn new(me: Key, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
+    pub fn new(signer: Signer, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
         let (dossier, index, loss, manifest) = loaded.finish();
         let mut replica = Self {
-            me,
+            signer,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
             shared: dossier.graph().end(),
@@ -130,6 +133,7 @@ impl<D: Disk> Replica<D> {
             no_room_for: manifest.sponsors(),
             set_aside: SetAside::new(manifest),
             accounts: BTreeMap::new(),
+            turns: Turns::default(),
             imported: OrphanBuffer::new(limits::IMPORTED_ORPHANS),
             events: VecDeque::new(),
         };
@@ -139,7 +143,7 @@ impl<D: Disk> Replica<D> {
 
     /// Whose replica it is.
     pub fn owner(&self) -> Key {
-        self.me
+        self.signer.key()
     }
 
     /// What is stored and decided.
@@ -188,7 +192,7 @@ impl<D: Disk> Replica<D> {
         let graph = self.dossier.graph();
         let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
         let digest = (self.copy_state() == CopyState::Complete).then_some(digest);
-        let credentials = credentials(&self.dossier, self.me);
+        let credentials = credentials(&self.dossier, self.signer.key());
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }
 
@@ -218,7 +222,6 @@ impl<D: Disk> Replica<D> {
     /// Signs operations as the user. When this returns they are durable, decided and on their way.
     pub fn sign<T>(
         &mut self,
-        signer: &Signer,
         claimed_at_s: u32,
         now: Millis,
         write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
@@ -226,7 +229,7 @@ impl<D: Disk> Replica<D> {
         if !self.is_complete {
             return Err(SaveError::Incomplete);
         }
-        let mut author = self.dossier.author(signer, claimed_at_s);
+        let mut author = self.dossier.author(&self.signer, claimed_at_s);
         let written = write(&mut author)?;
         let batch = author.seal()?;
         self.index.store(&mut self.disk, &batch).map_err(SaveError::Disk)?;
@@ -240,13 +243,15 @@ impl<D: Disk> Replica<D> {
     /// is completed. A copy that lacks anything may lack that endorsement, so it signs nothing.
     pub fn endorse_adoption(
         &mut self,
-        signer: &Signer,
         claimed_at_s: u32,
         now: Millis,
     ) -> Result<(), SaveError<D::Error>> {
         let is_whole = self.is_complete && !self.is_damaged();
-        match is_whole.then(|| self.dossier.now().plan_second_endorsement(signer.key())).flatten() {
-            Some(act) => self.sign(signer, claimed_at_s, now, |author| author.act(&act).map(drop)),
+        match is_whole
+            .then(|| self.dossier.now().plan_second_endorsement(self.signer.key()))
+            .flatten()
+        {
+            Some(act) => self.sign(claimed_at_s, now, |author| author.act(&act).map(drop)),
             None => Ok(()),
         }
     }
@@ -262,7 +267,7 @@ impl<D: Disk> Replica<D> {
             }
             Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
             Err(NotTaken::Disk(error)) => return Err(SaveError::Disk(error)),
-            Err(NotTaken::Declined(_)) => return Ok(false),
+            Err(NotTaken::Declined(_) | NotTaken::Postponed(_)) => return Ok(false),
         }
         Ok(true)
     }
@@ -316,7 +321,16 @@ impl<D: Disk> Replica<D> {
         if let Origin::Peer { sender, needed } = origin {
             let set_aside = &self.set_aside.manifest;
             let offer = Offer { batch: &batch, sender, is_member, is_needed: needed, set_aside };
-            offer.check_totals().map_err(NotTaken::Declined)?;
+            let work = offer.check_totals().map_err(NotTaken::Declined)?;
+            // The source of a first copy brings its own old work, which the others hold already.
+            if self.is_complete {
+                let ends = (sender, self.signer.key());
+                match self.turns.admit(&work, ends, batch.dossier(), &mut self.sessions, now) {
+                    Admission::Now => {}
+                    Admission::At(due) => return Err(NotTaken::Postponed(due)),
+                    Admission::NoTurn => return Err(NotTaken::Declined(Decline::NoTurn)),
+                }
+            }
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
         let update = commit(batch, self.lists_changes);
@@ -335,7 +349,11 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn release(&mut self, orphans: &mut OrphanBuffer, origin: Origin, now: Millis) {
         orphans.release(|pack| match self.take(pack, origin.into(), &|| false, now) {
             Ok(_) => Fate::Applied,
-            Err(NotTaken::Refused(Refusal::MissingAncestor) | NotTaken::Disk(_)) => Fate::Held,
+            Err(
+                NotTaken::Refused(Refusal::MissingAncestor)
+                | NotTaken::Disk(_)
+                | NotTaken::Postponed(_),
+            ) => Fate::Held,
             Err(NotTaken::Refused(_) | NotTaken::Declined(_)) => Fate::Dropped,
         });
     }

@@ -272,6 +272,10 @@ impl Fleet {
         };
         match checked.map_err(Violation::from).and_then(handle) {
             Ok(Handled::NoNews) => replica.charge_time(from, time_to_handle(&frame), now),
+            Ok(Handled::Postponed(_, until)) => {
+                let pipes = self.pipes.get_mut(&(from, to)).context("a frame has no pipe")?;
+                pipes.of(route).put_back(frame, until);
+            }
             Ok(_) => {}
             Err(violation)
                 if violation == Violation::Stranger || self.attackers.contains_key(&from) =>

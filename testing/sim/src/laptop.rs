@@ -61,7 +61,7 @@ impl Laptop {
         let mut loaded = home.disk.load(dossier);
         loaded.expect(home.inventory, 0);
         loaded.set_manifest(home.set_aside.manifest.clone());
-        let mut replica = Replica::new(signer.key(), loaded, home.disk, home.is_complete, now);
+        let mut replica = Replica::new(signer.clone(), loaded, home.disk, home.is_complete, now);
         let has_packs = !home.set_aside.packs.is_empty();
         if has_packs && (replica.is_damaged() || replica.needs_set_aside_work()) {
             replica.bring_back(&home.set_aside.packs, now);
@@ -103,12 +103,7 @@ impl Laptop {
         now: Millis,
         write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
     ) -> Result<T> {
-        Ok(self.replica.sign(
-            &self.signer,
-            self.clock_skew_s.wrapping_add((now / 1000) as u32),
-            now,
-            write,
-        )?)
+        Ok(self.replica.sign(self.clock_skew_s.wrapping_add((now / 1000) as u32), now, write)?)
     }
 
     /// Replaces `delete` characters of the first document, from `at` or as near as can be, by `text`.
@@ -123,7 +118,7 @@ impl Laptop {
     /// Signs the second endorsement of a charter if one is due, as a running peer does unasked. If the
     /// disk refuses, it is still due next time.
     pub fn endorse_adoption(&mut self, now: Millis) {
-        _ = self.replica.endorse_adoption(&self.signer, self.clock_skew_s, now);
+        _ = self.replica.endorse_adoption(self.clock_skew_s, now);
     }
 
     /// Signs the act that `plan` finds for this person.

@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder};
+use crate::{colleague, founder, refusal};
 
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     _ = fs::remove_dir_all(to);
@@ -64,19 +64,25 @@ fn work_beyond_an_editors_room_waits_on_their_laptop_until_an_admin_gives_more()
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "reader")?;
     ann.up()?;
     import(&sandbox, &dee, "first", 20_000_000)?;
     assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
     assert!(concerns(&ann)?.contains("little_room") && concerns(&dee)?.contains("little_room"));
 
     import(&sandbox, &dee, "second", 5_000_000)?;
-    _ = dee.sync("d", &ann);
+    let complaint = refusal(&dee, &format!("sync d --with {}", ann.address()?))?;
+    assert!(complaint.contains("room"), "{complaint}");
     assert_ne!(dee.field("status d", "digest")?, ann.field("status d", "digest")?);
     assert!(dee.run("room d Dee").is_err(), "an editor gave herself room");
 
     ann.run("room d Dee")?;
     assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
     assert!(!concerns(&ann)?.contains("little_room"));
+
+    // Cy has heard of none of this, and meets only Dee.
+    cy.up()?;
+    assert_eq!(dee.sync("d", &cy)?, cy.field("status d", "digest")?);
     Ok(())
 }
 

@@ -94,7 +94,7 @@ impl Delivery {
                 Err(refusal.into())
             }
         };
-        if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_))) {
+        if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_) | Handled::Postponed(..))) {
             open.replica.charge_time(self.remote, spent + start.elapsed(), now);
         }
         match outcome {
@@ -106,6 +106,10 @@ impl Delivery {
                     worker,
                     Checked { frame: Ok(frame), spent, courtesies: courtesies - 1, done },
                 );
+            }
+            Ok(Handled::Postponed(frame, until)) => {
+                let again = Checked { frame: Ok(frame), spent, courtesies, done };
+                worker.after(Duration::from_millis(until - now), |worker| self.post(worker, again));
             }
             Err(violation) => {
                 tracing::info!(peer = ?self.remote, %violation, "a stream was closed");

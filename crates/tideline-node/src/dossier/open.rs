@@ -93,7 +93,7 @@ impl OpenDossier {
         loader.set_manifest(manifest.unwrap_or_default());
         let is_complete = !records.contains(INCOMPLETE)?;
         let mut replica =
-            Replica::new(peer.key(), loader, LogDisk::new(log), is_complete, peer.now());
+            Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         // What looks like damage may be blocks that build on work which is set aside.
         if !has_manifest || replica.is_damaged() || replica.needs_set_aside_work() {
             set_aside.bring_back(&mut replica, has_manifest, peer.now())?;
@@ -143,12 +143,7 @@ impl OpenDossier {
         &mut self,
         write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
     ) -> Result<T, Error> {
-        let signed = self.replica.sign(
-            self.peer.signer(),
-            crate::peer::unix_seconds(),
-            self.peer.now(),
-            write,
-        );
+        let signed = self.replica.sign(crate::peer::unix_seconds(), self.peer.now(), write);
         self.publish();
         self.peer.note_signed(self.dossier().id());
         Ok(signed?)
@@ -314,10 +309,8 @@ impl OpenDossier {
     fn endorse_adoption(&mut self) {
         let is_held_up = self.replica.disk().is_full || self.replica.is_damaged();
         if !is_held_up && std::mem::take(&mut self.may_owe_endorsement) {
-            let (signer, now) = (self.peer.signer(), self.peer.now());
-            if let Err(error) =
-                self.replica.endorse_adoption(signer, crate::peer::unix_seconds(), now)
-            {
+            let now = self.peer.now();
+            if let Err(error) = self.replica.endorse_adoption(crate::peer::unix_seconds(), now) {
                 tracing::warn!(%error, "the endorsement of a new charter could not be saved");
                 self.may_owe_endorsement = self.replica.disk().is_full;
             }

@@ -10,7 +10,7 @@ use std::{
 use cpu_time::ThreadTime;
 use tideline_core::OpId;
 use tideline_sync::Access;
-use tokio::sync::watch;
+use tokio::{runtime::Handle, sync::watch};
 
 use crate::{Error, Event, OpenDossier, Peer, limits};
 
@@ -43,6 +43,7 @@ pub(crate) struct Worker {
     queue: Arc<(Mutex<Queue>, Condvar)>,
     /// Its sender is dropped when the thread has closed the log.
     running: watch::Receiver<()>,
+    runtime: Handle,
 }
 
 impl Worker {
@@ -54,12 +55,12 @@ impl Worker {
         permit: impl Send + 'static,
     ) -> Self {
         let (is_running, running) = watch::channel(());
-        let worker = Self { queue: Arc::default(), running };
-        let (own, runtime) = (worker.clone(), tokio::runtime::Handle::current());
+        let worker = Self { queue: Arc::default(), running, runtime: Handle::current() };
+        let own = worker.clone();
         std::thread::spawn(move || {
             let _until_closed = (StopOnExit(own.clone()), is_running);
             if let Some(predecessor) = predecessor {
-                runtime.block_on(predecessor.stopped());
+                own.runtime.block_on(predecessor.stopped());
             }
             let loaded = OpenDossier::load(peer.clone(), id);
             drop(permit);
@@ -98,6 +99,15 @@ impl Worker {
             true
         };
         _ = self.submit(urgency, Box::new(job));
+    }
+
+    /// Calls `then` after a while, on one of the network's threads.
+    pub fn after(&self, delay: Duration, then: impl FnOnce(&Self) + Send + 'static) {
+        let own = self.clone();
+        self.runtime.spawn(async move {
+            tokio::time::sleep(delay).await;
+            then(&own);
+        });
     }
 
     /// Has the thread finish the jobs that it has, and close the dossier.

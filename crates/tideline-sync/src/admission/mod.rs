@@ -1,22 +1,27 @@
 //! Whether to take a pack now. **Budgets delay, they never decide**: what is declined stays with its
 //! sender, and no limit has a say in whether an operation counts.
 //!
-//! Authors are charged, by totals that a peer works out from its own graph. There are two rules:
+//! Authors are charged, by totals that a peer works out from its own graph. There are three rules:
 //!
 //! 1. What a member relays for someone else, as needed by work that counts, is always taken. Some
 //!    honest peer has let it in already, and all must end alike, so the honest never pay for it.
 //! 2. Anything else must fit its account's [room or allowance](room).
+//! 3. Much of it at once is taken by only [two connected peers at a time](intake).
 
 mod account;
+mod intake;
+mod reservation;
 mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::{Account, accounts_of, sponsor_of};
+pub(crate) use intake::{Admission, FirstHand, Intake, Surroundings};
+pub use reservation::Reservation;
 pub use room::RoomUse;
 use room::Totals;
 use tideline_core::{
-    Batch, Key,
+    Batch, Key, Log,
     graph::BranchId,
     rule::{Removal, Roster, Standing},
 };
@@ -36,18 +41,18 @@ pub(crate) struct Offer<'a> {
 }
 
 impl Offer<'_> {
-    /// Says why the batch cannot be taken, if it cannot.
-    pub fn check_totals(&self) -> Result<(), Decline> {
+    /// Says why the batch cannot be taken, or else what it brings first hand.
+    pub fn check_totals(&self) -> Result<FirstHand, Decline> {
         let (graph, roster) = (self.batch.graph(), self.batch.roster());
         let growth = self.growth();
         let grown = || growth.keys().map(|&id| graph.branch(id));
         let accounts = accounts_of(graph.ledger(), &roster, grown().map(|branch| branch.author));
-        let is_relay = self.is_needed && self.may_relay(&roster);
+        let may_relay = self.may_relay(&roster);
         let totals = Totals { dossier: self.batch.dossier(), roster: &roster, growth: &growth };
         let logs = BTreeSet::from_iter(grown().map(|it| (accounts[&it.author], it.log)));
         for (account, log) in logs {
             let sponsor = account.sponsor();
-            if is_relay && sponsor != self.sender {
+            if may_relay && self.is_needed && sponsor != self.sender {
                 continue;
             }
             let role =
@@ -63,7 +68,22 @@ impl Offer<'_> {
                 None => return Err(Decline::Allowance(sponsor)),
             }
         }
-        Ok(())
+
+        let mut first_hand = FirstHand::default();
+        for (&id, &bytes) in &growth {
+            let (branch, sponsor) =
+                (graph.branch(id), accounts[&graph.branch(id).author].sponsor());
+            // A finally removed person's junk is needed by nothing, so each peer's stays its own.
+            let is_inert = roster.standing(sponsor) == Some(Standing::Removed(Removal::Final));
+            if is_inert || (may_relay && sponsor != self.sender) {
+                continue;
+            }
+            let is_urgent = branch.log == Log::Permissions
+                && totals.writing_role(branch.author, branch.log).is_some();
+            first_hand.bytes += if is_urgent { 0 } else { bytes };
+            first_hand.branches.insert(id);
+        }
+        Ok(first_hand)
     }
 
     /// Whether the sender's word is taken that other people's work is needed. Someone who can still

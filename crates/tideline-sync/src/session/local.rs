@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
-    Digest, Key,
+    Digest, Key, Op,
     graph::{Cut, Graph},
 };
 
@@ -19,6 +19,8 @@ pub(crate) struct Local<'a> {
     pub copy: CopyState,
     /// The sponsors for whose excluded work there is no more room here.
     pub no_room_for: &'a [Key],
+    /// The edit by which an admin gave the user more room, if one has.
+    pub own_room: Option<Op>,
     /// How many sessions there are.
     pub partners: usize,
     pub now: Millis,

@@ -11,6 +11,7 @@ mod member;
 mod outsider;
 mod phase;
 mod report;
+mod reservations;
 
 use conversation::Conversation;
 pub(crate) use conversation::Request;
@@ -23,6 +24,7 @@ use outsider::Outsider;
 use phase::Phase;
 pub(crate) use phase::Timing;
 use report::Statistics;
+use reservations::Reservations;
 use tideline_core::{
     Key, Op, OrphanBuffer, Pack,
     graph::{Cut, Graph, Name},
@@ -64,6 +66,7 @@ pub(crate) struct Session {
     treatment: Treatment,
     round_trip: Millis,
     last_heard: Millis,
+    reservations: Reservations,
     statistics: Statistics,
 }
 
@@ -95,6 +98,7 @@ impl Session {
             },
             round_trip,
             last_heard: now,
+            reservations: Reservations::default(),
             statistics: Statistics::default(),
         }
     }
@@ -233,6 +237,7 @@ impl Session {
 
     /// Excluded work that is declined for good is left out from now on. Anything else is tried again.
     pub fn on_declined(&mut self, local: Local, spare: Option<Key>, why: Decline) {
+        self.reservations.are_always_sent |= why == Decline::NoTurn;
         if let (Treatment::Member(member), Some(author)) = (&mut self.treatment, spare)
             && !why.is_brief()
             && member.on_spare_declined(author)
@@ -324,6 +329,7 @@ impl Session {
             Treatment::Member(member) => {
                 self.conversation.withdraw();
                 self.orphans.take();
+                self.reservations = Reservations::default();
                 let shown = member.holdings().confirmed.clone();
                 Treatment::Outsider(Outsider::new(self.peer, shown).into())
             }
@@ -368,7 +374,10 @@ impl Session {
 impl Session {
     pub fn poll_lane(&mut self, local: Local) -> Option<Message> {
         match &mut self.treatment {
-            Treatment::Member(member) => member.poll_lane(local),
+            Treatment::Member(member) => {
+                let notices = member.poll_lane(local);
+                notices.or_else(|| member.is_lane_open().then(|| self.reservations.next_claim())?)
+            }
             Treatment::Outsider(_) => None,
         }
     }

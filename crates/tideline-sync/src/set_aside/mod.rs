@@ -101,11 +101,11 @@ impl<D: Disk> Replica<D> {
         let SetAside { manifest, is_rewrite_due, examined, unstored, .. } = &mut self.set_aside;
         let is_required =
             std::mem::take(is_rewrite_due) || !manifest.is_still_excluded(&self.dossier);
-        let heavy = heavy_burdens(&self.dossier, &self.essentials.cut, self.me, manifest);
+        let heavy = heavy_burdens(&self.dossier, &self.essentials.cut, self.signer.key(), manifest);
         let is_new = !heavy.is_empty() && std::mem::replace(examined, heavy) != *examined;
         (is_required || is_new).then(|| Division {
             copy: self.dossier.clone(),
-            me: self.me,
+            me: self.signer.key(),
             earlier: manifest.clone(),
             unstored: unstored.clone(),
             is_required,

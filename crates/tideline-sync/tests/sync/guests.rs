@@ -28,7 +28,8 @@ fn with_puppets(count: usize) -> Result<(Office, Dossier, Vec<Key>)> {
 }
 
 fn hear(replica: &mut Replica<MemoryDisk>, from: Key, message: &Message) -> Result<(), Violation> {
-    replica.handle_frame(from, Incoming::check(replica.dossier().id(), &message.encode())?, 0)
+    let frame = Incoming::check(replica.dossier().id(), &message.encode())?;
+    replica.handle_frame(from, frame, 0).map(drop)
 }
 
 fn greet(replica: &mut Replica<MemoryDisk>, from: Key, theirs: &Dossier) -> Result<(), Violation> {

@@ -14,3 +14,4 @@ mod outcomes;
 mod secrecy;
 mod set_aside;
 mod spreading;
+mod turns;

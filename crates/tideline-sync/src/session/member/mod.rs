@@ -376,6 +376,10 @@ impl Member {
         &self.epoch.holdings
     }
 
+    pub fn is_lane_open(&self) -> bool {
+        matches!(self.lane, Lane::Open { .. })
+    }
+
     /// Whether they treat us as a member, once they have said.
     pub fn is_welcome(&self) -> Option<bool> {
         self.epoch.their_request.map(|_| self.epoch.plea.is_none())

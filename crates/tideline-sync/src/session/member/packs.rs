@@ -131,6 +131,12 @@ impl Backlog {
         let mut needed = self.requested.clone();
         needed.intersect(&local.essentials.cut);
         let mut tips = ends_beyond(graph, &needed, held);
+        // Room is often given after the work that needs it, but must arrive before it.
+        if let Some(room) =
+            local.own_room.filter(|&op| !tips.is_empty() && !held.contains(graph, op))
+        {
+            tips = vec![room];
+        }
         let is_spare = tips.is_empty();
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);

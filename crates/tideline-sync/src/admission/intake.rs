@@ -1,0 +1,150 @@
+//! How fast one account's work enters a group of connected peers.
+//!
+//! Room alone does not bound an attacker who shows each of 300 peers a different 48 MiB at the same
+//! instant: each peer sees one plain log, takes it, and must then pass it to all the others. So
+//! beyond a trickle, at most two peers at a time take an account's work first hand, at a set pace.
+//! A peer claims one of the two **turns** by passing on the author's [`Reservation`], and waits long
+//! enough to hear of any rival claim. Everyone else gets the work by relay, and so sees the total.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{Key, graph::BranchId};
+
+use super::Reservation;
+use crate::{Millis, limits};
+
+/// What a pack brings that no member has vouched for by relaying it.
+#[derive(Debug, Default)]
+pub(crate) struct FirstHand {
+    pub bytes: u64,
+    /// The branches that it extends or begins.
+    pub branches: BTreeSet<BranchId>,
+}
+
+/// How this peer is placed among the members.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Surroundings {
+    pub me: Key,
+    pub members: usize,
+    /// What is left of the sender's room.
+    pub room_left_bytes: u64,
+    /// The shortest round trip to a member other than the sender.
+    pub round_trip: Millis,
+}
+
+/// When a pack may be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Now,
+    /// This peer has a turn, and should offer the pack again then.
+    At(Millis),
+    /// It has none. The sender should try again, with a reservation.
+    NoTurn,
+}
+
+/// What is known of one account's first-hand work, here and elsewhere.
+#[derive(Debug, Default)]
+pub(crate) struct Intake {
+    trickle: Trickle,
+    /// By receiver. The lowest keys win, so peers agree whatever order they hear claims in.
+    turns: BTreeMap<Key, Turn>,
+    /// The reservations that have had their turn, which a member might otherwise replay for ever.
+    spent: BTreeSet<(Key, u64)>,
+}
+
+/// What has been taken without a turn in the present period.
+#[derive(Debug, Default)]
+struct Trickle {
+    ends_at: Millis,
+    taken: FirstHand,
+}
+
+#[derive(Debug)]
+struct Turn {
+    since: Millis,
+    renewed_at: Millis,
+    /// What has been taken in it, if it is this peer's.
+    taken_bytes: u64,
+}
+
+impl Intake {
+    /// Takes a claim, and says whether it begins or renews a turn, and so must be passed on.
+    pub fn claim(
+        &mut self,
+        &Reservation { receiver, nonce, .. }: &Reservation,
+        now: Millis,
+    ) -> bool {
+        self.forget_lapsed(now);
+        let is_outranked = self.turns.range(..receiver).count() >= limits::TURNS;
+        let is_too_soon = self
+            .turns
+            .get(&receiver)
+            .is_some_and(|turn| now < turn.renewed_at + limits::TURN_RENEWAL / 2);
+        if self.spent.len() >= limits::SPENT_RESERVATIONS {
+            self.spent.clear();
+        }
+        if is_outranked || is_too_soon || !self.spent.insert((receiver, nonce)) {
+            return false;
+        }
+        let begun = Turn { since: now, renewed_at: now, taken_bytes: 0 };
+        self.turns.entry(receiver).or_insert(begun).renewed_at = now;
+        if self.turns.len() > limits::TURNS {
+            self.turns.pop_last();
+        }
+        true
+    }
+
+    /// Whether taking `work` calls for claiming a turn first, or for renewing one.
+    pub fn needs_claim(&mut self, work: &FirstHand, here: Surroundings, now: Millis) -> bool {
+        let is_fresh = |turn: &Turn| now < turn.renewed_at + limits::TURN_RENEWAL;
+        !self.trickle.has_room_for(work, here, now)
+            && !self.turns.get(&here.me).is_some_and(is_fresh)
+    }
+
+    /// Decides when `work` may be taken, and if that is now, counts it as taken.
+    pub fn admit(&mut self, work: &FirstHand, here: Surroundings, now: Millis) -> Admission {
+        self.forget_lapsed(now);
+        if self.trickle.has_room_for(work, here, now) {
+            self.trickle.taken.bytes += work.bytes;
+            self.trickle.taken.branches.extend(&work.branches);
+            return Admission::Now;
+        }
+        let Some(turn) = self.turns.get_mut(&here.me) else { return Admission::NoTurn };
+        let bytes = turn.taken_bytes + work.bytes;
+        let pace = bytes * 1000 / limits::TURN_BYTES_PER_SECOND;
+        let due = turn.since + pace.max(time_to_hear_of_rivals(bytes, here));
+        if now < due {
+            return Admission::At(due);
+        }
+        turn.taken_bytes = bytes;
+        Admission::Now
+    }
+
+    fn forget_lapsed(&mut self, now: Millis) {
+        self.turns.retain(|_, turn| now < turn.renewed_at + limits::TURN_LIFE);
+    }
+}
+
+impl Trickle {
+    /// Begins a new period if it is time.
+    fn has_room_for(&mut self, work: &FirstHand, here: Surroundings, now: Millis) -> bool {
+        if now >= self.ends_at {
+            *self = Self { ends_at: now + limits::TRICKLE_PERIOD, taken: FirstHand::default() };
+        }
+        self.taken.bytes + work.bytes <= trickle_bytes(here)
+            && self.taken.branches.union(&work.branches).count() <= limits::TRICKLE_BRANCHES
+    }
+}
+
+/// So little that the room still holds if every member takes a different one.
+fn trickle_bytes(here: Surroundings) -> u64 {
+    (here.room_left_bytes / 2).max(limits::LEAST_TRICKLES_BYTES) / here.members.max(1) as u64
+}
+
+/// With each hop a claim reaches at least four times as many peers, which leaves a quarter as many
+/// who think that the turn is theirs. So four times the bytes call for one hop more.
+fn time_to_hear_of_rivals(bytes: u64, here: Surroundings) -> Millis {
+    let trickles = bytes.div_ceil(trickle_bytes(here).max(1)).clamp(1, here.members.max(1) as u64);
+    let hops = trickles.next_power_of_two().ilog2().div_ceil(2).max(1);
+    Millis::from(hops) * (here.round_trip / 2 + limits::HOP_HANDLING)
+}

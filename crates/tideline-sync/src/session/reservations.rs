@@ -1,0 +1,68 @@
+//! A session's part in [taking turns](crate::admission::Intake).
+
+use std::collections::VecDeque;
+
+use super::Session;
+use crate::{Access, Message, Millis, Reservation, limits};
+
+#[derive(Debug, Default)]
+pub(super) struct Reservations {
+    /// The latest that the peer has sent for its own work, until it is used.
+    theirs: Option<Reservation>,
+    /// Others' claims, which wait for the lane.
+    to_pass_on: VecDeque<Reservation>,
+    /// Whether the peer has declined a pack for want of a turn, so that even small ones get one.
+    pub are_always_sent: bool,
+    /// The pack whose reservation has just been sent.
+    pack_behind: Option<Message>,
+}
+
+impl Reservations {
+    pub fn next_claim(&mut self) -> Option<Message> {
+        self.to_pass_on.pop_front().map(Message::Reservation)
+    }
+}
+
+impl Session {
+    pub fn is_heard_member(&self) -> bool {
+        self.is_heard() && self.access() == Access::Member
+    }
+
+    pub fn round_trip(&self) -> Millis {
+        self.round_trip
+    }
+
+    pub fn take_reserved_pack(&mut self) -> Option<Message> {
+        self.reservations.pack_behind.take()
+    }
+
+    pub fn keep_reservation(&mut self, theirs: Reservation) {
+        self.reservations.theirs = Some(theirs);
+    }
+
+    pub fn take_reservation(&mut self) -> Option<Reservation> {
+        self.reservations.theirs.take()
+    }
+
+    pub fn pass_on(&mut self, claim: Reservation) {
+        if self.is_heard_member() && self.reservations.to_pass_on.len() < limits::QUEUED_CLAIMS {
+            self.reservations.to_pass_on.push_back(claim);
+        }
+    }
+
+    /// What to send now in place of `message`. If that is a pack that may call for a turn, it is
+    /// the reservation that `sign` makes, and the pack comes next.
+    pub fn reserve_ahead_of(
+        &mut self,
+        message: Message,
+        sign: impl FnOnce() -> Reservation,
+    ) -> Message {
+        let Message::Pack { bytes, .. } = &message else { return message };
+        let is_large = bytes.len() >= limits::RESERVED_BYTES && self.access() == Access::Member;
+        if !is_large && !self.reservations.are_always_sent {
+            return message;
+        }
+        self.reservations.pack_behind = Some(message);
+        Message::Reservation(sign())
+    }
+}

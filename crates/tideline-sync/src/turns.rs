@@ -1,0 +1,97 @@
+//! Taking turns with the other members at an author's large packs. The rule is in
+//! [`Intake`](crate::admission::Intake); this passes reservations to and from the sessions.
+
+use std::collections::BTreeMap;
+
+use tideline_core::{Dossier, Key};
+
+use crate::{
+    Access, Disk, Millis, Replica, Reservation, RoomUse,
+    admission::{Account, Admission, FirstHand, Intake, Surroundings},
+    session::Session,
+};
+
+#[derive(Debug, Default)]
+pub(crate) struct Turns {
+    intakes: BTreeMap<Account, Intake>,
+    last_nonce: u64,
+}
+
+impl Turns {
+    /// A number for the user's next reservation. The time makes it unlikely to have been used before
+    /// a restart, which would cost a retry.
+    pub fn next_nonce(&mut self, now: Millis) -> u64 {
+        self.last_nonce = (self.last_nonce + 1).max(now << 16);
+        self.last_nonce
+    }
+
+    /// Decides when a sender's first-hand work may be taken, and claims a turn if that calls for one.
+    /// A peer that is connected to no other member has nobody to take turns with.
+    pub fn admit(
+        &mut self,
+        work: &FirstHand,
+        (sender, me): (Key, Key),
+        dossier: &Dossier,
+        sessions: &mut BTreeMap<Key, Session>,
+        now: Millis,
+    ) -> Admission {
+        let others = sessions.values().filter(|it| it.peer != sender && it.is_heard_member());
+        let round_trip = others.map(Session::round_trip).min();
+        let Some(round_trip) = round_trip.filter(|_| !work.branches.is_empty()) else {
+            return Admission::Now;
+        };
+        let room_use = RoomUse::of(dossier, sender);
+        let room_left_bytes = room_use.map_or(0, |it| it.room_bytes.saturating_sub(it.used_bytes));
+        let members = dossier.roster().members().count();
+        let here = Surroundings { me, members, room_left_bytes, round_trip };
+        let account = match sessions.get(&sender).and_then(|session| session.introducer) {
+            Some(introducer) if dossier.roster().standing(sender).is_none() => {
+                Account::PuppetsOf(account_of(dossier, introducer).sponsor())
+            }
+            _ => account_of(dossier, sender),
+        };
+        if self.intakes.entry(account).or_default().needs_claim(work, here, now)
+            && let Some(own) = sessions.get_mut(&sender).and_then(Session::take_reservation)
+        {
+            self.claim(own, sender, dossier, sessions, now);
+        }
+        self.intakes.entry(account).or_default().admit(work, here, now)
+    }
+
+    /// Takes a claim, and if it is news, passes it on to every member but the one who brought it.
+    /// Only a key that every member knows of can reserve, or a removed admin would make a new one for
+    /// each peer.
+    fn claim(
+        &mut self,
+        claim: Reservation,
+        from: Key,
+        dossier: &Dossier,
+        sessions: &mut BTreeMap<Key, Session>,
+        now: Millis,
+    ) {
+        let roster = dossier.roster();
+        let is_known =
+            roster.standing(claim.author).is_some() && roster.role(claim.receiver).is_some();
+        if is_known
+            && self.intakes.entry(account_of(dossier, claim.author)).or_default().claim(&claim, now)
+        {
+            let is_other = |it: &&mut Session| it.peer != from && it.peer != claim.author;
+            sessions.values_mut().filter(is_other).for_each(|session| session.pass_on(claim));
+        }
+    }
+}
+
+impl<D: Disk> Replica<D> {
+    pub(crate) fn handle_reservation(&mut self, peer: Key, reservation: Reservation, now: Millis) {
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
+        if (reservation.author, reservation.receiver) == (peer, self.signer.key()) {
+            session.keep_reservation(reservation);
+        } else if session.access() == Access::Member {
+            self.turns.claim(reservation, peer, &self.dossier, &mut self.sessions, now);
+        }
+    }
+}
+
+fn account_of(dossier: &Dossier, who: Key) -> Account {
+    Account::of(dossier.graph().ledger(), dossier.roster(), who)
+}
