@@ -1,7 +1,7 @@
 //! A made-up world holds what real peers would.
 
 use anyhow::Result;
-use tideline_core::{Dossier, Founding, Key, Op, Role, graph::Cut};
+use tideline_core::{Dossier, Founding, Key, Op, Pack, Role, graph::Cut, limits};
 use tideline_lab::world::{self, Bulk, Prose, Spot, World};
 
 const SPOTS: [Spot; 4] = [Spot::Zipf, Spot::Uniform, Spot::Front, Spot::Follow];
@@ -56,7 +56,11 @@ fn every_view_can_be_proven_to_a_real_peer_however_it_was_typed() -> Result<()> 
 fn a_long_history_is_stored_in_several_full_blocks() -> Result<()> {
     let (mut world, people) = newsroom()?;
     world.bulk(&people, &Bulk { ops: 200_000, ..Bulk::default() })?;
-    assert_eq!(world.blocks(&Cut::default(), &world.graph().whole())?.len(), 5);
+    let blocks = world.blocks(&Cut::default(), &world.graph().whole())?;
+    assert!(blocks.len() >= 3);
+    for block in &blocks[..blocks.len() - 1] {
+        assert!(Pack::decode(&block.pack)?.work() > limits::PACK_WORK / 10 * 9);
+    }
     assert_a_real_peer_agrees(&mut world, people[2])
 }
 

@@ -28,8 +28,8 @@ pub struct Author<'a> {
 impl Dossier {
     /// Begins signing on the present version. The time is for display only.
     pub fn author<'a>(&'a mut self, signer: &'a Signer, claimed_at_s: u32) -> Author<'a> {
-        let signed = self.last_signed.get(&signer.key()).copied().unwrap_or_default();
-        let links = self.now().next_links_after(signer.key(), signed);
+        let signed = self.last_signed.get(&signer.key()).cloned().unwrap_or_default();
+        let links = self.now().next_links_after(signer.key(), &signed);
         Author { signed: Some(signed), ..self.author_on(links, signer, claimed_at_s) }
     }
 
@@ -73,6 +73,7 @@ impl<'a> Author<'a> {
         self.links.seen.insert(self.draft.graph(), op);
         if let Some(signed) = &mut self.signed {
             signed.edit = Some(op);
+            signed.heads.clone_from(&self.links.basis);
         }
         Ok(op)
     }

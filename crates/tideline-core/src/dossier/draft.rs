@@ -103,33 +103,39 @@ impl<'a> Draft<'a> {
     pub(crate) fn type_with_ids(
         &mut self,
         mut links: Links,
-        anchor: Anchor,
+        mut anchor: Anchor,
         text: &str,
-        ids: Option<&[[u8; 32]]>,
+        mut ids: Option<&[[u8; 32]]>,
     ) -> Result<Op, Refusal> {
-        require(!text.is_empty(), "an insertion must insert something")?;
-        let mut edit = Edit::Insert { anchor, text: String::new() };
-        for (index, (start, char)) in text.char_indices().enumerate() {
-            edit.retype(char);
+        let mut rest = text.chars();
+        loop {
+            let edit = Edit::Insert { anchor, text: rest.next().into_iter().collect() };
             let end = self.graph().end();
-            let op = self.edit_with_id(links, &edit, ids.map(|ids| OpId(ids[index])))?;
+            let id = ids.as_mut().and_then(|ids| ids.split_off_first()).map(|&id| OpId(id));
+            let op = self.edit_with_id(links, &edit, id)?;
+            let graph = &mut self.dossier.graph;
             if op == end {
                 // What follows a new keystroke is new too, and as well formed.
-                let graph = &mut self.dossier.graph;
-                let rest = &text[start + char.len_utf8()..];
                 let ids = match ids {
-                    Some(ids) => &ids[index + 1..],
-                    None => &graph.typing_ids(links.author, rest, &mut self.scratch),
+                    Some(ids) => ids,
+                    None => &graph.typing_ids(links.author, rest.as_str(), &mut self.scratch),
                 };
-                graph.continue_typing(rest.chars(), ids);
+                graph.continue_typing(rest, ids);
                 return Ok(Op(graph.end().0 - 1));
             }
-            if let Edit::Insert { anchor, .. } = &mut edit {
-                *anchor = Anchor::after(self.graph().chars_of(op).start);
+            // The keystrokes that follow an old one are here too, for as long as the text agrees.
+            let char = graph.chars_of(op).start;
+            let held = graph.chars(char + 1..graph.run_around(char).end).zip(rest.clone());
+            let same = held.take_while(|(held, typed)| held == typed).count();
+            rest.by_ref().take(same).for_each(drop);
+            ids = ids.map(|ids| &ids[same..]);
+            let last = Op(op.0 + same as u32);
+            if rest.as_str().is_empty() {
+                return Ok(last);
             }
-            links = Links::following(links.author, op);
+            (links, anchor) =
+                (Links::following(links.author, last), Anchor::after(char + same as u32));
         }
-        Ok(links.prev.ok_or(Malformed::Truncated)?)
     }
 
     /// Adds a grant, revocation, charter or endorsement. `prev` and `basis` must be permission operations.

@@ -8,7 +8,7 @@ use crate::{Key, Log, Op, Role, graph::Cut, limits};
 pub struct NextLinks {
     /// The `prev` of an edit.
     pub last_edit: Option<Op>,
-    /// The `after` of an edit: the `basis`, unless `last_edit` or an edit before it has named that.
+    /// The `after` of an edit: the `basis`, but for what `last_edit` is known to reach.
     pub after: Vec<Op>,
     /// The grants to them that `last_edit` and the edits before it have not named.
     pub claims: Vec<Op>,
@@ -21,9 +21,11 @@ pub struct NextLinks {
 }
 
 /// The last operations that one replica signed as one person, in each of their logs.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct LastSigned {
     pub edit: Option<Op>,
+    /// The permission heads when that edit was signed, in ascending order. All are in its past.
+    pub heads: Vec<Op>,
     pub permission: Option<Op>,
 }
 
@@ -31,21 +33,30 @@ impl View<'_> {
     /// What an operation that `who` signs on this version links, if it is the first that their
     /// replica signs.
     pub fn next_links(&self, who: Key) -> NextLinks {
-        self.next_links_after(who, LastSigned::default())
+        self.next_links_after(who, &LastSigned::default())
     }
 
     /// A replica continues what it signed itself. If two copies of a home both took the longest tip,
     /// each would fork whenever the other's keystroke was on its way.
-    pub(super) fn next_links_after(&self, who: Key, own: LastSigned) -> NextLinks {
+    pub(super) fn next_links_after(&self, who: Key, own: &LastSigned) -> NextLinks {
         let graph = self.graph();
         let heads = self.ledger().heads(self.essential_entries()).into_iter();
         let mut basis = graph.fair_share(heads.map(|entry| graph.op_of(entry)).collect());
         basis.sort_unstable();
         let last_edit = self.edit_to_follow(who, own.edit);
-        let is_named = last_edit.is_some_and(|edit| graph.last_after(edit) == basis);
+        let after = match last_edit {
+            // Naming every head again would let an admin with many branches fill others' room.
+            Some(edit) if own.edit == Some(edit) => basis
+                .iter()
+                .copied()
+                .filter(|head| own.heads.binary_search(head).is_err())
+                .collect(),
+            Some(edit) if graph.last_after(edit) == basis => Vec::new(),
+            _ => basis.clone(),
+        };
         NextLinks {
             last_edit,
-            after: if is_named { Vec::new() } else { basis.clone() },
+            after,
             claims: self.unclaimed(who, last_edit),
             last_permission: own.permission.or_else(|| self.longest_tip(who, Log::Permissions)),
             basis,

@@ -35,20 +35,16 @@ impl Graph {
 
     /// Forgets every operation since `mark`.
     pub(crate) fn roll_back(&mut self, mark: Mark) {
-        let undone = self.pieces(mark.end..self.end());
-        let undone = undone.map(|piece| (piece.branch(), piece.seqs(), piece.first()));
-        for (id, seqs, first) in Vec::from_iter(undone).into_iter().rev() {
-            let (branch, end) = (Arc::make_mut(&mut self.branches[id.index()]), seqs.start);
+        let undone =
+            self.pieces(mark.end..self.end()).map(|piece| (piece.branch(), piece.seqs().start));
+        for (id, end) in Vec::from_iter(undone).into_iter().rev() {
+            let branch = Arc::make_mut(&mut self.branches[id.index()]);
             branch.seqs.end = end;
             branch.runs.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
             branch.claims.truncate(end);
             branch.last_after.truncate(end);
-            if branch.is_indexed {
-                for op in (first.0..).take(seqs.len()) {
-                    self.locator.unindex(self.ids[op as usize], Op(op));
-                }
-            }
         }
+        self.locator.indexed.truncate(mark.end);
         while self.branches.len() > mark.branches
             && let Some(branch) = self.branches.pop()
         {
@@ -77,12 +73,17 @@ impl Graph {
 
     /// The edit with this id and these links, if it is here already.
     pub(crate) fn existing(&self, links: &Links, id: OpId) -> Option<Op> {
-        let seq = match links.prev.map(|prev| self.position(prev)) {
-            // A tip has no successor: the first to arrive would have extended its branch.
-            Some((branch, seq)) if seq + 1 == self.branch(branch).seqs.end => return None,
-            Some((_, seq)) => seq + 1,
-            None => 0,
-        };
+        let mut seq = 0;
+        if let Some((branch, prev_seq)) = links.prev.map(|prev| self.position(prev)) {
+            seq = prev_seq + 1;
+            let branch = self.branch(branch);
+            if seq == branch.seqs.end {
+                // A tip has no successor: the first to arrive would have extended its branch.
+                return None;
+            } else if self.id(branch.op_at(seq)) == id {
+                return Some(branch.op_at(seq));
+            }
+        }
         self.locate(&Name::new(links.author, Log::Edits, seq, id)).filter(|&op| self.id(op) == id)
     }
 
@@ -240,10 +241,9 @@ impl Graph {
         let count = self.end().0 - first.0;
         let branch = Arc::make_mut(&mut self.branches[branch_id.index()]);
         branch.seqs.end += count;
-        if branch.is_indexed {
-            for op in first.0..first.0 + count {
-                self.locator.index(self.ids[op as usize], Op(op));
-            }
+        if branch.is_indexed && count > 0 {
+            let ids = self.ids.range(first.0 as usize..self.ids.len()).map(|id| &id.0);
+            self.locator.indexed.extend(ids.zip((first.0..).map(Op)), Op(first.0 + count));
         }
     }
 }

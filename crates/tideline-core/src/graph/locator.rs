@@ -6,10 +6,10 @@
 //! that begin alike can lengthen the search.
 
 use arrayvec::ArrayVec;
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 
-use super::{Branch, BranchId, Graph, Name};
-use crate::{Log, Op, OpId};
+use super::{Branch, BranchId, Graph, Name, id_index::IdIndex};
+use crate::{Log, Op};
 
 /// How many branches are searched, among those whose authors' keys begin alike.
 const SEARCHED_BRANCHES: usize = 8;
@@ -17,16 +17,12 @@ const SEARCHED_BRANCHES: usize = 8;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Locator {
     searched: OrdMap<([u8; 4], Log), ArrayVec<BranchId, SEARCHED_BRANCHES>>,
-    /// The operations of all other branches, each after the first eight bytes of its id.
-    indexed: OrdSet<(u64, Op)>,
-}
-
-fn start_of(id: &[u8]) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| id[index]))
+    /// The operations of all other branches.
+    pub indexed: IdIndex,
 }
 
 impl Locator {
-    /// Notes a new branch, and says whether its operations must be [indexed](Locator::index).
+    /// Notes a new branch, and says whether its operations must be indexed.
     pub fn add_branch(&mut self, id: BranchId, branch: &Branch) -> bool {
         let searched = self.searched.entry((Name::hint(branch.author), branch.log)).or_default();
         searched.try_push(id).is_err()
@@ -41,14 +37,6 @@ impl Locator {
             self.searched.remove(&log);
         }
     }
-
-    pub fn index(&mut self, id: OpId, op: Op) {
-        self.indexed.insert((start_of(&id.0), op));
-    }
-
-    pub fn unindex(&mut self, id: OpId, op: Op) {
-        self.indexed.remove(&(start_of(&id.0), op));
-    }
 }
 
 impl Graph {
@@ -56,11 +44,9 @@ impl Graph {
     pub fn locate(&self, name: &Name) -> Option<Op> {
         let searched = self.searched_for(name).filter(|branch| branch.seqs.contains(&name.seq));
         let mut at_seq = searched.map(|branch| branch.op_at(name.seq));
-        at_seq.find(|&op| self.id(op).0.starts_with(&name.id)).or_else(|| {
-            let start = start_of(&name.id);
-            let alike = self.locator.indexed.range((start, Op(0))..=(start, Op(u32::MAX)));
-            alike.map(|&(_, op)| op).find(|&op| self.name(op) == *name)
-        })
+        at_seq
+            .find(|&op| self.id(op).0.starts_with(&name.id))
+            .or_else(|| self.locator.indexed.like(&name.id).find(|&op| self.name(op) == *name))
     }
 
     /// About the length of the longest path in the log that `name` belongs to. It may be too low for

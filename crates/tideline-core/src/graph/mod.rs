@@ -12,6 +12,7 @@ mod branch;
 mod cut;
 mod fair_share;
 mod fetch;
+mod id_index;
 mod inherited;
 mod links;
 mod locator;

@@ -18,12 +18,16 @@ use crate::{
 const RECORD: u64 = 512;
 /// Hashing one keystroke of a run. No operation takes less.
 pub(super) const KEYSTROKE: u64 = 40;
-/// Erasing one character, which may need a record of its own when it is passed on.
-const ERASURE: u64 = 160;
+/// Erasing one character, which may lie anywhere, and need a record of its own when passed on.
+const ERASURE: u64 = 320;
 /// Each byte of the [size](Piece::size) of any other operation.
 const SIZE_BYTE: u64 = 3;
-/// One link of an edit or range of a deletion, with the lane that it may need.
+/// One range of a deletion, with the lane that it may need.
+const RANGE: u64 = 256;
+/// One link of an edit, with the lane that it may need.
 const LINK: u64 = 128;
+/// Entering a permission operation in the ledger, and deciding it.
+const PERMISSION: u64 = 1536;
 /// Starting or extending a branch, with its lane and the signature at its tip.
 pub(super) const BRANCH: u64 = 1024;
 /// The least work that comes with each signature in a pack.
@@ -47,10 +51,10 @@ impl Piece<'_> {
             Effect::Typed { .. } => of_typing(self.count(), links),
             Effect::Erased { .. } => of_erasing(self.count(), links),
             Effect::Edit(Edit::Delete { ranges }) => {
-                RECORD + ranges.len() as u64 * LINK + self.size() * SIZE_BYTE
+                RECORD + ranges.len() as u64 * RANGE + self.size() * SIZE_BYTE
             }
             // Its links are counted in its size, and the largest must still fit in a pack.
-            Effect::Permission { .. } => RECORD + self.size(),
+            Effect::Permission { .. } => PERMISSION + self.size(),
             _ => RECORD + self.size() * SIZE_BYTE,
         }
     }

@@ -67,11 +67,20 @@ fn an_edit_names_the_permission_heads_and_only_when_they_have_changed() -> Resul
     bob.splice(0, 0, "b")?;
     assert_eq!(after(&bob), []);
 
+    let mut rival = ann.clone();
     ann.remove(&mal)?;
     bob.hear(&ann)?;
     let removal = last(&bob);
     bob.splice(0, 0, "b")?;
     assert_eq!(after(&bob), [removal]);
+
+    // A second head appears beside the first, which is not named again.
+    rival.appoint(&cy, Role::Reader)?;
+    bob.hear(&rival)?;
+    let grants = [last(&bob)];
+    bob.splice(0, 0, "b")?;
+    assert_eq!(bob.dossier.now().next_links(bob.signer.key()).basis.len(), 2);
+    assert_eq!(after(&bob), grants);
     Ok(())
 }
 

@@ -13,6 +13,7 @@ mod links;
 mod names;
 mod office;
 mod people;
+mod proof_before_work;
 mod restoring;
 mod rule;
 mod signatures;

@@ -49,14 +49,14 @@ const KINDS: [(Kind, u32); 11] = [
     (Kind::Typing, 100),
     (Kind::TypingOnAFork, 100),
     (Kind::Scattered, 8000),
-    (Kind::Erasures, 26_000),
+    (Kind::Erasures, 13_000),
     (Kind::Forks, 3000),
     (Kind::Pastes, 2),
-    (Kind::Deletions, 24),
+    (Kind::Deletions, 12),
     (Kind::Documents, 3500),
     (Kind::Settings, 3500),
     (Kind::Links, 4),
-    (Kind::Grants, 2500),
+    (Kind::Grants, 1500),
 ];
 
 pub fn run(history: &History) -> Result<()> {
