@@ -57,8 +57,9 @@ fn a_long_history_is_stored_in_several_full_blocks() -> Result<()> {
     let (mut world, people) = newsroom()?;
     world.bulk(&people, &Bulk { ops: 200_000, ..Bulk::default() })?;
     let blocks = world.blocks(&Cut::default(), &world.graph().whole())?;
-    assert!(blocks.len() >= 3);
-    for block in &blocks[..blocks.len() - 1] {
+    // The first holds the founding, which was signed before the bulk began.
+    assert!(blocks.len() >= 4);
+    for block in &blocks[1..blocks.len() - 1] {
         assert!(Pack::decode(&block.pack)?.work() > limits::PACK_WORK / 10 * 9);
     }
     assert_a_real_peer_agrees(&mut world, people[2])
