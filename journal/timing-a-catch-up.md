@@ -6,7 +6,10 @@
 
 - **When the clock stops.** When each peer's API says that it has stored and decided the last operation of
   every log that it lacked. The dialler's own word that it is done would trust the thing being measured.
-  Digests read the whole text, so they are compared with the lab's afterwards, in every trial.
+  Digests read the whole text, so each peer is asked for its digest and its tips straight after the clock stops, and the lab
+  works out what that version must show. At first, with typing on, the digests were compared only after a second, untimed sync had
+  let the last keystrokes cross. That sync would have mended anything that the timed one had left undone. A test now stops the
+  clock before anything can have arrived: the old check passed it.
 - **Many trials.** Each needs a fresh difference and a fresh removal, and 300 of them on one pair would add
   six million operations to a history of two. A new pair for each would mostly time the writing of homes.
   A pair serves ten, so the history is never more than a tenth over.

@@ -4,13 +4,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
     Role,
     graph::{Cut, Graph, Name},
 };
+use tideline_harness::remote::Holdings;
 use tideline_store::Seed;
 
 use super::{
@@ -83,15 +84,14 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut trials = Vec::new();
     while trials.len() < arguments.trials {
         let mut newsroom = original.clone();
-        let mut pair = Laptops::new(newsroom.laptops, arguments.link, random.random())?;
-        for side in [HERE, THERE] {
-            newsroom.world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
-        }
-        pair.start_both()?;
+        let mut pair = start_pair(&mut newsroom, arguments.link, random.random())?;
         let siege = flooder.map(|secret| pair.flood(&newsroom.world, secret)).transpose()?;
         for _ in 0..TRIALS_PER_PAIR.min(arguments.trials - trials.len()) {
             let difference = arguments.divergence.write(&mut newsroom, &mut random)?;
-            let trial = arguments.trial(&mut pair, &mut newsroom, &difference)?;
+            let Difference { common, views } = &difference;
+            let lacking = |side: usize| names(newsroom.world.graph(), &views[1 - side], common);
+            let awaited = [HERE, THERE].map(lacking);
+            let trial = arguments.trial(&mut pair, &mut newsroom, &difference, awaited)?;
             eprintln!("trial {}: {:.1?}, {:?}", trials.len() + 1, trial.time, trial.cost);
             let is_pair_dead = trial.cost.is_none();
             trials.push(trial);
@@ -104,6 +104,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
     }
     arguments.report(&trials)
+}
+
+/// Starts two laptops that hold the whole history.
+fn start_pair(newsroom: &mut Newsroom, link: Route, seed: u64) -> Result<Laptops> {
+    let mut pair = Laptops::new(newsroom.laptops, link, seed)?;
+    for side in [HERE, THERE] {
+        newsroom.world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
+    }
+    pair.start_both()?;
+    Ok(pair)
 }
 
 /// Makes one more editor, known to everyone, and returns their secret.
@@ -119,11 +129,13 @@ fn enlist_flooder(newsroom: &mut Newsroom) -> Result<Seed> {
 }
 
 impl Arguments {
+    /// Times one catch-up. The clock stops when each side holds what it `awaited`.
     fn trial(
         &self,
         pair: &mut Laptops,
         newsroom: &mut Newsroom,
         difference: &Difference,
+        awaited: [Vec<Name>; 2],
     ) -> Result<Trial> {
         let world = &mut newsroom.world;
         let dossier = world.dossier().id();
@@ -131,10 +143,8 @@ impl Arguments {
         let payloads =
             [feed(pair, HERE, world, difference)?, feed(pair, THERE, world, difference)?];
         let floor = floor(self.link, &payloads, &pair.home(HERE))?;
-        let lacking =
-            |side: usize| names(world.graph(), &difference.views[1 - side], &difference.common);
         let typing = Duration::from_secs(1).checked_div(self.typing);
-        let race = Race { dossier, awaited: [HERE, THERE].map(lacking), timeout, typing };
+        let race = Race { dossier, awaited, timeout, typing };
 
         if self.cold {
             pair.shut_down()?;
@@ -154,6 +164,10 @@ impl Arguments {
         let cost = Some(Cost { bytes: pair.sent_bytes()? - sent_before, rounds: ours.max(theirs) });
         if typing.is_some() {
             collect_typing(pair, world, finish.keystrokes.len())?;
+        }
+        for (side, holdings) in finish.holdings.iter().enumerate() {
+            check_caught_up(world, difference, holdings)
+                .with_context(|| format!("peer {side}, when the clock stopped"))?;
         }
         let expected = world.dossier().now().digest();
         on_both(|side| pair.check(side, dossier, expected))?;
@@ -223,8 +237,46 @@ fn collect_typing(pair: &Laptops, world: &mut World, keystrokes: usize) -> Resul
     Ok(())
 }
 
+/// Fails unless a laptop held both sides of the difference, and showed what the rule makes of all
+/// that it held. Which live keystrokes had reached it is chance, so its digest is its own.
+fn check_caught_up(world: &World, difference: &Difference, holdings: &Holdings) -> Result<()> {
+    let graph = world.graph();
+    let tips = holdings.tips.iter().map(|name| graph.locate(name)).collect::<Option<Vec<_>>>();
+    let held = graph.cut_of(tips.context("it held an operation that nobody had signed")?);
+    let lacking: usize = difference.views.iter().map(|view| view.count_beyond(graph, &held)).sum();
+    ensure!(lacking == 0, "it lacked {lacking} operations");
+    let (shown, expected) = (&holdings.digest, world.seen(&held).digest().to_string());
+    ensure!(shown.as_ref() == Some(&expected), "it showed {shown:?}, not {expected}");
+    Ok(())
+}
+
 /// The names of the tips of `view` that are not in `common`.
 fn names(graph: &Graph, view: &Cut, common: &Cut) -> Vec<Name> {
     let new = view.tips(graph).into_iter().filter(|&tip| !common.contains(graph, tip));
     new.map(|tip| graph.name(tip)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_clock_that_stops_too_soon_fails_the_trial_although_the_peers_agree_later() -> Result<()> {
+        let flags = "catch-up --seed 1 --history 5000 --authors 40 --different 1000 --typing 100";
+        let command = Arguments::augment_args(Command::new("catch-up"));
+        let arguments = Arguments::from_arg_matches(&command.get_matches_from(flags.split(' ')))?;
+        let mut newsroom = arguments.history.newsroom()?;
+        // On this link nothing can arrive for over a second.
+        let mut pair = start_pair(&mut newsroom, Route::Field, 0)?;
+        let random = &mut ChaCha8Rng::seed_from_u64(0);
+        let difference = arguments.divergence.write(&mut newsroom, random)?;
+
+        let nothing = Default::default();
+        let error = arguments.trial(&mut pair, &mut newsroom, &difference, nothing).err();
+        let error = format!("{:#}", error.context("the trial passed")?);
+        assert!(error.contains("when the clock stopped: it lacked"), "{error}");
+        Ok(())
+    }
 }

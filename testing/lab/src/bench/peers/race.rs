@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use serde_json::json;
 use tideline_core::{OpId, graph::Name};
-use tideline_harness::remote::Remote;
+use tideline_harness::remote::{Holdings, Remote};
 
 use super::laptops::{HERE, Laptops, THERE, on_both};
 use crate::{
@@ -30,6 +30,8 @@ pub struct Race {
 /// How it went.
 pub struct Finish {
     pub at: Instant,
+    /// What each laptop held and showed when it was asked, straight after the clock had stopped.
+    pub holdings: [Holdings; 2],
     /// From when each keystroke was due until it was durable.
     pub keystrokes: Vec<Duration>,
 }
@@ -59,10 +61,11 @@ impl Race {
                     .unwrap_or_else(|error| eprintln!("the sync said: {error:#}"));
                 return held.map(|_| None);
             }
+            let holdings = on_both(|side| remotes[side].holdings(self.dossier, true))?;
             let keystrokes = typists.into_iter().map(|typist| joined(typist.join()));
             let keystrokes = keystrokes.collect::<Result<Vec<_>>>()?.concat();
             joined(syncing.join())?;
-            Ok(Some(Finish { at, keystrokes }))
+            Ok(Some(Finish { at, holdings, keystrokes }))
         })
     }
 
