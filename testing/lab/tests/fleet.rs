@@ -2,18 +2,26 @@
 
 use std::{fs, net::UdpSocket, path::Path, process::Command};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use tideline_lab::fleet::{Plan, Record};
 
 const LAB: &str = env!("CARGO_BIN_EXE_tideline-lab");
 const WORKLOAD: &str = "--seed 1 --people 24 --dossiers 3 --full 1 --collaborators 14 \
                         --operations 2000 --yardstick 3 --rate 60 --pace 0.1";
 
 /// Something to write into the first record of a kind, and the promise that this breaks.
-const FORGERIES: [(&str, &str, &str, &str); 4] = [
+const FORGERIES: [(&str, &str, &str, &str); 6] = [
     ("audited", r#""lost":0"#, r#""lost":1"#, "an acknowledged edit is held"),
     (r#""phase":"drain","dossier":3"#, r#""digest":""#, r#""digest":"x"#, "one digest"),
     ("ended", r#""machine":0"#, r#""machine":1"#, "accounted for"),
     (r#""phase":"drain""#, r#""digest":null"#, r#""digest":"x""#, "exactly the removed"),
+    (
+        r#"{"shown":{"dossier""#,
+        r#""hostile_characters":"#,
+        r#""hostile_characters":1"#,
+        "are hidden",
+    ),
+    (r#"{"revoked""#, r#""removal":"#, r#""removal":1000"#, "never revoked"),
 ];
 
 #[test]
@@ -34,7 +42,46 @@ fn a_tiny_fleet_keeps_every_promise_and_forged_records_do_not() -> Result<()> {
         fs::write(&records, honest.replacen(line, &line.replace(truth, lie), 1))?;
         assert!(broken_promises(&records)?.contains(promise), "{lie} went unnoticed");
     }
+    let plan = plan_of(&honest)?;
+    fs::write(&records, doctored(&honest, |record| swap_the_duellists(&plan, record))?)?;
+    assert!(broken_promises(&records)?.contains("the rule's loser"), "either duellist may win");
+    fs::write(&records, doctored(&honest, |record| show_everything(&plan, record))?)?;
+    assert!(broken_promises(&records)?.contains("is excluded and shown"), "anything may be shown");
     Ok(())
+}
+
+fn plan_of(records: &str) -> Result<Plan> {
+    match serde_json::from_str(records.trim_start().lines().next().unwrap_or_default())? {
+        Record::Began { workload, machines, .. } => Plan::new(workload, machines),
+        other => bail!("the records begin with {other:?}"),
+    }
+}
+
+fn doctored(records: &str, lie: impl Fn(&mut Record)) -> Result<String> {
+    let lines = records.lines().filter(|line| !line.is_empty()).map(|line| {
+        let mut record = serde_json::from_str(line)?;
+        lie(&mut record);
+        Ok(serde_json::to_string(&record)? + "\n")
+    });
+    lines.collect()
+}
+
+/// Each duellist reports the other's fate, so that there is still one loser and one digest.
+fn swap_the_duellists(plan: &Plan, record: &mut Record) {
+    let Record::Settled(it) = record else { return };
+    let removal = plan.removals_in(it.dossier).find(|(_, removal)| removal.who == it.person);
+    if let Some((_, removal)) =
+        removal.filter(|(_, removal)| plan.is_doomed(removal.by, it.dossier))
+    {
+        it.person = removal.by;
+    }
+}
+
+/// The members end up showing the last words of the removed, which no remover had seen.
+fn show_everything(plan: &Plan, record: &mut Record) {
+    if let Record::Shown { dossier, shown } = record {
+        shown.edits = (0..plan.keystrokes[*dossier].len()).collect();
+    }
 }
 
 /// Below the ports that the system hands out, where other tests are.

@@ -15,10 +15,10 @@ use tideline_harness::{Memory, Process, process};
 use super::{
     Machine, Person, Phase, Record, SECOND, Time, gauge,
     plan::{character, numbers_in},
-    record::Settled,
+    record::{DoomedWork, Settled},
     watcher::{Replica, Watcher},
 };
-use crate::world::DOCUMENT;
+use crate::{attack::is_marked, world::DOCUMENT};
 
 /// A peer stays for this long after the audit begins, for the sake of slower ones.
 const LINGER: Time = 3 * SECOND;
@@ -39,6 +39,7 @@ enum Chore<'a> {
     TakeDigest(&'a Replica, Phase),
     MeasureCost,
     Audit(&'a Replica),
+    ShowDoomedWork(&'a Replica),
 }
 
 struct Laptop<'a> {
@@ -94,6 +95,10 @@ fn agenda<'a>(machine: &Machine, me: Person, replicas: &'a [Replica]) -> Vec<(Ti
                 .push((timetable.span(phase).end - DIGEST_LEAD, Chore::TakeDigest(replica, phase)));
         }
         agenda.push((timetable.audit(), Chore::Audit(replica)));
+        let is_founder = plan.cast.dossiers[replica.dossier].members[0] == me;
+        if is_founder && plan.removals_in(replica.dossier).next().is_some() {
+            agenda.push((timetable.audit(), Chore::ShowDoomedWork(replica)));
+        }
     }
     if plan.withholders.contains(&me) {
         let freeze = timetable.freeze();
@@ -148,12 +153,15 @@ impl<'a> Laptop<'a> {
         let record = match chore {
             Chore::Freeze => return self.process.pause(),
             Chore::Thaw => return self.process.resume(),
-            Chore::Remove(replica, removal) => return self.remove(replica, removal),
+            Chore::Remove(replica, removal) => self.remove(replica, removal)?,
             Chore::Type(replica, edit) => self.type_in(replica, edit)?,
             Chore::CountCopies(replica, phase) => Some(self.copies(replica, phase)?),
             Chore::TakeDigest(replica, phase) => Some(self.digest(replica, phase)?),
             Chore::MeasureCost => self.cost(),
             Chore::Audit(replica) => Some(self.audit(replica)?),
+            Chore::ShowDoomedWork(replica) => {
+                Some(Record::Shown { dossier: replica.dossier, shown: self.doomed_work(replica)? })
+            }
         };
         if let Some(record) = record {
             self.machine.recorder.write(&record);
@@ -175,15 +183,29 @@ impl<'a> Laptop<'a> {
         Ok(Some(Record::Saved { dossier, edit, name, delay }))
     }
 
-    fn remove(&self, replica: &Replica, removal: usize) -> Result<()> {
+    fn remove(&self, replica: &Replica, removal: usize) -> Result<Option<Record>> {
         let plan = &self.machine.plan;
-        let removal = self.machine.plan.removals[removal];
-        let who = self.machine.key_of(removal.who).to_string();
+        let who = self.machine.key_of(plan.removals[removal].who).to_string();
         match self.post(replica, "revoke", &json!({"who": who})) {
             // Where no split was made, the other duellist may have been quicker.
-            Err(_) if plan.is_doomed(self.person, removal.dossier) => Ok(()),
-            outcome => outcome.map(drop),
-        }
+            Err(_) if plan.is_doomed(self.person, replica.dossier) => return Ok(None),
+            signed => signed?,
+        };
+        Ok(Some(Record::Revoked { removal, shown: self.doomed_work(replica)? }))
+    }
+
+    fn doomed_work(&self, replica: &Replica) -> Result<DoomedWork> {
+        let (plan, dossier) = (&self.machine.plan, replica.dossier);
+        let text = replica.text(self.process.api())?;
+        let is_doomed =
+            |&edit: &usize| plan.is_doomed(plan.keystrokes[dossier][edit].author, dossier);
+        Ok(DoomedWork {
+            edits: numbers_in(&text).filter(is_doomed).collect(),
+            hostile_characters: text
+                .chars()
+                .filter(|it| is_marked(it.encode_utf8(&mut [0; 4])))
+                .count(),
+        })
     }
 
     fn copies(&self, replica: &Replica, phase: Phase) -> Result<Record> {

@@ -1,7 +1,7 @@
 //! What a machine writes down, a line of JSON at a time, so that a power cut costs at most one.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
@@ -28,6 +28,10 @@ pub enum Record {
     Arrivals { second: Time, delays: Histogram },
     /// One such arrival of a traced edit.
     Arrival { dossier: usize, edit: usize, delay: Time },
+    /// A revocation was signed, and its author's peer showed this straight afterwards.
+    Revoked { removal: usize, shown: DoomedWork },
+    /// At the end, the founder's peer shows this. The digests extend that to the other members.
+    Shown { dossier: usize, shown: DoomedWork },
     /// A peer that was online no longer lists the removed person as a member.
     Enforced { removal: usize, delay: Time },
     /// A replica on a laptop that was opened `at` shows all that was typed before then.
@@ -51,6 +55,15 @@ pub enum Record {
     Rejoined { at: Time },
     /// A machine finished.
     Ended { machine: usize },
+}
+
+/// What a text shows of the work of those who are removed at some time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DoomedWork {
+    /// The numbers of their planned edits.
+    pub edits: BTreeSet<usize>,
+    /// How many characters are by adversaries.
+    pub hostile_characters: usize,
 }
 
 /// A replica at the end of a quiet phase.

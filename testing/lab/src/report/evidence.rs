@@ -1,6 +1,10 @@
 //! All the machines' records, and the delays that follow from them.
 
-use std::{collections::BTreeMap, ops::Range, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 
@@ -45,6 +49,8 @@ pub struct Evidence {
     pub records: Vec<Record>,
     /// Every arrival, by the second in which the edit was typed.
     arrivals: BTreeMap<Time, Histogram>,
+    /// The edits that were acknowledged, each as its dossier and its number there.
+    pub acknowledged: BTreeSet<(usize, usize)>,
     /// Until an edit was acknowledged.
     pub saves: Delays,
     /// Until a traced edit had reached every collaborator who was online.
@@ -104,6 +110,7 @@ impl Evidence {
             plan,
             records: others,
             arrivals,
+            acknowledged: saves.iter().map(|&((_, edit), _)| edit).collect(),
             saves: Delays::slowest(saves.into_iter()),
             spreads: Delays::slowest(spreads.into_iter()),
             removals: Delays::slowest(removals.into_iter()),

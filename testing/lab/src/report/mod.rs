@@ -7,7 +7,9 @@ mod evidence;
 mod figures;
 mod plots;
 mod promises;
+mod removals;
 mod targets;
+mod verdict;
 
 use std::path::PathBuf;
 

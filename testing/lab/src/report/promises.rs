@@ -1,29 +1,13 @@
 //! What must hold however slow the machines are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use serde::Serialize;
-
-use super::evidence::{Evidence, matching};
+use super::{
+    evidence::{Evidence, matching},
+    removals,
+    verdict::{Verdict, verdict},
+};
 use crate::fleet::{Phase, Record};
-
-const EXAMPLES: usize = 5;
-
-/// One promise, how many things were checked against it, and which broke it.
-#[derive(Serialize)]
-pub struct Verdict {
-    promise: &'static str,
-    checked: usize,
-    pub breaches: usize,
-    examples: Vec<String>,
-}
-
-fn verdict(promise: &'static str, checked: usize, found: impl Iterator<Item = String>) -> Verdict {
-    let mut examples = Vec::from_iter(found);
-    let breaches = examples.len();
-    examples.truncate(EXAMPLES);
-    Verdict { promise, checked, breaches, examples }
-}
 
 pub fn judge(evidence: &Evidence) -> Vec<Verdict> {
     let troubles = matching!(evidence,
@@ -35,7 +19,8 @@ pub fn judge(evidence: &Evidence) -> Vec<Verdict> {
         verdict("no peer died, or refused its user", plan.workload.people, troubles),
         nothing_lost(evidence),
         verdict("a dossier's members end with one digest", plan.cast.dossiers.len(), forks),
-        rightly_removed(evidence),
+        removals::rightly_removed(evidence),
+        removals::rightly_hidden(evidence),
     ]
 }
 
@@ -70,22 +55,4 @@ fn nothing_lost(evidence: &Evidence) -> Verdict {
         saved,
         breaches,
     )
-}
-
-/// Everyone whom the founder removed knows it, each duel has one loser, and nobody else is out.
-fn rightly_removed(evidence: &Evidence) -> Verdict {
-    let plan = &evidence.plan;
-    let replicas = evidence.settled(Phase::Drain).into_iter();
-    let is_out =
-        BTreeMap::from_iter(replicas.map(|it| ((it.person, it.dossier), it.digest.is_none())));
-    let wronged = is_out.iter().filter(|&(&(person, dossier), &is_removed)| {
-        let removal = plan.removals_in(dossier).find(|(_, removal)| removal.who == person);
-        let is_rightly_out = removal.is_some_and(|(_, removal)| {
-            let has_won = is_out.get(&(removal.by, dossier)) == Some(&true);
-            !has_won
-        });
-        is_removed != is_rightly_out
-    });
-    let wronged = wronged.map(|((person, dossier), _)| format!("person {person} in {dossier}"));
-    verdict("exactly the removed, and one side of each duel, are out", is_out.len(), wronged)
 }
