@@ -11,11 +11,13 @@ use anyhow::Result;
 use clap::Parser;
 use serde_json::json;
 use tideline_audit::{
-    checker, record,
+    checker::{self, Report},
+    record,
     recorder::{Cast, alone, storm},
 };
 
-/// Checks Tideline's promises from outside. Each report is a JSON line on standard output.
+/// Checks Tideline's promises from outside. Each report is a JSON line on standard output. The
+/// command fails if any run broke a promise, or if no run put one to the test.
 #[derive(Debug, Parser)]
 enum Command {
     /// Records and checks runs on this machine
@@ -23,7 +25,7 @@ enum Command {
         /// One run for each
         #[arg(required = true)]
         seeds: Vec<u64>,
-        /// Where to leave the record, homes and logs of each run that fails
+        /// Where to leave the record, homes and logs of each run that does not keep them all
         #[arg(long, default_value = "target/audit")]
         keep: PathBuf,
         #[command(flatten)]
@@ -47,37 +49,42 @@ enum Command {
 }
 
 fn main() -> Result<ExitCode> {
-    let is_kept = match Command::parse() {
+    let reports = match Command::parse() {
         Command::Run { seeds, keep, settings } => {
-            let runs = seeds.iter().map(|&seed| run(settings, seed, &keep));
-            !runs.collect::<Result<Vec<_>>>()?.contains(&false)
+            seeds.iter().map(|&seed| run(settings, seed, &keep)).collect::<Result<_>>()?
         }
-        Command::Check { records } => check(None, &records)?,
+        Command::Check { records } => vec![check(None, &records)?],
         Command::Prepare { directory, addresses } => {
-            Cast::prepare(&directory, &addresses).map(|_| true)?
+            return Cast::prepare(&directory, &addresses).map(|_| ExitCode::SUCCESS);
         }
-        Command::Laptop(settings) => alone::run(&settings).map(|()| true)?,
+        Command::Laptop(settings) => return alone::run(&settings).map(|()| ExitCode::SUCCESS),
     };
+    let untested = checker::untested(&reports);
+    if !untested.is_empty() {
+        eprintln!("no run put these promises to the test: {untested:?}");
+    }
+    let is_kept = untested.is_empty() && reports.iter().all(|report| report.broken().is_empty());
     Ok(if is_kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<bool> {
+fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
     fs::create_dir_all(keep)?;
     let directory = tempfile::Builder::new().prefix(&format!("seed-{seed}-")).tempdir_in(keep)?;
     let directory = directory.keep();
     let record = directory.join("record.jsonl");
     storm::run(settings, seed, &directory, &record)?;
-    let is_kept = check(Some(seed), &[record])?;
-    if is_kept {
+    let report = check(Some(seed), &[record])?;
+    if report.broken().is_empty() && report.untested().is_empty() {
         fs::remove_dir_all(directory)?;
     } else {
-        eprintln!("seed {seed} broke a promise: see {}", directory.display());
+        eprintln!("seed {seed} broke a promise or left one untested: see {}", directory.display());
     }
-    Ok(is_kept)
+    Ok(report)
 }
 
-fn check(seed: Option<u64>, records: &[PathBuf]) -> Result<bool> {
+fn check(seed: Option<u64>, records: &[PathBuf]) -> Result<Report> {
     let report = checker::check(&record::load(records)?)?;
-    println!("{}", json!({"seed": seed, "broken": report.broken(), "report": report}));
-    Ok(report.broken().is_empty())
+    let (broken, untested) = (report.broken(), report.untested());
+    println!("{}", json!({"seed": seed, "broken": broken, "untested": untested, "report": report}));
+    Ok(report)
 }

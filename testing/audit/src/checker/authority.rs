@@ -16,6 +16,7 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
     let precedes = |earlier: &Operation, later: &Operation| {
         graph.past(graph.index(&later.id)).contains(&graph.index(&earlier.id))
     };
+    let mut was_an_author_revoked = false;
     for &(entry, reading) in &evidence.readings {
         if let Some(malformed) = evidence.log(reading).find(|it| graph.find(&it.id).is_none()) {
             verdict.require(false, || format!("{} accepted {malformed:?}", evidence.who(entry)));
@@ -24,6 +25,13 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         let excluded: HashSet<_> = reading.excluded.iter().map(String::as_str).collect();
         let effective = evidence.log(reading).filter(|it| !excluded.contains(short(&it.id)));
         let (edits, deeds): (Vec<_>, Vec<_>) = effective.partition(|it| it.act == Act::Edit);
+        let mut all_edits = evidence.log(reading).filter(|it| it.act == Act::Edit);
+        was_an_author_revoked = was_an_author_revoked
+            || all_edits.any(|edit| {
+                deeds
+                    .iter()
+                    .any(|it| revokes(it, &edit.by) && !precedes(edit, it) && !precedes(it, edit))
+            });
         let unauthorized = edits.iter().find(|edit| {
             let is_permitted = deeds.iter().any(|it| permits(it, &edit.by) && precedes(it, edit));
             let mut revocations = deeds.iter().filter(|deed| revokes(deed, &edit.by));
@@ -33,6 +41,10 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
             format!("{} counts {unauthorized:?}", evidence.who(entry))
         });
     }
+    verdict.needs(
+        "an edit concurrent with a standing revocation of its author",
+        was_an_author_revoked,
+    );
     verdict
 }
 

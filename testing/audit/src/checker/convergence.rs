@@ -18,6 +18,7 @@ pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
     let last_words = evidence.last_words();
     let members = roster.members.keys().filter(|key| evidence.honest.contains(key.as_str()));
     let members: Vec<_> = members.collect();
+    verdict.needs("two honest members in the end", members.len() >= 2);
     let finals = members.iter().filter_map(|member| last_words.get(member.as_str())?.1);
     let digest = finals.clone().next().map(|reading| &reading.status.digest);
     let goal = evidence.model(&evidence.union(finals)).ok();

@@ -10,7 +10,7 @@ mod secrecy;
 mod state;
 mod told;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use evidence::Evidence;
@@ -48,8 +48,11 @@ pub enum Promise {
 /// How one promise fared.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verdict {
-    /// How many times it was put to the test. A promise that never was has not been kept.
+    /// How many times it was checked.
     pub checks: u64,
+    /// What the run lacked, without which those checks could not have failed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lacked: Vec<&'static str>,
     /// How many of those failed.
     pub breaches: u64,
     /// The first few failures.
@@ -58,6 +61,16 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// Whether the promise was put to the test. One that was not has not been kept.
+    pub fn is_tested(&self) -> bool {
+        self.checks > 0 && self.lacked.is_empty()
+    }
+
+    /// Notes whether the run had something that it takes to test the promise.
+    fn needs(&mut self, circumstance: &'static str, happened: bool) {
+        self.lacked.extend((!happened).then_some(circumstance));
+    }
+
     fn require(&mut self, holds: bool, complaint: impl FnOnce() -> String) {
         self.checks += 1;
         self.breaches += u64::from(!holds);
@@ -79,11 +92,26 @@ pub struct Report {
 }
 
 impl Report {
-    /// The promises that were not kept.
+    /// The promises that were breached.
     pub fn broken(&self) -> Vec<Promise> {
         let broken = self.promises.iter().filter(|(_, verdict)| verdict.breaches > 0);
         broken.map(|(&promise, _)| promise).collect()
     }
+
+    /// The promises that this run did not put to the test.
+    pub fn untested(&self) -> Vec<Promise> {
+        untested(std::slice::from_ref(self))
+    }
+}
+
+/// The promises that none of some runs put to the test.
+pub fn untested(reports: &[Report]) -> Vec<Promise> {
+    let verdicts = || reports.iter().flat_map(|report| &report.promises);
+    let mut untested = BTreeSet::from_iter(verdicts().map(|(&promise, _)| promise));
+    for (promise, _) in verdicts().filter(|(_, verdict)| verdict.is_tested()) {
+        untested.remove(promise);
+    }
+    untested.into_iter().collect()
 }
 
 /// Checks a whole record, in order of ending. It fails if the record makes no sense at all.
@@ -118,6 +146,7 @@ fn survives(evidence: &Evidence) -> Verdict {
             _ => {}
         }
     }
+    verdict.needs("a second start of one peer", verdict.checks > evidence.honest.len() as u64);
     verdict
 }
 

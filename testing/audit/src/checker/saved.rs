@@ -10,21 +10,30 @@ use crate::record::{Entry, Event, Fault, short};
 
 pub fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
+    let mut was_at_stake = false;
     for peer in &evidence.honest {
         let entries: Vec<_> = evidence.entries.iter().filter(|it| it.peer == *peer).collect();
         let harms: Vec<_> = entries.iter().copied().filter(|entry| is_harm(entry)).collect();
         // For each operation, the first answer that still binds the peer to it.
         let mut owed: HashMap<&str, &Entry> = HashMap::new();
+        let mut crashed_at = 0;
         for &entry in &entries {
             let ids: HashSet<&str> = match &entry.event {
                 Event::Signed(_, id) => HashSet::from([short(id)]),
                 Event::Read(reading) => reading.log.iter().map(String::as_str).collect(),
                 Event::NoCopy => HashSet::new(),
+                Event::Fault(Fault::Kill | Fault::PowerCut) => {
+                    crashed_at = entry.to;
+                    continue;
+                }
                 _ => continue,
             };
             let so_far = &harms[..harms.partition_point(|harm| harm.to <= entry.to)];
             if !matches!(entry.event, Event::Signed(..)) {
                 owed.retain(|_, answer| !so_far.iter().any(|harm| could_undo(harm, answer)));
+                let is_acknowledgement = |answer: &Entry| matches!(answer.event, Event::Signed(..));
+                was_at_stake |=
+                    owed.values().any(|it| is_acknowledgement(it) && it.to < crashed_at);
                 let lost = owed.extract_if(|id, it| it.to < entry.from && !ids.contains(id));
                 let lost: Vec<_> = lost.map(|(id, answer)| (id, answer.to)).collect();
                 verdict.require(lost.is_empty(), || {
@@ -37,6 +46,10 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
         }
     }
+    verdict.needs(
+        "a reading after a crash, of a peer that owed an acknowledged operation",
+        was_at_stake,
+    );
     verdict
 }
 

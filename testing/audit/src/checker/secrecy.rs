@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use tideline_model::{
     graph::{Graph, Index},
-    scenario::Act,
+    scenario::{Act, Name},
 };
 
 use super::{Verdict, authority::revokes, evidence::Evidence};
@@ -25,35 +25,63 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         };
         verdict.require(got == 0, || format!("the stranger {} was served", evidence.who(entry)));
     }
+    verdict.needs("a stranger who asked", verdict.checks > 0);
+    let mut was_there_a_secret = false;
     for peer in &evidence.honest {
         let removals = lasting_removals(graph, peer);
         if removals.is_empty() {
             continue;
         }
+        let is_secret = |x: Index| {
+            let operation = graph.operation(x);
+            operation.act == Act::Edit
+                && operation.by != *peer
+                && !graph.past(x).is_disjoint(&removals)
+        };
+        let has_secret = graph.all().any(is_secret);
         for &(entry, reading) in evidence.readings.iter().filter(|(it, _)| it.peer == *peer) {
-            let leaked = evidence.log(reading).find(|it| {
-                let is_others = it.act == Act::Edit && it.by != *peer;
-                let follows_a_removal = |x| !graph.past(x).is_disjoint(&removals);
-                is_others && graph.find(&it.id).is_some_and(follows_a_removal)
-            });
+            was_there_a_secret |= has_secret;
+            let leaked = evidence.log(reading).find(|it| graph.find(&it.id).is_some_and(is_secret));
             verdict.require(leaked.is_none(), || {
                 format!("{} was removed before {leaked:?}", evidence.who(entry))
             });
         }
     }
+    verdict.needs("an edit after the lasting removal of a peer that was read", was_there_a_secret);
     verdict
 }
 
 /// The revocations that shut someone out on every peer that has them, whatever else it has or
-/// lacks: no grant to them follows, and the author is a founder whose every remover kept this.
+/// lacks: no grant to them follows, and the author is a founder whom nothing can silence. That is so
+/// if every revocation of the founder either keeps this one or can never outrank the founder.
 fn lasting_removals(graph: &Graph, person: &str) -> BTreeSet<Index> {
-    let seats = graph.seats();
+    let (seats, founders) = (graph.seats(), &graph.founding().admins);
     let revocations = |of| graph.all().filter(move |&x| revokes(graph.operation(x), of));
     let lasting = revocations(person).filter(|&revocation| {
         let author = &graph.operation(revocation).by;
-        graph.founding().admins.contains(author)
-            && revocations(author).all(|other| graph.keep_reaches(other, revocation))
+        let Some(rank) = founders.iter().position(|founder| founder == author) else {
+            return false;
+        };
+        let is_harmless = |other| {
+            graph.keep_reaches(other, revocation) || !could_outrank(graph, other, &founders[..rank])
+        };
+        revocations(author).all(is_harmless)
             && seats.iter().all(|&seat| seat.holder != person || graph.closes(revocation, seat))
     });
     lasting.collect()
+}
+
+/// Whether, on some peer, a revocation might be carried or be passed by one of some `seniors`.
+fn could_outrank(graph: &Graph, revocation: Index, seniors: &[Name]) -> bool {
+    let endorsements = graph.all().filter(|&x| graph.motion(x) == Some(revocation));
+    let endorsers = BTreeSet::from_iter(endorsements.map(|x| &graph.operation(x).by));
+    let mut charters = graph.all().filter(|&x| graph.operation(x).act.is_charter());
+    let could_carry = |charter| {
+        let (trustees, quorum) = graph.trustees(charter);
+        let votes = trustees.iter().filter(|trustee| endorsers.contains(trustee)).count();
+        votes >= quorum || graph.upholds(charter, revocation)
+    };
+    let author = &graph.operation(revocation).by;
+    seniors.iter().any(|senior| senior == author || endorsers.contains(senior))
+        || charters.any(could_carry)
 }

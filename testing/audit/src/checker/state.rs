@@ -19,6 +19,7 @@ fn set(ids: &[String]) -> BTreeSet<&String> {
 pub fn agreement(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     let (mut by_operations, mut by_digest) = (HashMap::new(), HashMap::new());
+    let mut were_two_compared = false;
     for &(entry, reading) in evidence.readings.iter().filter(|(_, reading)| reading.is_still()) {
         let bytes = (&reading.text, &reading.roster);
         let shown = (bytes, &reading.status.digest, set(&reading.excluded));
@@ -28,12 +29,14 @@ pub fn agreement(evidence: &Evidence) -> Verdict {
         if let Some((other, theirs)) =
             by_operations.insert(set(&reading.log), (entry, shown.clone()))
         {
+            were_two_compared |= other.peer != entry.peer && !reading.text.is_empty();
             verdict.require(shown == theirs, || differs(other, "operations, but differ"));
         }
         if let Some((other, theirs)) = by_digest.insert(&reading.status.digest, (entry, bytes)) {
             verdict.require(bytes == theirs, || differs(other, "digests, but differ"));
         }
     }
+    verdict.needs("two peers with equal operations and some text", were_two_compared);
     for entry in evidence.entries {
         if let Event::Listed(operation) = &entry.event {
             verdict.require(evidence.operations[short(&operation.id)] == operation, || {
@@ -76,6 +79,8 @@ pub fn rule(evidence: &Evidence) -> Verdict {
         threads.into_iter().flat_map(|it| it.join().expect("the model panicked")).collect()
     });
     let mut verdict = Verdict::default();
+    let excludes = states.iter().flatten().any(|state| !state.excluded.is_empty());
+    verdict.needs("a log of which the rule excludes something", excludes);
     for ((_, readings), state) in groups.iter().zip(states) {
         for (entry, reading) in readings {
             let fault = match &state {

@@ -1,6 +1,6 @@
 //! Each test tells one lie in the real record, and the promise that it breaks must notice.
 
-use std::{collections::HashSet, sync::LazyLock};
+use std::{collections::HashSet, process::Command, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
@@ -289,4 +289,29 @@ fn a_member_that_takes_eleven_seconds_is_caught() {
         });
     };
     assert!(breaches(Promise::Convergence, delay) > 0);
+}
+
+/// Runs the program on what is left of the real record, and returns its complaint.
+fn complaint_about(is_left: impl Fn(&Entry) -> bool) -> String {
+    let record = tempfile::NamedTempFile::new().unwrap();
+    let lines = BRIEF.iter().filter(|it| is_left(it)).map(|it| serde_json::to_string(it).unwrap());
+    std::fs::write(&record, String::from_iter(lines.map(|line| line + "\n"))).unwrap();
+    let mut audit = Command::new(env!("CARGO_BIN_EXE_tideline-audit"));
+    let output = audit.arg("check").arg(record.path()).output().unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().contains(r#""broken":[]"#));
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn a_run_without_a_crash_does_not_pass_for_keeping_what_was_saved() {
+    let is_crash = |it: &Entry| matches!(it.event, Event::Fault(Fault::Kill | Fault::PowerCut));
+    assert!(complaint_about(|entry| !is_crash(entry)).contains("Saved"));
+}
+
+#[test]
+fn a_run_that_ends_with_one_honest_member_does_not_pass_for_converging() {
+    let survivor = Stage(BRIEF.clone()).last().0;
+    let is_left = |it: &Entry| it.peer == survivor || !matches!(it.event, Event::Started);
+    assert!(complaint_about(is_left).contains("Convergence"));
 }

@@ -12,15 +12,28 @@ use tideline_audit::{
     recorder::storm::{self, Settings},
 };
 
+/// The scheduler decides what comes of a storm, and one may end with too few members to compare.
+const MOST_STORMS: u64 = 4;
+
+/// The first storm that put every promise to the test or broke one. A breach is never passed over.
 static RECORD: LazyLock<Vec<Entry>> = LazyLock::new(|| {
+    let is_telling = |record: &Vec<Entry>| {
+        let report = checker::check(record).unwrap();
+        eprintln!("a storm left untested: {:?}", report.untested());
+        !report.broken().is_empty() || report.untested().is_empty()
+    };
+    (1..=MOST_STORMS).map(record_a_storm).find(is_telling).expect("no storm tested every promise")
+});
+
+fn record_a_storm(seed: u64) -> Vec<Entry> {
     let settings = Settings { peers: 7, seconds: 20, per_minute: 2000, lying_disks: false };
     let directory = tempfile::tempdir().unwrap();
     // It stays until the next run, so that a failure can be looked into.
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("audit.jsonl");
     std::fs::write(&path, []).unwrap();
-    storm::run(settings, 1, directory.path(), &path).unwrap();
+    storm::run(settings, seed, directory.path(), &path).unwrap();
     record::load(&[path]).unwrap()
-});
+}
 
 #[test]
 fn every_promise_is_kept_through_faults_and_attacks() {
