@@ -10,6 +10,7 @@ mod bombs;
 mod forgery;
 mod greeting;
 pub mod junk;
+mod receipts;
 mod talk;
 
 use std::collections::BTreeMap;
@@ -122,6 +123,12 @@ pub struct Tally {
     pub streams: u64,
     /// The items made.
     pub items: u64,
+    /// The items that a target has provably read, whether it then took them or not.
+    pub delivered_items: u64,
+    /// The bytes of the frames that carried those, or that advertised what is withheld.
+    pub delivered_bytes: u64,
+    /// The streams that ended while the attacker had more to say or to hear.
+    pub hang_ups: u64,
     /// The bytes of frames sent.
     pub sent_bytes: u64,
     /// The bytes of frames read.
@@ -130,6 +137,22 @@ pub struct Tally {
     pub received_operations: u64,
     /// How many packs the targets declined.
     pub declined: u64,
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<Tallies: Iterator<Item = Self>>(tallies: Tallies) -> Self {
+        tallies.fold(Self::default(), |sum, one| Self {
+            streams: sum.streams + one.streams,
+            items: sum.items + one.items,
+            delivered_items: sum.delivered_items + one.delivered_items,
+            delivered_bytes: sum.delivered_bytes + one.delivered_bytes,
+            hang_ups: sum.hang_ups + one.hang_ups,
+            sent_bytes: sum.sent_bytes + one.sent_bytes,
+            received_bytes: sum.received_bytes + one.received_bytes,
+            received_operations: sum.received_operations + one.received_operations,
+            declined: sum.declined + one.declined,
+        })
+    }
 }
 
 /// One hostile key, with a conversation for each target.
@@ -165,7 +188,7 @@ impl Attacker {
 
     /// Notes that a stream has ended.
     pub fn detach(&mut self, target: Key) {
-        self.talks.entry(target).and_modify(|talk| talk.close(&self.armoury));
+        self.talks.entry(target).and_modify(|talk| talk.close(&self.armoury, &mut self.tally));
     }
 
     /// Whether a target has dealt with every item, or has hung up on it.

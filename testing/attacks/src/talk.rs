@@ -10,7 +10,7 @@ use tideline_core::{
 };
 use tideline_sync::{Message, Millis, Query, Reservation, Tips, limits};
 
-use super::{Attack, Tally, armoury::Armoury};
+use super::{Attack, Tally, armoury::Armoury, receipts::Receipts};
 
 /// How many items go in a pack, in turn: sizes on both sides of every threshold.
 const BATCHES: [u64; 6] = [1, 30, 64, 8, 1024, 256];
@@ -21,9 +21,9 @@ const BRIEF_TRIES: usize = 5;
 /// How often a demand is repeated, and how fast the answer is read.
 const DEMAND_EVERY: Millis = 250;
 const SLOW_BYTES_PER_MS: u64 = 32;
-/// The numbers of the queries that open and end a conversation.
+/// The numbers of the queries that open and end a conversation. Those between ask for receipts.
 const FIRST_QUERY: u32 = 1;
-const LAST_QUERY: u32 = 2;
+const LAST_QUERY: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -50,6 +50,9 @@ pub(super) struct Talk {
     overheard: Vec<Name>,
     items: u64,
     batches: usize,
+    receipts: Receipts,
+    /// Whether the target has answered a query on this stream, and so is reading it.
+    is_heard: bool,
     pub next_item_at: Millis,
     pub deaf_until: Millis,
 }
@@ -67,6 +70,8 @@ impl Talk {
             overheard: Vec::new(),
             items: 0,
             batches: 0,
+            receipts: Receipts::default(),
+            is_heard: false,
             next_item_at: 0,
             deaf_until: 0,
         }
@@ -86,6 +91,8 @@ impl Talk {
         self.held = Cut::default();
         self.deaf_until = 0;
         self.outbox.clear();
+        self.receipts = Receipts::default();
+        self.is_heard = false;
         self.say(Message::Hello(armoury.hellos[self.streams % armoury.hellos.len()].clone()));
         self.streams += 1;
         self.asked = armoury.base.tips(graph);
@@ -106,7 +113,12 @@ impl Talk {
         self.stage = if is_stranger { Stage::Sending } else { Stage::Asking };
     }
 
-    pub fn close(&mut self, armoury: &Armoury) {
+    pub fn close(&mut self, armoury: &Armoury, tally: &mut Tally) {
+        tally.hang_ups += u64::from(!self.is_done());
+        // Hanging up is how a target answers a forgery, a bomb or anything else that is malformed.
+        if self.is_heard {
+            self.receipts.confirm_oldest(tally);
+        }
         let is_spent = if armoury.plan.attack.is_brief() {
             self.streams >= BRIEF_TRIES
         } else {
@@ -134,7 +146,12 @@ impl Talk {
             self.deaf_until = now + frame.len() as u64 / SLOW_BYTES_PER_MS;
         }
         let mut names = Vec::new();
-        match Message::decode(frame) {
+        let message = Message::decode(frame);
+        if let Ok(Message::Holds(query, _)) = message {
+            self.is_heard = true;
+            self.receipts.confirm_up_to(query, tally);
+        }
+        match message {
             Ok(Message::Tips(tips)) => {
                 self.epoch = self.epoch.max(tips.epoch);
                 names.extend(tips.names.into_iter().flat_map(|query| self.deny(query)));
@@ -160,6 +177,10 @@ impl Talk {
             Ok(Message::Got(got)) => names = got,
             Ok(Message::Declined { .. }) => tally.declined += 1,
             Ok(Message::Pack { bytes, .. }) => {
+                // A demand's receipt may be minutes behind the history that it is reading slowly.
+                if matches!(armoury.plan.attack, Attack::Demand) && tally.delivered_bytes == 0 {
+                    self.receipts.confirm_oldest(tally);
+                }
                 tally.received_operations +=
                     Pack::decode(&bytes).map_or(0, |pack| pack.operations() as u64);
             }
@@ -194,9 +215,17 @@ impl Talk {
                 self.items += items;
                 self.batches += 1;
                 tally.items += items;
+                self.ask_for_receipt(items);
             }
         }
         Ok(self.outbox.pop_front())
+    }
+
+    /// Follows the batch that fills the outbox with a query.
+    fn ask_for_receipt(&mut self, items: u64) {
+        let number = FIRST_QUERY + self.batches as u32;
+        self.receipts.expect(number, items, self.outbox.iter().map(|it| it.len() as u64).sum());
+        self.say(Message::Probe(Query { number, names: Vec::new() }));
     }
 
     /// Sends the next part of the base, if items are meant to be accepted and the target lacks any.

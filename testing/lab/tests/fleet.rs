@@ -10,7 +10,7 @@ const WORKLOAD: &str = "--seed 1 --people 24 --dossiers 3 --full 1 --collaborato
                         --operations 2000 --yardstick 3 --rate 60 --pace 0.1";
 
 /// Something to write into the first record of a kind, and the promise that this breaks.
-const FORGERIES: [(&str, &str, &str, &str); 6] = [
+const FORGERIES: [(&str, &str, &str, &str); 7] = [
     ("audited", r#""lost":0"#, r#""lost":1"#, "an acknowledged edit is held"),
     (r#""phase":"drain","dossier":3"#, r#""digest":""#, r#""digest":"x"#, "one digest"),
     ("ended", r#""machine":0"#, r#""machine":1"#, "accounted for"),
@@ -22,6 +22,7 @@ const FORGERIES: [(&str, &str, &str, &str); 6] = [
         "are hidden",
     ),
     (r#"{"revoked""#, r#""removal":"#, r#""removal":1000"#, "never revoked"),
+    ("attacked", r#""delivered_items":"#, r#""delivered_items":0,"made":"#, "were heard"),
 ];
 
 #[test]

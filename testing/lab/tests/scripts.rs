@@ -278,6 +278,46 @@ fn a_withholders_later_operations_must_spread_though_they_change_no_text() -> Re
 }
 
 #[test]
+fn an_attack_that_delivers_nothing_fails_its_check_unless_it_was_rightly_turned_away() -> Result<()>
+{
+    let mut steps = Vec::new();
+    for (label, by, sides) in [
+        ("member", "q0", json!([])),
+        ("removed", "p2", json!([])),
+        ("stranger", "q1", json!([])),
+        ("out of reach", "q0", json!([["p0", "p1"], ["q0"]])),
+    ] {
+        steps.extend([
+            json!({"do": "rewind"}),
+            json!({"do": "peers", "prefix": "q", "count": 2}),
+            json!({"do": "grant", "dossier": "d", "by": "p0", "to": ["q0"], "role": "editor"}),
+            json!({"do": "deliver", "dossier": "d", "sources": ["p0"], "to": ["q0"]}),
+            if sides == json!([]) {
+                json!({"do": "heal"})
+            } else {
+                json!({"do": "partition", "sides": sides})
+            },
+            json!({"do": "attack", "kind": "orphans", "dossier": "d", "by": by, "targets": ["p0"]}),
+            sync(),
+            check(label, &json!({})),
+            json!({"do": "weigh", "peers": ["p0"], "label": format!("{label}, weighed")}),
+        ]);
+    }
+    let report = Report::of_steps(&steps)?;
+    let figure = |label, field: &str| Ok::<_, anyhow::Error>(report.line(label)?[field].as_u64());
+    for label in ["member", "removed", "stranger"] {
+        assert!(report.line(label)?["ok"] == true, "{}", report.transcript);
+    }
+    assert!(figure("member, weighed", "delivered_items")? > Some(0), "{}", report.transcript);
+    assert!(figure("stranger, weighed", "hang_ups")? > Some(0), "{}", report.transcript);
+    assert_eq!(figure("stranger, weighed", "delivered_bytes")?, Some(0));
+    assert_eq!(figure("out of reach, weighed", "delivered_bytes")?, Some(0));
+    let why = report.line("out of reach")?["why"].as_str().unwrap_or_default();
+    assert!(!report.succeeded && why.contains("delivered nothing"), "{}", report.transcript);
+    Ok(())
+}
+
+#[test]
 fn a_failed_step_fails_the_checks_up_to_the_next_rewind() -> Result<()> {
     let report = Report::of_steps(&[
         json!({"do": "delete", "dossier": "d", "by": "p0", "mark": "late"}),

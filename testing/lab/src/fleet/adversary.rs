@@ -50,7 +50,7 @@ pub fn attack(machine: &Machine, person: Person) -> Result<()> {
     machine.sleep_until(bustle.start);
     let siege = Siege::start(attacker, config, targets.into_iter().map(target).collect())?;
     machine.sleep_until(bustle.end);
-    let Tally { items, sent_bytes, .. } = siege.stop()?;
-    machine.recorder.write(&Record::Attacked { items, sent_bytes });
+    let Tally { delivered_items, sent_bytes, .. } = siege.stop()?;
+    machine.recorder.write(&Record::Attacked { delivered_items, sent_bytes });
     Ok(())
 }

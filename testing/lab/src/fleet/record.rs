@@ -46,7 +46,7 @@ pub enum Record {
     /// What one of the yardstick's peers has used since it started.
     Cost { person: Person, at: Time, processor_ms: u64, resident_bytes: u64, sent_bytes: u64 },
     /// An adversary has finished.
-    Attacked { items: u64, sent_bytes: u64 },
+    Attacked { delivered_items: u64, sent_bytes: u64 },
     /// The shares of a machine's processors and memory that are in use.
     Gauge { at: Time, processors: f64, memory: f64 },
     /// Round trips to the other machines in a phase, and the median of how far their clocks differ.

@@ -11,7 +11,9 @@ use crate::fleet::{Histogram, Phase, Record, SECOND};
 pub fn of_fleet(evidence: &Evidence) -> Value {
     let (plan, replicas) = (&evidence.plan, evidence.settled(Phase::Drain));
     let distinct = BTreeMap::from_iter(replicas.iter().map(|it| (it.dossier, it.operations)));
-    let attacks = Vec::from_iter(matching!(evidence, Record::Attacked { items, .. } => *items));
+    let attacks = Vec::from_iter(
+        matching!(evidence, Record::Attacked { delivered_items, .. } => *delivered_items),
+    );
     let beginnings = matching!(evidence, Record::Began { .. } => ()).count();
     json!({
         "fleet": plan.workload,

@@ -17,6 +17,7 @@ pub fn judge(evidence: &Evidence) -> Vec<Verdict> {
     vec![
         all_accounted_for(evidence),
         verdict("no peer died, or refused its user", plan.workload.people, troubles),
+        really_attacked(evidence),
         nothing_lost(evidence),
         verdict("a dossier's members end with one digest", plan.cast.dossiers.len(), forks),
         removals::rightly_removed(evidence),
@@ -39,6 +40,14 @@ fn all_accounted_for(evidence: &Evidence) -> Verdict {
         .map(|machine| format!("machine {machine}"))
         .chain(unheard.map(|(person, dossier)| format!("person {person} in dossier {dossier}")));
     verdict("every machine and honest replica is accounted for", replicas.len(), silent)
+}
+
+/// Some adversaries may be removed before they are heard, but not all.
+fn really_attacked(evidence: &Evidence) -> Verdict {
+    let delivered =
+        matching!(evidence, Record::Attacked { delivered_items, .. } => delivered_items);
+    let breach = (delivered.sum::<u64>() == 0).then(|| "no hostile item was delivered".to_owned());
+    verdict("the adversaries were heard", evidence.plan.cast.adversaries.len(), breach.into_iter())
 }
 
 fn nothing_lost(evidence: &Evidence) -> Verdict {

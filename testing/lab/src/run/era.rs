@@ -14,20 +14,23 @@ use super::{
     Run,
     judging::clock::Timers,
     lease::Lease,
-    network::wiring::Wiring,
+    network::{campaign::Campaign, wiring::Wiring},
     peers::{machine::Machine, scales::Scales},
     people::typists::Typists,
     stage::Stage,
 };
 use crate::{
-    attack::Siege,
+    attack::Tally,
     script::{Fault, Traffic},
 };
 
 /// Dropping it ends all of it.
 pub struct Era {
     pub traffic: Option<(Traffic, Lease)>,
-    pub attacks: Vec<Siege>,
+    /// The attacks since the last checks.
+    pub attacks: Vec<Campaign>,
+    /// What the earlier ones came to.
+    pub ended_attacks: Tally,
     pub timers: Timers,
     /// The dialling of the pairs that sync.
     pub dialling: Lease,
@@ -54,6 +57,7 @@ impl Era {
         Ok(Self {
             traffic: None,
             attacks: Vec::new(),
+            ended_attacks: Tally::default(),
             timers: Timers::new(),
             dialling: Lease::default(),
             joining: Lease::default(),

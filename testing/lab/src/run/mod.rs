@@ -41,6 +41,7 @@ use self::{
     stage::Stage,
 };
 use crate::{
+    attack::Tally,
     output::print_line,
     script::{Check, Line, Script, Step, Weigh},
 };
@@ -97,6 +98,10 @@ struct Weighing<'a> {
     count: &'a Option<serde_json::Number>,
     #[serde(flatten)]
     growth: Weight,
+    /// Of all the attacks since the rewind, as are the next two.
+    delivered_items: u64,
+    delivered_bytes: u64,
+    hang_ups: u64,
 }
 
 impl<'a> Run<'a> {
@@ -184,16 +189,16 @@ impl<'a> Run<'a> {
             Step::Rewind {} => self.rewind()?,
             Step::Attack(attack) => self.attack(attack)?,
             Step::Wait { s } => thread::sleep(Duration::from_secs_f64(*s)),
-            Step::Weigh(Weigh { peers, label, count }) => {
-                print_line(&Weighing {
-                    label,
-                    count,
-                    growth: self.era.scales.largest_growth(peers),
-                })?;
-            }
+            Step::Weigh(weigh) => self.weigh(weigh)?,
             Step::Check(_) => self.check(&self.consecutive_checks())?,
         }
         Ok(())
+    }
+
+    fn weigh(&self, Weigh { peers, label, count }: &Weigh) -> Result<()> {
+        let Tally { delivered_items, delivered_bytes, hang_ups, .. } = self.attack_tally();
+        let growth = self.era.scales.largest_growth(peers);
+        print_line(&Weighing { label, count, growth, delivered_items, delivered_bytes, hang_ups })
     }
 
     fn line(&self) -> &'a Line {

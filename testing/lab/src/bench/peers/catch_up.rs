@@ -101,6 +101,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
         if let Some(tally) = siege.map(Siege::stop).transpose()? {
             eprintln!("the flood: {tally:?}");
+            ensure!(tally.delivered_items > 0, "the flood delivered nothing");
         }
     }
     arguments.report(&trials)

@@ -12,7 +12,7 @@ use tideline_core::graph::Cut;
 use super::clock::Timing;
 use crate::{
     output::print_line,
-    run::{Run, parallel::in_parallel},
+    run::{Run, network::campaign::Campaign, parallel::in_parallel},
     script::Check,
 };
 
@@ -66,6 +66,9 @@ impl Run<'_> {
 
         self.era.traffic = None;
         let delays = self.era.typists.finish();
+        for complaint in self.era.attacks.iter().filter_map(Campaign::complaint) {
+            trials.iter_mut().for_each(|trial| trial.faults.push(complaint.clone()));
+        }
         self.settle(&mut trials);
         self.end_attacks()?;
         self.end_syncs()?;

@@ -1,5 +1,6 @@
 //! Who can reach whom, who connects, and who attacks.
 
+pub mod campaign;
 mod meeting;
 mod siege;
 pub(super) mod wiring;

@@ -1,20 +1,16 @@
 //! Setting attackers on real peers. Each attacker is a host of its own on the emulated network, with
 //! the link and the side of the person whose key it holds.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use tideline_core::Signer;
 use tideline_net::Config;
 
+use super::campaign::Campaign;
 use crate::{
-    attack::{Attack, Attacker, Base, Plan, Siege, Target},
+    attack::{Attack, Attacker, Base, Plan, Siege, Tally, Target},
     run::{Run, parallel::in_parallel},
     script::{self, AttackKind},
 };
-
-/// How long an attack that the script waits for may take.
-const PATIENCE: Duration = Duration::from_secs(120);
 
 impl Run<'_> {
     pub fn attack(&mut self, step: &script::Attack) -> Result<()> {
@@ -23,24 +19,42 @@ impl Run<'_> {
         for target in step.targets.iter() {
             self.era.machine_mut(target)?.has_secrets = true;
         }
-        let mut brief = Vec::new();
+        let mut campaign = Campaign {
+            line: self.line().number,
+            dossier: self.stage.case(&step.dossier).id(),
+            attackers: self.stage.keys(&step.by),
+            targets: self.era.remotes(&step.targets),
+            has_items: step.count != Some(0),
+            running: Vec::new(),
+            ended: Tally::default(),
+        };
+        let mut is_brief = false;
         for name in step.by.iter() {
             let plan = self.plan(step, name);
-            let sieges = if plan.attack.is_brief() { Some(&mut brief) } else { None };
-            let siege = self.besiege(step, name, plan)?;
-            sieges.unwrap_or(&mut self.era.attacks).push(siege);
+            is_brief = plan.attack.is_brief();
+            campaign.running.push(self.besiege(step, name, plan)?);
         }
-        if brief.is_empty() {
-            return Ok(());
+        if is_brief {
+            campaign.finish()?;
+            // A revocation that stands changes who must catch up, which the next clock has to know.
+            self.pull(&step.dossier, &step.targets)?;
+        } else {
+            campaign.get_under_way();
         }
-        in_parallel(brief, |siege| siege.finish(PATIENCE))?;
-        // A revocation that stands changes who must catch up, which the next clock has to know.
-        self.pull(&step.dossier, &step.targets)
+        self.era.attacks.push(campaign);
+        Ok(())
+    }
+
+    /// What all the attacks since the rewind have come to.
+    pub fn attack_tally(&self) -> Tally {
+        self.era.attacks.iter().map(Campaign::tally).chain([self.era.ended_attacks]).sum()
     }
 
     pub fn end_attacks(&mut self) -> Result<()> {
-        for tally in in_parallel(std::mem::take(&mut self.era.attacks), Siege::stop)? {
-            eprintln!("an attack ended: {tally:?}");
+        in_parallel(&mut self.era.attacks, Campaign::stop)?;
+        self.era.ended_attacks = self.attack_tally();
+        for campaign in self.era.attacks.drain(..) {
+            eprintln!("the attack of line {} ended: {:?}", campaign.line, campaign.tally());
         }
         self.era.wiring.attackers.clear();
         self.era.wiring.apply(&self.stage);
