@@ -308,7 +308,9 @@ fn an_attack_that_delivers_nothing_fails_its_check_unless_it_was_rightly_turned_
     for label in ["member", "removed", "stranger"] {
         assert!(report.line(label)?["ok"] == true, "{}", report.transcript);
     }
-    assert!(figure("member, weighed", "delivered_items")? > Some(0), "{}", report.transcript);
+    for label in ["member, weighed", "removed, weighed"] {
+        assert!(figure(label, "delivered_items")? > Some(0), "{}", report.transcript);
+    }
     assert!(figure("stranger, weighed", "hang_ups")? > Some(0), "{}", report.transcript);
     assert_eq!(figure("stranger, weighed", "delivered_bytes")?, Some(0));
     assert_eq!(figure("out of reach, weighed", "delivered_bytes")?, Some(0));

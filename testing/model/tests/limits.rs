@@ -95,9 +95,13 @@ fn one_vote_for_a_repair_gives_a_trustee_who_was_voted_out_the_casting_vote() {
     ];
     assert_eq!(outcome(&operations).removed["cy"], Removal::Final);
 
-    operations.extend([charter("repair", "ann", &["out"], &["again"]), endorse("ann", "repair", &[])]);
+    operations
+        .extend([charter("repair", "ann", &["out"], &["again"]), endorse("ann", "repair", &[])]);
     let abandoned = outcome(&operations);
-    assert_eq!((abandoned.charter.as_str(), abandoned.removed["cy"]), ("new", Removal::Contestable));
+    assert_eq!(
+        (abandoned.charter.as_str(), abandoned.removed["cy"]),
+        ("new", Removal::Contestable)
+    );
 
     operations.push(endorse("cy", "repair", &[]));
     assert_eq!(outcome(&operations).charter, "repair");

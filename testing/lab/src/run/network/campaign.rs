@@ -17,7 +17,7 @@ use crate::{
 
 /// How long an attack that the script waits for may take, or one that is answered to deliver.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// How long a check waits for an attack that has heard nothing from any target.
+/// How long a check waits for an attack that no target is reading.
 const SILENCE: Duration = Duration::from_secs(10);
 /// How long the script waits for an attack to get under way. Its targets may be out of reach for now.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -55,40 +55,39 @@ impl Campaign {
 
     /// Gives the attack a moment to arrive, or a quick catch-up would be over before it had dialled.
     pub fn get_under_way(&self) {
-        self.has_arrived_within(|_| HEAD_START);
+        self.arrives_within(HEAD_START);
     }
 
     /// Waits for the attack to deliver something, and complains if it does not.
     pub fn complaint(&self) -> Option<String> {
-        let patience = |tally: Tally| if tally.received_bytes > 0 { PATIENCE } else { SILENCE };
-        let (has_arrived, line) = (self.has_arrived_within(patience), self.line);
+        let has_arrived = self.arrives_within(SILENCE)
+            // A member who is answered may still be sending the history that the items rest on.
+            || self.tally().received_bytes > 0 && (self.has_outsider() || self.arrives_within(PATIENCE));
+        let Self { line, .. } = self;
         (!has_arrived)
             .then(|| format!("the attack of line {line} delivered nothing: {:?}", self.tally()))
     }
 
-    fn has_arrived_within(&self, patience: impl Fn(Tally) -> Duration) -> bool {
+    fn arrives_within(&self, patience: Duration) -> bool {
         let began = Instant::now();
         loop {
-            let tally = self.tally();
-            if !self.has_items || tally.delivered_bytes > 0 || self.was_rightly_turned_away(tally) {
+            let Tally { delivered_bytes, hang_ups, .. } = self.tally();
+            if !self.has_items || delivered_bytes > 0 || hang_ups > 0 && self.has_outsider() {
                 return true;
             }
-            if self.running.is_empty() || began.elapsed() > patience(tally) {
+            if self.running.is_empty() || began.elapsed() > patience {
                 return false;
             }
             thread::sleep(POLL);
         }
     }
 
-    /// A target owes no hearing to someone whom it does not list as a member. If it has answered
-    /// them or hung up on them, the attack has gone as far as it can.
-    fn was_rightly_turned_away(&self, tally: Tally) -> bool {
-        let has_outsider = |target: &Remote| {
-            target.members(self.dossier).is_ok_and(|roster| {
-                self.attackers.iter().any(|key| !roster.members.contains_key(&key.to_string()))
-            })
-        };
-        (tally.hang_ups > 0 || tally.received_bytes > 0) && self.targets.iter().any(has_outsider)
+    /// Whether some target does not list some attacker as a member, and so owes them no hearing. If
+    /// it hangs up on them, or answers and then reads no more, the attack has gone as far as it can.
+    fn has_outsider(&self) -> bool {
+        let mut rosters = self.targets.iter().filter_map(|it| it.members(self.dossier).ok());
+        rosters
+            .any(|it| self.attackers.iter().any(|key| !it.members.contains_key(&key.to_string())))
     }
 
     fn end(&mut self, end: impl Fn(Siege) -> Result<Tally> + Sync) -> Result<()> {
