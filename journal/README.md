@@ -41,6 +41,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | Page | Decision |
 |---|---|
 | [Checking the engine](checking-the-engine.md) | Against a naive model written from the rule alone, not against other replicas |
+| [Checking the rule](checking-the-rule.md) | A SAT solver searches every history up to a size, and the guarantee needed one more exception |
+| [Checks that could not fail](checks-that-could-not-fail.md) | An attack must be shown to have arrived, and a promise to have been tested |
 | [Simulation](simulation.md) | The real protocol lives through faults and attacks on a virtual clock, from a seed |
 | [Running scripts](running-scripts.md) | Three hundred real processes on one machine, in a lab that can fail |
 | [The fleet](fleet.md) | How many machines stand in for the cooperative |

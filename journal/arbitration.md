@@ -6,6 +6,8 @@ Two admins revoke each other, and every peer must pick the same winner from the 
 a removed admin chooses their own links. A revenge signed a year later and backdated is the very same graph as an
 honest duel. So the question is not who should win a duel, but what a removed admin can still change, for ever.
 
+This page is of version 1, whose trustees were fixed. [The last section](#version-2) says what became of that.
+
 ## Published work
 
 | Work | How it settles a duel | What we drew from it | Source |
@@ -30,7 +32,7 @@ Each honest history has five admins, three of them trustees with a quorum of two
 One admin is removed. In the *confirmed* rows the others then do all that any of the rules lets them: the other
 trustees endorse, and the most senior who remains revokes again. Then the removed admin attacks. A cell counts the
 attacks, of 10,000, that did any harm, and then those that **regained access / ousted an honest member / excluded an
-honest edit**. The counts are exact for these seeds: `cargo run --release -p arbitration` prints them.
+honest edit**. The counts are exact for these seeds: `cargo run --release -p arbitration` printed them.
 
 **Revenge**: backdated to their appointment, they revoke everyone who had a hand in the removal.
 
@@ -93,3 +95,11 @@ trustee's endorsement lying about for ever, and with three trustees that is half
 removed years later, can complete it and unseat the founder. `docs/RULE.md` tells the story. A cure would need votes
 that can be withdrawn, and a withdrawal concurrent with the deciding vote is a duel all over again, so we left it and
 say so.
+
+## Version 2
+
+There was a cure after all, and it needs no withdrawal: a new **charter** replaces the trustees, and votes that had not seen it lapse.
+Version 1 is now `Rule::FixedTrustees` in `alternatives/arbitration`, with its flaw as a test, and the command above prints a column for
+each. On these attacks the two versions do exactly alike, with a zero in every confirmed row, since none of these histories has a half-finished
+motion lying about. The random rows have moved a little, as attackers now write charters too, and puppets sign only where they are named.
+[Checking the rule](checking-the-rule.md) is what tells the versions apart.

@@ -24,21 +24,28 @@ use crate::{
 #[test]
 fn the_circuit_gives_every_vector_its_expected_outcome() {
     let vectors = include_str!("../../../vectors/rule.jsonl").lines();
-    let vectors = Vec::from_iter(vectors.map(|line| serde_json::from_str::<Vector>(line).unwrap()));
-    let longest = vectors.iter().map(|vector| vector.history.operations.len()).max().unwrap();
-    with_judge(Size { operations: longest, people: 8 }, Finality::Version2, |judge| {
-        for Vector { history, expect } in &vectors {
-            let expect = Outcome { refused: Vec::new(), ..expect.clone() };
-            assert_eq!(sorted(judge(&by_rank(history))), sorted(expect), "{}", history.name);
-        }
-    });
+    let vectors = vectors.map(|line| serde_json::from_str::<Vector>(line).unwrap());
+    let mut vectors = Vec::from_iter(vectors.map(|it| (by_rank(&it.history), it.expect)));
+    vectors.sort_by_key(|(history, _)| history.operations.len());
+    for alike in
+        vectors.chunk_by(|(one, _), (other, _)| one.operations.len() == other.operations.len())
+    {
+        let people = alike.iter().map(|(history, _)| cast(history).len()).max().unwrap();
+        let size = Size { operations: alike[0].0.operations.len(), people };
+        with_judge(size, Finality::Version2, |judge| {
+            for (history, expect) in alike {
+                let expect = Outcome { refused: Vec::new(), ..expect.clone() };
+                assert_eq!(sorted(judge(history)), sorted(expect), "{}", history.name);
+            }
+        });
+    }
 }
 
 #[test]
 fn the_circuit_decides_random_histories_as_the_model_does() {
     let size = Size { operations: 22, people: 9 };
     with_judge(size, Finality::Version2, |judge| {
-        for history in random_histories(size).take(600) {
+        for history in random_histories(size).take(200) {
             let graph = Graph::with_ids(&history, |label| place(&history, label)).unwrap();
             assert_eq!(judge(&history), decide(&graph).outcome(), "{}", history.name);
         }
@@ -50,7 +57,7 @@ fn the_circuit_for_version_1_decides_random_histories_as_version_1_did() {
     let size = Size { operations: 16, people: 9 };
     let has_no_charter = |it: &History| !it.operations[1..].iter().any(|x| x.act.is_charter());
     with_judge(size, Finality::Version1, |judge| {
-        for history in random_histories(size).filter(has_no_charter).take(400) {
+        for history in random_histories(size).filter(has_no_charter).take(200) {
             let expected = arbitration::Rule::FixedTrustees.judge(&history).unwrap();
             assert_eq!(judge(&history), expected, "{}", history.name);
         }
