@@ -39,7 +39,7 @@ It bit in six runs of six, and in the three that we looked into it was **secrecy
 whose every remover had kept it. But the hostile admin revokes every founder, keeping nothing. That revocation can never outrank a founder, so the check now disregards it, and
 on those three records it then ran, and passed. The figure for secrecy in earlier audits was largely, perhaps wholly, of strangers.
 
-A storm's outcome is up to the scheduler, so `make test` records up to four, until one has tested everything. A breach in any of them fails it.
+A storm's outcome is up to the scheduler, so `make test` records up to eight, until one has tested everything, as about one in two does. A breach in any of them fails it.
 
 ## The catch-up benchmark
 

@@ -12,8 +12,8 @@ use tideline_audit::{
     recorder::storm::{self, Settings},
 };
 
-/// The scheduler decides what comes of a storm, and one may end with too few members to compare.
-const MOST_STORMS: u64 = 4;
+/// The scheduler decides what comes of a storm, and about one in two leaves some promise untested.
+const MOST_STORMS: u64 = 8;
 
 /// The first storm that put every promise to the test or broke one. A breach is never passed over.
 static RECORD: LazyLock<Vec<Entry>> = LazyLock::new(|| {
