@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::{
     charters::{deciders, motion_in_words},
-    finality,
+    finality::{self, Finality},
     intention::{Intention, Repair, Subject, Vote},
 };
 use crate::Person;
@@ -77,16 +77,15 @@ impl Alerts<'_> {
         // Settling the most senior often settles those whom they appointed.
         contestable
             .sort_by_cached_key(|&who| view.ledger().seats_of(who).iter().map(|it| it.rank).min());
-        contestable.truncate(LISTED);
+        let contestable =
+            Vec::from_iter(contestable.iter().take(LISTED).map(|&who| Finality::of(view, who)));
         let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
         let lingering = members().filter(|&who| finality::can_strike_back(view, who));
         let mut proposals = view.proposals();
-        let explained = BTreeSet::from_iter(
-            contestable.iter().flat_map(|&who| finality::charters_about(view, who)),
-        );
-        proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !explained.contains(&it.op));
+        let is_explained = |charter| contestable.iter().any(|it| it.awaits(charter));
+        proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !is_explained(it.op));
 
-        let mut alerts = Vec::from_iter(contestable.into_iter().map(|who| self.contestable(who)));
+        let mut alerts = Vec::from_iter(contestable.iter().map(|it| self.contestable(it)));
         alerts.extend(lapsed.take(LISTED).map(|who| self.lapsed(who)));
         alerts.extend(lingering.take(LISTED).map(|who| self.can_still_revoke(who)));
         alerts.extend(within_reach_of_outsiders(view).take(LISTED).map(|who| self.vote_short(who)));
@@ -121,23 +120,22 @@ impl Alerts<'_> {
         Alert { remedy, ..self.alert(Concern::Removed, self.me, |_| message.into(), hint) }
     }
 
-    fn contestable(&self, who: Key) -> Alert {
+    fn contestable(&self, finality: &Finality) -> Alert {
         let message = |it: &Person| format!("{it} is removed, but that is not final.");
-        let hint = finality::missing_steps(self.view, self.me, who).join(" ");
+        let hint = finality.missing_steps(self.view, self.me).join(" ");
         Alert {
-            remedy: self.next_step(who),
-            ..self.alert(Concern::Contestable, who, message, hint)
+            remedy: self.next_step(finality),
+            ..self.alert(Concern::Contestable, finality.who, message, hint)
         }
     }
 
     /// A junior's confirmation would change nothing but whom a contest removes, so it is no remedy.
-    fn next_step(&self, who: Key) -> Option<Intention> {
+    fn next_step(&self, Finality { who, obstacles, proposal }: &Finality) -> Option<Intention> {
         let (view, me) = (self.view, self.me);
-        let obstacles = view.obstacles(who);
         if obstacles.iter().any(|it| matches!(it, Obstacle::NeedsRepair { .. })) {
             return view.plan_repair(me).is_ok().then_some(Intention::Repair(Repair::default()));
         }
-        if let Some(proposal) = finality::proposal_without(view, who) {
+        if let Some(proposal) = proposal {
             return self.vote(proposal.op);
         }
         let is_mine = |obstacle: &Obstacle| match obstacle {
@@ -148,7 +146,7 @@ impl Alerts<'_> {
             Obstacle::AdoptionUnseen { awaited, .. } => awaited.contains(&me),
             Obstacle::NeedsRepair { .. } | Obstacle::BeyondRepair { .. } => false,
         };
-        self.confirmation(who).filter(|_| obstacles.iter().any(is_mine))
+        obstacles.iter().any(is_mine).then(|| self.confirmation(*who))?
     }
 
     fn lapsed(&self, who: Key) -> Alert {
@@ -161,8 +159,17 @@ impl Alerts<'_> {
     fn can_still_revoke(&self, who: Key) -> Alert {
         let message =
             |it: &Person| format!("{it} has a former admin seat that can still remove people.");
-        let hint = "A more senior admin, or the trustees, can close it for good.";
-        let remedy = self.confirmation(who).filter(|_| who != self.me);
+        let seniors = finality::seniors_of(self.view, who);
+        let hint = match seniors.as_slice() {
+            [] => "Only the trustees can close it for good.".into(),
+            _ => format!(
+                "The trustees can close it for good, and so can a more senior admin: {}.",
+                finality::people(self.view, self.me, &seniors, "or")
+            ),
+        };
+        let can_help =
+            seniors.contains(&self.me) || self.view.roster().trustees().contains(&self.me);
+        let remedy = (can_help && who != self.me).then(|| self.confirmation(who)).flatten();
         Alert { remedy, ..self.alert(Concern::CanStillRevoke, who, message, hint) }
     }
 

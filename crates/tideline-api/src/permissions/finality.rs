@@ -1,6 +1,9 @@
 //! Saying why a removal is not final, and whose step is missing.
 
-use tideline_core::{Ballot, Key, Obstacle, Op, Proposal, View, rule::Standing};
+use tideline_core::{
+    Ballot, Key, Obstacle, Op, Proposal, Role, View,
+    rule::{Rank, Seat, Standing},
+};
 
 use super::replacement::replacement_in;
 use crate::{Person, Removal, count, list};
@@ -16,53 +19,96 @@ pub(crate) fn removal(view: &View, who: Key) -> Option<Removal> {
 
 /// Whether `who` has an admin seat that is closed, and can revoke all the same.
 pub(crate) fn can_strike_back(view: &View, who: Key) -> bool {
-    let (ledger, roster) = (view.ledger(), view.roster());
-    let mut seats = ledger.seats_of(who).iter();
-    seats.any(|seat| roster.can_revoke(ledger, seat) && !roster.is_open(ledger, seat))
+    lingering_rank(view, who).is_some()
 }
 
-/// What must still happen for the removal of `who` to be final, in sentences for `me` to read.
-pub(crate) fn missing_steps(view: &View, me: Key, who: Key) -> Vec<String> {
-    let (person, obstacles) = (Person::of(view, who), view.obstacles(who));
-    let is_trustee = view.roster().trustees().contains(&who);
-    let in_words = |obstacle: &Obstacle| match obstacle {
-        // The charter that leaves a trustee out closes their seat too.
-        Obstacle::SeatCanRevoke { .. } if is_trustee => None,
-        Obstacle::SeatCanRevoke { seniors, ballot } => {
-            let seniors = (!seniors.is_empty()).then(|| {
-                format!(
-                    "a more senior admin confirms it: {}. Or else once ",
-                    people(view, me, seniors, "or")
-                )
-            });
-            let (seniors, progress) = (seniors.unwrap_or_default(), progress(view, me, ballot));
-            Some(format!(
-                "The removal of {person} is final once {seniors}the trustees confirm it. {progress}"
-            ))
-        }
-        Obstacle::StillTrustee { ballot, .. } => {
-            let proposal = proposal_without(view, who);
-            let progress = progress(view, me, proposal.as_ref().map_or(ballot, |it| &it.ballot));
-            Some(format!(
-                "{person} is still a trustee, until a new charter leaves them out. {progress}"
-            ))
-        }
-        Obstacle::AdoptionUnseen { charter, awaited } => Some(format!(
-            "A charter has left {person} out, but is not yet known to have reached {}.{}",
-            people(view, me, awaited, "and"),
-            ways_to_acknowledge(view, me, *charter, awaited)
-        )),
-        Obstacle::NeedsRepair { ballot, .. } => Some(format!(
-            "{person} and other former trustees could still undo a charter together, until the line \
-             of charters is repaired. {}",
-            progress(view, me, ballot)
-        )),
-        Obstacle::BeyondRepair { .. } => Some(format!(
-            "The removal of {person} can never be final: too few trustees of their time are still \
-             members to outvote the rest. Move the work to a new dossier."
-        )),
-    };
-    obstacles.iter().filter_map(in_words).collect()
+/// The admins who outrank every such seat of `who`, and so can close it for good.
+pub(crate) fn seniors_of(view: &View, who: Key) -> Vec<Key> {
+    let (ledger, roster) = (view.ledger(), view.roster());
+    let Some(rank) = lingering_rank(view, who) else { return Vec::new() };
+    let outranks = |seat: &Seat| seat.rank < rank && roster.can_revoke(ledger, seat);
+    let admins = roster.members().filter(|&(_, role)| role == Role::Admin).map(|(admin, _)| admin);
+    admins.filter(|&admin| admin != who && ledger.seats_of(admin).iter().any(outranks)).collect()
+}
+
+fn lingering_rank(view: &View, who: Key) -> Option<Rank> {
+    let (ledger, roster) = (view.ledger(), view.roster());
+    let lingers = |seat: &&Seat| roster.can_revoke(ledger, seat) && !roster.is_open(ledger, seat);
+    ledger.seats_of(who).iter().filter(lingers).map(|seat| seat.rank).min()
+}
+
+/// What stands between someone's removal and its being final. For anyone else, there is nothing.
+pub(crate) struct Finality {
+    pub who: Key,
+    pub obstacles: Vec<Obstacle>,
+    /// If they are a trustee, the charter that would leave them out: the one that confirming their
+    /// removal votes for, or else one that replaces their key. One that does more is no such step.
+    pub proposal: Option<Proposal>,
+}
+
+impl Finality {
+    pub fn of(view: &View, who: Key) -> Self {
+        let obstacles = view.obstacles(who);
+        let proposal = obstacles.iter().find_map(|obstacle| {
+            let Obstacle::StillTrustee { proposal: dismissal, .. } = obstacle else { return None };
+            view.proposals().into_iter().find(|it| match dismissal {
+                Some(op) => *op == it.op,
+                None => !it.ballot.voted.is_empty() && replacement_in(view, it, who).is_some(),
+            })
+        });
+        Self { who, obstacles, proposal }
+    }
+
+    /// Whether votes for this charter are among the missing steps.
+    pub fn awaits(&self, charter: Op) -> bool {
+        let is_repair = |obstacle: &Obstacle| matches!(obstacle, Obstacle::NeedsRepair { proposal, .. } if *proposal == Some(charter));
+        self.proposal.as_ref().is_some_and(|it| it.op == charter)
+            || self.obstacles.iter().any(is_repair)
+    }
+
+    /// What must still happen, in sentences for `me` to read.
+    pub fn missing_steps(&self, view: &View, me: Key) -> Vec<String> {
+        self.obstacles.iter().filter_map(|obstacle| self.in_words(view, me, obstacle)).collect()
+    }
+
+    fn in_words(&self, view: &View, me: Key, obstacle: &Obstacle) -> Option<String> {
+        let person = Person::of(view, self.who);
+        let progress = |ballot| progress(view, me, ballot);
+        Some(match obstacle {
+            // The charter that leaves a trustee out closes their seat too.
+            Obstacle::SeatCanRevoke { .. } if view.roster().trustees().contains(&self.who) => {
+                return None;
+            }
+            Obstacle::SeatCanRevoke { seniors, ballot } if seniors.is_empty() => format!(
+                "The removal of {person} becomes final once the trustees confirm it. {}",
+                progress(ballot)
+            ),
+            Obstacle::SeatCanRevoke { seniors, ballot } => format!(
+                "The removal of {person} becomes final once a more senior admin confirms it: {}. \
+                 The trustees can do so too. {}",
+                people(view, me, seniors, "or"),
+                progress(ballot)
+            ),
+            Obstacle::StillTrustee { ballot, .. } => format!(
+                "{person} is still a trustee, until a new charter leaves them out. {}",
+                progress(self.proposal.as_ref().map_or(ballot, |it| &it.ballot))
+            ),
+            Obstacle::AdoptionUnseen { charter, awaited } => format!(
+                "A charter has left {person} out, but is not yet known to have reached {}. {}",
+                people(view, me, awaited, "and"),
+                ways_to_acknowledge(view, me, *charter, awaited)
+            ),
+            Obstacle::NeedsRepair { ballot, .. } => format!(
+                "{person} could still help to undo a charter, until the line of charters is \
+                 repaired. {}",
+                progress(ballot)
+            ),
+            Obstacle::BeyondRepair { .. } => format!(
+                "The removal of {person} can never be final: too few trustees of their time are \
+                 still members to outvote the rest. Move the work to a new dossier."
+            ),
+        })
+    }
 }
 
 /// A voter's peer says by itself that it has seen a charter adopted. Any other trustee must be asked.
@@ -71,36 +117,13 @@ fn ways_to_acknowledge(view: &View, me: Key, charter: Op, awaited: &[Key]) -> St
     let voters = Vec::from_iter(charter.into_iter().flat_map(|it| view.roster().voters(it)));
     let (voted, others): (Vec<Key>, Vec<Key>) = awaited.iter().partition(|it| voters.contains(it));
     match (voted.is_empty(), others.is_empty()) {
-        (_, true) => " They need only sync.".into(),
-        (true, false) => " Confirming the removal shows that it has.".into(),
+        (_, true) => "They need only sync.".into(),
+        (true, false) => "Confirming the removal shows that it has.".into(),
         (false, false) => format!(
-            " Those who voted need only sync, and {} can confirm the removal.",
+            "Those who voted need only sync, and {} can confirm the removal.",
             people(view, me, &others, "or")
         ),
     }
-}
-
-/// The charter that would leave out the trustee `who`: the one that confirming their removal votes
-/// for, or else one that replaces their key. One that does more is no step toward their removal.
-pub(crate) fn proposal_without(view: &View, who: Key) -> Option<Proposal> {
-    let dismissal = view.obstacles(who).into_iter().find_map(|obstacle| match obstacle {
-        Obstacle::StillTrustee { proposal, .. } => Some(proposal),
-        _ => None,
-    })?;
-    let is_meant = |it: &Proposal| match dismissal {
-        Some(op) => op == it.op,
-        None => !it.ballot.voted.is_empty() && replacement_in(view, it, who).is_some(),
-    };
-    view.proposals().into_iter().find(is_meant)
-}
-
-/// The charters whose votes the [missing steps](missing_steps) of a removal already ask for.
-pub(crate) fn charters_about(view: &View, who: Key) -> impl Iterator<Item = Op> + use<> {
-    let repairs = view.obstacles(who).into_iter().filter_map(|obstacle| match obstacle {
-        Obstacle::NeedsRepair { proposal, .. } => proposal,
-        _ => None,
-    });
-    repairs.chain(proposal_without(view, who).map(|it| it.op))
 }
 
 /// How far a charter has got, unless it is adopted or can no longer be.
@@ -128,7 +151,7 @@ pub(crate) fn progress(view: &View, me: Key, Ballot { voted, awaited, needed }: 
 }
 
 /// Some people, with the reader first.
-fn people(view: &View, me: Key, keys: &[Key], conjunction: &str) -> String {
+pub(crate) fn people(view: &View, me: Key, keys: &[Key], conjunction: &str) -> String {
     let you = keys.contains(&me).then(|| "you".to_owned());
     let others =
         keys.iter().filter(|&&key| key != me).map(|&key| Person::of(view, key).to_string());

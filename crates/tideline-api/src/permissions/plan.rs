@@ -13,7 +13,7 @@ use tideline_core::{
 };
 
 use super::{
-    finality,
+    finality::{self, Finality},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
     replacement::{replacement_in, with_replacement},
 };
@@ -166,10 +166,10 @@ impl<'a> Plan<'a> {
         let removed = electorate.filter(|&&trustee| view.roster().role(trustee).is_none());
         people.extend(removed.take(Self::SUBJECTS_LISTED));
 
-        let mut explained = people.iter().flat_map(|&who| finality::charters_about(&view, who));
-        let unexplained = charter.filter(|&charter| !explained.any(|it| it == charter));
+        let removals = Vec::from_iter(people.into_iter().map(|who| Finality::of(&view, who)));
+        let unexplained = charter.filter(|&charter| !removals.iter().any(|it| it.awaits(charter)));
         let progress = unexplained.and_then(|charter| finality::progress_of(&view, me, charter));
-        let steps = people.iter().flat_map(|&who| finality::missing_steps(&view, me, who));
+        let steps = removals.iter().flat_map(|it| it.missing_steps(&view, me));
         progress.into_iter().chain(steps).collect()
     }
 
@@ -202,7 +202,7 @@ impl<'a> Plan<'a> {
 
     /// Someone who can do nothing more for a removal is told who can.
     fn explain(&self, view: &View, error: ActError) -> Problem {
-        let steps = self.removed.map(|who| finality::missing_steps(view, self.me(), who));
+        let steps = self.removed.map(|who| Finality::of(view, who).missing_steps(view, self.me()));
         let problem = Problem::from(error);
         match steps.filter(|steps| !steps.is_empty()) {
             Some(steps) => Problem { hint: steps.join(" "), ..problem },

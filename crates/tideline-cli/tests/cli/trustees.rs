@@ -284,6 +284,26 @@ fn an_admin_who_cannot_make_a_removal_final_is_told_what_confirming_risks() -> R
     Ok(())
 }
 
+#[test]
+fn a_demotion_of_a_senior_is_offered_for_confirming_only_to_those_who_can_settle_it() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let [ann] = trustees(&sandbox, ["Ann"])?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    colleague(&sandbox, &ann, "Cat", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    assert!(dee.run("grant d Cat --role editor")?.contains("removes you too"));
+    let alert = &alerts(&dee)?[0];
+    assert!(
+        alert["remedy"].is_null() && alert["hint"].to_string().contains(&named(&ben)),
+        "{alert}"
+    );
+    ben.receive("d", &dee)?;
+    take_step(&ben)?;
+    assert_eq!(alerts(&ben)?, [Value::Null; 0]);
+    Ok(())
+}
+
 /// Ann and Ben are voted out in turn. Together they are a quorum of the first charter.
 #[test]
 fn when_former_trustees_are_a_quorum_beyond_repair_nothing_is_called_final() -> Result<()> {
