@@ -165,7 +165,7 @@ impl History {
 fn write_story(author: &mut Author, scale: usize) -> Result<Char, Refusal> {
     let root = author.new_document(STORY)?;
     let paste = author.insert(Anchor::after(root), &"The tide is out. ".repeat(scale / 2))?;
-    let chars = author.graph().chars_of(paste);
+    let chars = root + 1..author.graph().chars_of(paste).end;
     for char in chars.clone().step_by(8) {
         author.insert(Anchor::before(char), "~")?;
     }

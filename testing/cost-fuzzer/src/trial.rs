@@ -43,6 +43,7 @@ struct Sample {
     size: u64,
     sent_bytes: u64,
     costs: Costs,
+    is_partly_set_aside: bool,
 }
 
 /// What one stage cost. Rates are for each byte by which the history grew, so they leave out what
@@ -85,7 +86,13 @@ impl Trial {
         if !PROPORTIONATE.contains(&(large.size() as f64 / small.size() as f64)) {
             return Ok(None);
         }
-        Ok(Some(Self { small: Sample::of(&small, reach)?, large: Sample::of(&large, reach)? }))
+        let (small, large) = (Sample::of(&small, reach)?, Sample::of(&large, reach)?);
+        // A peer sets junk aside only past some size, and some requests must then read it back. That
+        // is a step in their cost rather than growth, so both scales must be on one side of it.
+        if small.is_partly_set_aside != large.is_partly_set_aside {
+            return Self::run(program, scale * GROWTH, reach);
+        }
+        Ok(Some(Self { small, large }))
     }
 
     /// The size of the larger history.
@@ -127,7 +134,13 @@ impl Trial {
 impl Sample {
     fn of(history: &History, reach: Reach) -> Result<Self> {
         let mut costs = engine::measure_stages(history)?;
-        costs.extend(victim::measure_stages(history, reach)?);
-        Ok(Self { size: history.size(), sent_bytes: history.sent_bytes(), costs })
+        let (peers_costs, is_partly_set_aside) = victim::measure_stages(history, reach)?;
+        costs.extend(peers_costs);
+        Ok(Self {
+            size: history.size(),
+            sent_bytes: history.sent_bytes(),
+            costs,
+            is_partly_set_aside,
+        })
     }
 }

@@ -29,8 +29,8 @@ const SETTLING: Duration = Duration::from_millis(30);
 /// A probe of the dossier's thread takes fewer steps than this.
 const IDLE_STEPS: u64 = 500;
 
-/// Measures them all.
-pub fn measure_stages(history: &History, reach: Reach) -> Result<Costs> {
+/// Measures them all, and says whether the peer had set any of the history aside.
+pub fn measure_stages(history: &History, reach: Reach) -> Result<(Costs, bool)> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(1)
         .thread_keep_alive(Duration::MAX)
@@ -39,9 +39,10 @@ pub fn measure_stages(history: &History, reach: Reach) -> Result<Costs> {
     let homes = tempfile::tempdir()?;
     runtime.block_on(async {
         let mut victim = Victim::open(history, homes.path()).await?;
+        let loaded = victim.peer.with(victim.dossier, |open| open.dossier().graph().end()).await?;
         let outcome = victim.run(history, reach, homes.path()).await;
         victim.peer.shut_down().await;
-        outcome.map(|()| victim.costs)
+        outcome.map(|()| (victim.costs, loaded < history.dossier.graph().end()))
     })
 }
 

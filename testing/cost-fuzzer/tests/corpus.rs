@@ -52,3 +52,18 @@ fn cost_follows_bytes_and_no_view_holds_up_a_save() -> Result<()> {
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
     Ok(())
 }
+
+/// Packets vary these steps a little, but far less than the walk for each pack that this once found.
+#[test]
+fn serving_a_history_of_many_packs_follows_its_bytes() -> Result<()> {
+    let mut entries = corpus::entries()?.into_iter();
+    let entry = entries.find(|entry| entry.name == "scattered keystrokes").context("no entry")?;
+    let trial = Trial::run(&entry.program, 16 * SCALE, Reach::Network)?.context("too large")?;
+    let serving = Vec::from_iter(trial.findings().filter(|it| it.stage.starts_with("serve")));
+    assert_eq!(serving.len(), 4);
+    for Finding { stage, exponent, steps_per_byte, .. } in serving {
+        assert!(steps_per_byte > 0.05, "{stage} sent next to nothing");
+        assert!(exponent < STEEPEST_EXPONENT, "{stage} grows with the power {exponent:.2}");
+    }
+    Ok(())
+}
