@@ -36,6 +36,8 @@ pub(super) struct Outsider {
     entitlement: Option<Entitlement>,
     holdings: Holdings,
     briefing: Briefing,
+    /// Where the segment of the last pack began, so that the next need not be counted off afresh.
+    segment_start: Op,
 }
 
 /// All that they are to be sent.
@@ -58,6 +60,7 @@ impl Outsider {
             entitlement: None,
             holdings: Holdings::default(),
             briefing: Briefing::default(),
+            segment_start: Op(0),
         }
     }
 
@@ -196,7 +199,8 @@ impl Outsider {
             return None;
         }
         let before = estimate.held.count(graph);
-        let Some(bytes) = next_pack(graph, &mut estimate.held, &sendable) else {
+        let Some(bytes) = next_pack(graph, &mut estimate.held, &sendable, &mut self.segment_start)
+        else {
             return conversation.owes_flushed().then(|| (conversation.flush(None), 0));
         };
         self.holdings.note_sent(graph, &estimate);
@@ -216,7 +220,12 @@ impl Outsider {
 /// The next pack towards `sendable`. If the rest does not fit in one, it ends with a
 /// [segment](Graph::segment_end). It could end at any signature that is still kept, but blocks are
 /// joined as others write, so that would show whether they have.
-fn next_pack(graph: &Graph, held: &mut Cut, sendable: &Cut) -> Option<Vec<u8>> {
+fn next_pack(
+    graph: &Graph,
+    held: &mut Cut,
+    sendable: &Cut,
+    segment_start: &mut Op,
+) -> Option<Vec<u8>> {
     let mut with_rest = held.clone();
     let rest = graph.next_pack(&mut with_rest, sendable).ok()??;
     if with_rest.covers(sendable) {
@@ -224,8 +233,14 @@ fn next_pack(graph: &Graph, held: &mut Cut, sendable: &Cut) -> Option<Vec<u8>> {
         return Some(rest);
     }
     let first = graph.pieces_between(held, sendable).next()?.first();
-    let mut ends = std::iter::successors(Some(Op(0)), |&start| Some(graph.segment_end(start)));
-    let mut part = graph.before(ends.find(|&end| end > first)?);
+    if *segment_start > first {
+        *segment_start = Op(0);
+    }
+    let mut end = graph.segment_end(*segment_start);
+    while end <= first {
+        (*segment_start, end) = (end, graph.segment_end(end));
+    }
+    let mut part = graph.before(end);
     part.intersect(sendable);
     graph.next_pack(held, &part).ok()?
 }
