@@ -23,9 +23,10 @@ pub fn allocated_bytes() -> u64 {
     ALLOCATED_BYTES.get()
 }
 
-/// The most that the whole process has held since [`reset_peak`].
-pub fn peak_bytes() -> usize {
-    PEAK_BYTES.load(Relaxed)
+/// The most that the process has held since [`reset_peak`], beyond what that returned. It means
+/// little while another thread is measuring too.
+pub fn peak_beyond(held: usize) -> usize {
+    PEAK_BYTES.load(Relaxed).saturating_sub(held)
 }
 
 /// Returns what the process holds now, from which the peak starts again.

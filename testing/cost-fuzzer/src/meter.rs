@@ -75,5 +75,5 @@ impl Cost {
 pub(crate) fn measure<T>(work: impl FnOnce() -> T) -> (T, Cost) {
     let (held, before) = (allocator::reset_peak(), Effort::of_this_thread());
     let outcome = work();
-    (outcome, Cost::of(Effort::of_this_thread() - before, allocator::peak_bytes() - held))
+    (outcome, Cost::of(Effort::of_this_thread() - before, allocator::peak_beyond(held)))
 }

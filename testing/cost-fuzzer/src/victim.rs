@@ -60,8 +60,7 @@ impl Victim {
         let peer = open_peer(Person::Victim, homes)?;
         let held = allocator::reset_peak();
         let opening = peer.with(dossier, |_| Effort::of_this_thread()).await?;
-        let costs =
-            Costs::from([("open".into(), Cost::of(opening, allocator::peak_bytes() - held))]);
+        let costs = Costs::from([("open".into(), Cost::of(opening, allocator::peak_beyond(held)))]);
         Ok(Self { peer, dossier, costs })
     }
 
@@ -97,7 +96,7 @@ impl Victim {
     async fn measure(&mut self, name: &str, work: impl Future<Output = Result<()>>) -> Result<()> {
         let (before, held) = (self.efforts().await?, allocator::reset_peak());
         timeout(PATIENCE, work).await??;
-        let (peak, after) = (allocator::peak_bytes() - held, self.efforts().await?);
+        let (peak, after) = (allocator::peak_beyond(held), self.efforts().await?);
         let [own, others] = [after[0] - before[0], after[1] - before[1]];
         self.costs.insert(name.into(), Cost::of(own + others, peak));
         self.costs.insert(format!("{name}{BLOCKING}"), Cost::of(own, 0));
