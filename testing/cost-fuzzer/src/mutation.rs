@@ -115,7 +115,8 @@ fn pick(dice: &mut impl Rng) -> Pick {
 }
 
 fn amount(dice: &mut impl Rng) -> Amount {
-    any([Amount::Few, Amount::Root, Amount::Some, Amount::Many, Amount::Plenty], dice)
+    use Amount::*;
+    any([Few, Hundred, Root, Some, Many, Plenty], dice)
 }
 
 fn any<T: Clone, const N: usize>(choices: [T; N], dice: &mut impl Rng) -> T {

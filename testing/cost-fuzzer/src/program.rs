@@ -96,6 +96,7 @@ pub(crate) enum Pick {
 pub(crate) enum Amount {
     One,
     Few,
+    Hundred,
     /// The scale's square root, so that two can be nested.
     Root,
     /// A sixteenth of the scale, for what is large or scarce.
@@ -110,6 +111,7 @@ impl Amount {
         match self {
             Self::One => 1,
             Self::Few => 3,
+            Self::Hundred => 100,
             Self::Root => scale.isqrt(),
             Self::Some => scale.div_ceil(16),
             Self::Many => scale,
