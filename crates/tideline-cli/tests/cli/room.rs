@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
+use tideline_api::Room;
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, refusal};
@@ -114,7 +115,8 @@ fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> 
     }
     eprintln!("agreed after {:?}", began.elapsed());
     assert_eq!(ann.run("cat d notes")?.matches('<').count(), 80);
-    assert_eq!(ann.json("room d")?[0]["used_mib"], 1);
+    let rooms: Vec<Room> = serde_json::from_value(ann.json("room d")?)?;
+    assert_eq!(rooms.iter().map(|room| room.used_mib).max(), Some(1));
     let mut prevs = Vec::new();
     for line in ann.run("log d")?.lines() {
         let operation: Value = serde_json::from_str(line)?;
