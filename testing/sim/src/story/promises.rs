@@ -102,7 +102,8 @@ impl Story {
 
     /// The members who are owed convergence. That leaves out one whom a peer `among` them has cut off
     /// on an admin's notice, if the rule removes them once that peer's notices join `all`. The notice's
-    /// content may be lost, or with someone who is out of reach.
+    /// content may be lost, or with someone who is out of reach. It also leaves out one whom a peer
+    /// knows to have been removed, by a revocation that its disk has lost.
     fn served_members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
         let mut members = self.members(all, among);
         for replica in among.iter().map(|name| &self.fleet.laptops()[&self.key(name)].replica) {
@@ -114,7 +115,8 @@ impl Story {
             let roster = Roster::decide(&ledger);
             members.retain(|name| {
                 let who = self.key(name);
-                roster.role(who).is_some() || replica.access(who) == Access::Member
+                let is_cut_off = roster.role(who).is_none() && replica.access(who) != Access::Member;
+                !is_cut_off && !replica.is_barred(who)
             });
         }
         members
