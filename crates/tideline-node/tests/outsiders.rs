@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::Path, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use tideline_core::{Anchor, Deed, Dossier, Founding, Key, OpId, Role, Signer, graph::Cut};
 use tideline_net::{Config, Connection, Endpoint, FrameReceiver, FrameSender};
 use tideline_node::{Network, OpenDossier, Peer};
@@ -14,6 +14,8 @@ use tokio::{net::UdpSocket, time::timeout};
 /// Only so that a failure ends. Nothing here is timed.
 const PATIENCE: Duration = Duration::from_secs(60);
 const LOOPBACK: &str = "127.0.0.1:0";
+/// How much the transport lets a stream send that has not been read.
+const WINDOW_BYTES: u64 = 3 << 20;
 /// The number of a query whose answer shows that all before it has been dealt with.
 const LAST_QUERY: u32 = 99;
 
@@ -206,7 +208,7 @@ async fn packs_that_wait_for_a_slow_reader_do_not_go_out_once_it_is_removed() ->
     let (mut mal, _) = Caller::greet(1, &dossier, &ann, true).await?;
     // Once a stream's window is full, no more is sent however long this waits.
     let mut sent = 0;
-    while sent < 3 << 20 {
+    while sent < WINDOW_BYTES {
         tokio::time::sleep(Duration::from_millis(50)).await;
         sent = ann.traffic().values().map(|traffic| traffic.sent_bytes).sum();
     }
@@ -216,11 +218,12 @@ async fn packs_that_wait_for_a_slow_reader_do_not_go_out_once_it_is_removed() ->
     let mut read = 0;
     while let Ok(Some(frame)) = timeout(PATIENCE, mal.receiver.receive(limits::FRAME_BYTES)).await?
     {
-        read += frame.len() as u64;
-        if read > sent {
-            bail!("{read} bytes were read, of which only {sent} had been sent before the removal");
+        if matches!(Message::decode(&frame), Ok(Message::Tips(_))) {
+            break;
         }
+        read += frame.len() as u64;
     }
+    assert!(read <= WINDOW_BYTES, "{read} bytes were read, which is more than had been written");
     Ok(())
 }
 

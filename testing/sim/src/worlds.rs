@@ -74,6 +74,7 @@ impl Worlds {
         }
         laptop.act(0, |view, by| view.plan_grant(by, key([4; 32]), Role::Admin))?;
         laptop.act(0, |view, by| view.plan_removal(by, cy, None))?;
+        laptop.act(0, |view, by| view.plan_charter(by, &[by, key([4; 32])], None, &[]))?;
         save_often(&mut laptop, 1)?;
         while laptop.replica.is_untidy() {
             laptop.replica.tidy()?;
@@ -234,7 +235,14 @@ impl<'a> Prober<'a> {
         // He links the permissions of the one copy, and anchors in the text of the other.
         let believed = if self.dice.random() { &self.worlds.old } else { source };
         let mut author = dossier.author_on(believed.now().next_links(out.key()), &out, 0);
-        match self.dice.random_range(0..5) {
+        let (removal, follows) = (self.worlds.removal, Op(0));
+        let has_removal = author.graph().end() > removal;
+        match self.dice.random_range(0..8) {
+            3 if has_removal => drop(author.deed(&Deed::Endorse(removal))?),
+            4 if has_removal => {
+                let (trustees, upholds) = (vec![out.key()], vec![removal]);
+                author.deed(&Deed::Charter { follows, trustees, quorum: 1, upholds })?;
+            }
             0 => drop(author.deed(&Deed::Revoke(out.key(), Vec::new()))?),
             1 => drop(author.deed(&Deed::Grant(out.key(), Role::Admin))?),
             2 => drop(author.deed(&Deed::Revoke(key(ANN), Vec::new()))?),

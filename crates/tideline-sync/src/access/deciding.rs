@@ -17,15 +17,18 @@ use crate::notice::Permissions;
 /// that it has, and must then be shown why not.
 pub(crate) fn deciding(permissions: Permissions, essentials: &Cut, people: [Key; 2]) -> Vec<Entry> {
     let Permissions { graph, ledger, roster, .. } = permissions;
-    let charters = Vec::from_iter(ledger.entries().filter(|&entry| ledger.is_charter(entry)));
+    // A removed admin can write charters and endorsements at will. Only trustees' votes are heeded.
+    let is_backed = |&it: &Entry| it == Entry::CREATE || roster.voters(it).next().is_some();
+    let charters =
+        Vec::from_iter(ledger.entries().filter(|&it| ledger.is_charter(it)).filter(is_backed));
+    let trustees = BTreeSet::from_iter(charters.iter().flat_map(|&it| ledger.trustees_of(it)));
     let upheld = BTreeSet::from_iter(charters.iter().flat_map(|&it| ledger.upholds(it)));
     let mut line = roster.line();
     let mut unexplained = Vec::new();
     for who in people {
         unexplained.extend(ledger.seats_of(who).iter().map(|seat| seat.grant));
         unexplained.extend(ledger.revocations_of(who));
-        let was_trustee = charters.iter().any(|&it| ledger.trustees_of(it).contains(&who));
-        if was_trustee && roster.role(who).is_none() {
+        if trustees.contains(&who) && roster.role(who).is_none() {
             unexplained.extend(std::mem::take(&mut line));
         }
     }
@@ -35,7 +38,8 @@ pub(crate) fn deciding(permissions: Permissions, essentials: &Cut, people: [Key;
             continue;
         }
         unexplained.extend(ledger.endorsements_of(entry));
-        if upheld.contains(&entry) || !ledger.endorsements_of(entry).is_empty() {
+        let mut endorsers = ledger.endorsements_of(entry).iter().map(|&it| ledger.get(it).author);
+        if upheld.contains(&entry) || endorsers.any(|who| trustees.contains(&who)) {
             unexplained.extend(std::mem::take(&mut line));
         }
         let author = ledger.get(entry).author;

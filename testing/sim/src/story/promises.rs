@@ -115,7 +115,8 @@ impl Story {
             let roster = Roster::decide(&ledger);
             members.retain(|name| {
                 let who = self.key(name);
-                let is_cut_off = roster.role(who).is_none() && replica.access(who) != Access::Member;
+                let is_cut_off =
+                    roster.role(who).is_none() && replica.access(who) != Access::Member;
                 !is_cut_off && !replica.is_barred(who)
             });
         }
