@@ -18,6 +18,9 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
 | [Damage](damage.md) | One wrong byte is repaired; an inventory says what a worse loss was, and when it is mended |
+| [Phases](phases.md) | A conversation is an enum; tips summarise crowded logs; a sync is done only if digests say so |
+| [Outsiders](outsiders.md) | A removed peer is answered from a view of what it may read, and its packs are confined to that |
+| [The lane](lane.md) | An admin's revocation is enforced before its content comes, but only against seats that it had seen |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
