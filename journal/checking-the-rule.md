@@ -45,7 +45,7 @@ that word is about what honest trustees may yet do. The second names five things
 | Final despite a loose quorum; despite a later rival; as if no member were loose | 6, 8, 8 |
 | Without the exception for a new seat, a lapse, a new trusteeship | 3, 4, 5 |
 | Without the exception for a repair, a fork | 8, 8 |
-| Without the exception for a nudge to charters | 7 or fewer |
+| Without the exception for a nudge to charters | 7 |
 
 ## What it found
 

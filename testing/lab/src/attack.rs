@@ -1,6 +1,6 @@
 //! Runs an [`Attacker`] against real peers, as fast as the links allow, redialling when dropped.
 //!
-//! The attacks themselves are in [`tideline_sim::attack`], which the simulator uses too.
+//! The attacks themselves are in [`tideline_attacks`], which the simulator uses too.
 
 use std::{
     net::SocketAddr,
