@@ -21,6 +21,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Phases](phases.md) | A conversation is an enum; tips summarise crowded logs; a sync is done only if digests say so |
 | [Outsiders](outsiders.md) | A removed peer is answered from a view of what it may read, and its packs are confined to that |
 | [The lane](lane.md) | An admin's revocation is enforced before its content comes, but only against seats that it had seen |
+| [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |

@@ -46,7 +46,8 @@ beyond repair within the same ten seconds' blocks, or the loss of both copies of
 Serving nobody would be safe, but then a flipped sector on the office's always-on reader would stop a dossier until
 somebody noticed. Serving everybody is the defect. The inventory lists who was removed, so there is no need to choose:
 while any permission operation is missing, those people are *barred*, and sent nothing new whatever the roster says.
-They are still heard, since one of them may hold the only other copy of what was lost.
+So is any newcomer whom no member of that time let in: the first version forgot that a barred admin, whose seat looks open,
+can simply appoint a puppet. They are all still heard, since one of them may hold the only other copy of what was lost.
 
 Signing goes on. It makes at worst an innocent fork, and removing the person again is the remedy. `accept-loss` refuses while
 anyone is barred, unless told to readmit them.

@@ -1,4 +1,5 @@
 import { cpSync, rmSync } from "node:fs";
+import { join } from "node:path";
 import { expect, type Page } from "@playwright/test";
 import { dice } from "./support/dice";
 import {
@@ -357,4 +358,29 @@ test("a document that cannot be opened says so, and does not promise to keep typ
   await ann.up();
   await expect(sheet(page)).toHaveText("Second.");
   await expect(page.getByRole("heading", { name: "cannot be opened" })).toBeHidden();
+});
+
+test("a damaged copy says so on every page, across restarts, until the loss is accepted", async ({
+  office,
+}) => {
+  const [ann] = await office.found("The tide");
+  const log = join(ann.home, "dossiers", `${office.dossier}.db`);
+  await ann.kill("SIGTERM");
+  cpSync(log, `${ann.home}.older`);
+  await ann.up();
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 8, insert: " is out" });
+  await ann.kill("SIGTERM");
+  cpSync(`${ann.home}.older`, log);
+  await ann.up();
+
+  const page = await office.open(ann);
+  const banner = page.getByRole("region", { name: "Your copy is damaged" });
+  await expect(banner).toContainText("including your own work");
+  await ann.kill();
+  await ann.up();
+  await page.reload();
+  await visit(page, "Sync");
+  await banner.getByText("Nobody has what is missing").click();
+  await banner.getByRole("button", { name: "Accept the loss" }).click();
+  await expect(banner).toBeHidden();
 });

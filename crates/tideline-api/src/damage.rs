@@ -57,7 +57,7 @@ impl Damage {
             sentences.push("A change of permissions is missing.".into());
         }
         sentences.extend(barred.iter().map(|person| {
-            format!("The removal of {person} is missing; they are sent nothing new meanwhile.")
+            format!("A removal that kept {person} out is missing; they are sent nothing new.")
         }));
         let hint = format!(
             "sync with colleagues, or read a bundle from a backup; if nobody has what is missing, \

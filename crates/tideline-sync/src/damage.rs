@@ -24,6 +24,8 @@ pub struct Inventory {
     tips: BTreeSet<Name>,
     /// Everyone who is removed, in order.
     removed: Vec<Key>,
+    /// Every member, in order.
+    members: Vec<Key>,
     /// The first id in each unapplied block that the user has given up waiting for.
     given_up: Vec<OpId>,
 }
@@ -33,7 +35,9 @@ impl Inventory {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::from(self.end.to_le_bytes());
         out.put_list(&Vec::from_iter(&self.tips), |tip, out| tip.encode(out));
-        out.put_list(&self.removed, |key, out| out.put(&key.0));
+        for people in [&self.removed, &self.members] {
+            out.put_list(people, |key, out| out.put(&key.0));
+        }
         out.put_list(&self.given_up, |id, out| out.put(&id.0));
         out
     }
@@ -46,6 +50,7 @@ impl Inventory {
             end: Position::from_le_bytes(from.array()?),
             tips: BTreeSet::from_iter(from.list(usize::MAX, WHAT, Name::decode)?),
             removed: from.list(usize::MAX, WHAT, Key::decode)?,
+            members: from.list(usize::MAX, WHAT, Key::decode)?,
             given_up: from.list(usize::MAX, WHAT, OpId::decode)?,
         })
     }
@@ -69,7 +74,7 @@ pub struct Damage {
     pub has_permissions: bool,
     /// Whether blocks were lost that no inventory covers. Nothing can show that those are back.
     pub has_unlisted_blocks: bool,
-    /// Who looks like a member only because their removal is missing.
+    /// Who looks like a member only because a removal is missing: theirs, or their sponsor's.
     pub barred: Vec<Key>,
 }
 
@@ -130,10 +135,19 @@ impl<D: Disk> Replica<D> {
         })
     }
 
-    /// Whether `peer` had been removed before permission operations were lost. Until those are back
-    /// it is sent nothing new, whatever the roster says.
+    /// Whether `peer` had been removed before permission operations were lost, or is a newcomer whom
+    /// no member of that time let in. Until those are back it is sent nothing new, whatever the
+    /// roster says.
     pub fn is_barred(&self, peer: Key) -> bool {
-        self.loss.lacking.removed.binary_search(&peer).is_ok()
+        let Inventory { removed, members, .. } = &self.loss.lacking;
+        let (ledger, roster) = (self.dossier.graph().ledger(), self.dossier.roster());
+        let was_member = |who| members.binary_search(&who).is_ok();
+        let is_vouched_for = || {
+            let mut grants = ledger.seats_of(peer).iter().map(|seat| seat.grant);
+            grants.any(|grant| roster.stands(grant) && was_member(ledger.get(grant).author))
+        };
+        removed.binary_search(&peer).is_ok()
+            || !(removed.is_empty() || was_member(peer) || is_vouched_for())
     }
 
     /// Everyone who is removed or barred, in order. When this changes, the host should save the
@@ -160,6 +174,11 @@ impl<D: Disk> Replica<D> {
             end: if *has_unlisted_blocks { lacking.end } else { end },
             tips: held.chain(lacking.tips.iter().copied()).collect(),
             removed: self.removed(),
+            members: if lacking.removed.is_empty() {
+                self.dossier.roster().members().map(|(member, _)| member).collect()
+            } else {
+                lacking.members.clone()
+            },
             given_up: lacking.given_up.clone(),
         }
     }

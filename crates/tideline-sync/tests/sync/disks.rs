@@ -101,3 +101,23 @@ fn compaction_shrinks_the_disk_and_all_can_still_be_loaded_and_proven() -> Resul
     assert!(office.agree(&["ann", "bob", "cy"]));
     Ok(())
 }
+
+#[test]
+fn an_admin_whose_removal_was_lost_cannot_read_through_a_puppet() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin), ("mal", Role::Admin)])?;
+    office.remove("ann", "mal")?;
+    let home = office.peer("ann").home();
+    home.disk.damage(home.disk.blocks() - 1);
+    office.start("ann", home);
+    office.write("ann", "secret")?;
+
+    for (by, newcomer) in [("mal", "puppet"), ("bob", "dee")] {
+        office.grant(by, newcomer, Role::Reader)?;
+        office.start(newcomer, office.peer(by).home());
+        office.sync(by, "ann")?;
+        office.start("ann", office.peer("ann").home());
+        office.sync(newcomer, "ann")?;
+    }
+    assert_eq!(["mal", "puppet", "dee"].map(|name| office.text(name)), ["", "", "secret"]);
+    Ok(())
+}
