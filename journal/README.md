@@ -8,6 +8,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | Page | Decision |
 |---|---|
 | [Arbitration](arbitration.md) | The senior wins a duel, a junior's removal of a senior is contestable, and trustees have the last word |
+| [Charters in the engine](charters.md) | What peers compare, what `confirm` may vote for, and who signs the second endorsement |
 | [Text](text.md) | Every character has its place in a Fugue tree whether or not it counts, so a verdict flips only a bit |
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |
@@ -40,6 +41,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
 | [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
+| [The ledger](ledger.md) | Pasts are sets that share their structure, and a new operation is swept alone |
 | [Rivals](rivals.md) | How Automerge, yrs and Loro are compared fairly, and where they win |
 
 ## Checking

@@ -167,6 +167,11 @@ impl<'a> Coverage<'a> {
     /// The end of the seqs on a branch that a standing revocation keeps.
     pub fn kept_end(&mut self, revocation: Entry, id: BranchId) -> u32 {
         let graph = self.graph;
+        let start = graph.branch(id).seqs.start;
+        if graph.op_of(revocation) < graph.branch(id).op_at(start) {
+            // All that a revocation keeps is in its past, so it arrived first.
+            return start;
+        }
         let keep = self.keeps.entry(revocation).or_insert_with(|| {
             match graph.piece(graph.op_of(revocation)).effect() {
                 Effect::Permission { kept_edits, .. } => graph.cut_of(kept_edits.iter().copied()),

@@ -105,7 +105,8 @@ impl Dossier {
             news.entry(branch).or_default().is_upheaval = true;
         }
         for revocation in revocations {
-            for branch in ledger.get(revocation).who().into_iter().flat_map(branches_of) {
+            let branches = ledger.get(revocation).who().into_iter().flat_map(branches_of);
+            for branch in branches.filter(|it| !self.verdicts.windows[it.index()].is_empty()) {
                 news.entry(branch).or_default().revocations.push(revocation);
             }
         }
