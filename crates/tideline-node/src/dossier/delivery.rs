@@ -8,7 +8,7 @@ use tideline_sync::{Access, Handled, Incoming, Millis};
 use tokio::{sync::oneshot, time::sleep};
 
 use super::worker::{Urgency, Worker};
-use crate::{OpenDossier, Peer, limits, network::outlet::Outlet};
+use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues};
 
 /// Which of a peer's two streams a frame came by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub(crate) enum Route {
 #[derive(Clone)]
 pub(crate) struct Delivery {
     pub remote: Key,
-    pub outlet: Outlet,
+    pub queues: SendQueues,
     pub route: Route,
 }
 
@@ -81,7 +81,7 @@ impl Delivery {
     }
 
     fn hand_over(self, open: &mut OpenDossier, worker: &Worker, checked: Checked) {
-        if !open.is_current(self.remote, &self.outlet) {
+        if !open.is_current(self.remote, &self.queues) {
             return;
         }
         let Checked { frame, spent, courtesies, done } = checked;
@@ -113,7 +113,7 @@ impl Delivery {
             }
             Err(violation) => {
                 tracing::info!(peer = ?self.remote, %violation, "a stream was closed");
-                open.hang_up(self.remote, &self.outlet);
+                open.hang_up(self.remote, &self.queues);
             }
         }
     }
@@ -131,15 +131,15 @@ impl Delivery {
 
 impl OpenDossier {
     /// Closes a stream, and ends its session unless a newer stream has taken that over.
-    pub(crate) fn hang_up(&mut self, remote: Key, outlet: &Outlet) {
-        outlet.close();
-        if self.is_current(remote, outlet) {
-            self.outlets.remove(&remote);
+    pub(crate) fn hang_up(&mut self, remote: Key, queues: &SendQueues) {
+        queues.close();
+        if self.is_current(remote, queues) {
+            self.send_queues.remove(&remote);
             self.replica.detach(remote, self.peer.now());
         }
     }
 
-    fn is_current(&self, remote: Key, outlet: &Outlet) -> bool {
-        self.outlets.get(&remote).is_some_and(|current| current.is(outlet))
+    fn is_current(&self, remote: Key, queues: &SendQueues) -> bool {
+        self.send_queues.get(&remote).is_some_and(|current| current.is(queues))
     }
 }

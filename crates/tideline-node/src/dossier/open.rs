@@ -12,7 +12,7 @@ use super::{
     disk::LogDisk,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
-use crate::{Error, Peer, Summary, limits, network::outlet::Outlet};
+use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
 
 /// A record that exists from before a dossier's first block is stored until its last is.
 const INCOMPLETE: &str = "incomplete";
@@ -57,7 +57,7 @@ pub struct Report {
 pub struct OpenDossier {
     pub(crate) peer: Peer,
     pub(crate) replica: Replica<LogDisk>,
-    pub(crate) outlets: BTreeMap<Key, Outlet>,
+    pub(crate) send_queues: BTreeMap<Key, SendQueues>,
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
@@ -116,7 +116,7 @@ impl OpenDossier {
             peer,
             was_damaged: replica.is_damaged(),
             replica,
-            outlets: BTreeMap::new(),
+            send_queues: BTreeMap::new(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
             has_unsaved_notices: false,
@@ -259,11 +259,11 @@ impl OpenDossier {
                     Event::Sync
                 }
                 tideline_sync::Event::CutOff(peer) => {
-                    self.outlets.get(&peer).inspect(|outlet| outlet.withdraw());
+                    self.send_queues.get(&peer).inspect(|queues| queues.withdraw());
                     Event::Sync
                 }
                 tideline_sync::Event::Dismissed(peer) => {
-                    self.outlets.remove(&peer).inspect(Outlet::close);
+                    self.send_queues.remove(&peer).inspect(SendQueues::close);
                     Event::Sync
                 }
                 tideline_sync::Event::Completed => {

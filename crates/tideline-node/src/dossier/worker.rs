@@ -253,15 +253,17 @@ impl OpenDossier {
     /// only while `may_go_on`.
     fn pump(&mut self, may_go_on: impl Fn() -> bool) {
         loop {
-            for (&key, outlet) in &self.outlets {
-                while outlet.lane.has_room()
+            for (&key, queues) in &self.send_queues {
+                while queues.lane.has_room()
                     && let Some(message) = self.replica.poll_lane(key, self.peer.now())
                 {
-                    outlet.lane.send(message);
+                    queues.lane.send(message);
                 }
             }
             let mut has_sent = false;
-            for (&key, outlet) in self.outlets.iter().filter(|(_, outlet)| outlet.main.has_room()) {
+            for (&key, queues) in
+                self.send_queues.iter().filter(|(_, queues)| queues.main.has_room())
+            {
                 let now = self.peer.now();
                 // A member's messages are for the common good. Anyone else's are at their own cost.
                 let is_member = self.replica.access(key) == Access::Member;
@@ -271,7 +273,7 @@ impl OpenDossier {
                     self.replica.charge_time(key, start.elapsed(), now);
                 }
                 if let Some(message) = message {
-                    outlet.main.send(message);
+                    queues.main.send(message);
                     has_sent = true;
                 }
             }
@@ -304,7 +306,7 @@ impl OpenDossier {
 
     fn close(mut self) {
         let (peer, summary) = (self.peer.clone(), self.summary());
-        std::mem::take(&mut self.outlets).values().for_each(|outlet| outlet.close());
+        std::mem::take(&mut self.send_queues).values().for_each(|queues| queues.close());
         let has_log = peer.home().log_path(&summary.id.0).exists();
         if has_log {
             self.save_caches();

@@ -152,8 +152,8 @@ impl Peer {
             let now = open.peer.now();
             if has_stream {
                 open.replica.resync(key, now);
-            } else if let Some(outlet) = open.outlets.remove(&key) {
-                outlet.close();
+            } else if let Some(queues) = open.send_queues.remove(&key) {
+                queues.close();
                 open.replica.detach(key, now);
             }
         })

@@ -19,7 +19,7 @@ use super::{
     gossip::Gossip,
     greeting::{first_frame, is_heard},
     lane::{IncomingLane, LaneHeader},
-    outlet::Outlet,
+    send_queues::SendQueues,
 };
 use crate::{
     Peer,
@@ -36,7 +36,7 @@ const REFUSAL: &[u8] = &[];
 
 /// A stream, as the rest of the peer knows it.
 pub(crate) struct Stream {
-    outlet: Outlet,
+    queues: SendQueues,
     /// Whether we opened it.
     pub is_ours: bool,
     pub since: Instant,
@@ -50,12 +50,12 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn close(&self) {
-        self.outlet.close();
+        self.queues.close();
     }
 
     pub fn ending(&self) -> impl Future<Output = ()> + use<> {
-        let outlet = self.outlet.clone();
-        async move { outlet.ended().await }
+        let queues = self.queues.clone();
+        async move { queues.ended().await }
     }
 }
 
@@ -123,7 +123,7 @@ struct Task {
     remote: Key,
     round_trip: Millis,
     receiver: FrameReceiver,
-    outlet: Outlet,
+    queues: SendQueues,
     gossip: Gossip,
     has_heard: bool,
     ending: Ending,
@@ -144,12 +144,12 @@ impl Task {
         );
         let remote = Key(link.connection.remote_key());
         let header = LaneHeader { dossier, main_stream: receiver.stream_number() };
-        let (outlet, writing) = Outlet::new(sender, header.open(link.connection.clone()));
+        let (queues, writing) = SendQueues::new(sender, header.open(link.connection.clone()));
         let (lane_sender, lane) = oneshot::channel();
         let mut task = Self {
             gossip: Gossip::new(peer.clone(), dossier, remote),
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
-            outlet: outlet.clone(),
+            queues: queues.clone(),
             has_heard: hello.is_some(),
             ending: Ending::Other,
             worker: None,
@@ -167,7 +167,7 @@ impl Task {
             tokio::select! {
                 _ = task.converse(opening, hello, lane) => {}
                 _ = writing => {}
-                () = outlet.closed() => {}
+                () = queues.closed() => {}
             }
         }
         task.ending
@@ -189,7 +189,7 @@ impl Task {
             other.close();
         }
         let stream = Stream {
-            outlet: self.outlet.clone(),
+            queues: self.queues.clone(),
             is_ours,
             since: Instant::now(),
             link: link.since,
@@ -219,19 +219,19 @@ impl Task {
             };
         let worker = self.peer.background_worker(self.dossier).await.ok()?;
         let remote = self.remote;
-        let outlet = self.outlet.clone();
+        let queues = self.queues.clone();
         let round_trip = self.round_trip;
         worker.post(move |open| {
-            if let Some(replaced) = open.outlets.insert(remote, outlet) {
+            if let Some(replaced) = open.send_queues.insert(remote, queues) {
                 replaced.close();
             }
             open.replica.attach(remote, opening, round_trip, open.peer.now());
         });
         self.worker = Some(worker.clone());
-        let outlet = self.outlet.clone();
+        let queues = self.queues.clone();
         let refilling = async {
             loop {
-                outlet.room_again().await;
+                queues.room_again().await;
                 worker.post(|_| {});
             }
         };
@@ -262,7 +262,7 @@ impl Task {
         lane: &mut IncomingLane,
     ) -> Option<Option<Vec<u8>>> {
         let mut openings = self.peer.0.openings.subscribe();
-        self.outlet.main.send(Message::Hello(ours));
+        self.queues.main.send(Message::Hello(ours));
         if theirs.is_none() {
             let reply = Hello::decode(&self.next_frame(LONG_HELLO_BYTES).await?).ok()?;
             if reply.dossier != self.dossier {
@@ -299,12 +299,12 @@ impl Task {
     }
 
     fn relay(&self, route: Route, worker: &Worker) -> Relay {
-        let (peer, outlet) = (self.peer.clone(), self.outlet.clone());
+        let (peer, queues) = (self.peer.clone(), self.queues.clone());
         Relay::new(
             peer,
             self.dossier,
             worker.clone(),
-            Delivery { remote: self.remote, outlet, route },
+            Delivery { remote: self.remote, queues, route },
         )
     }
 
@@ -314,7 +314,7 @@ impl Task {
             let received = tokio::select! {
                 received = self.receiver.receive(limit_bytes) => received.ok()?,
                 news = self.gossip.next_news(), if self.has_heard => {
-                    self.outlet.main.send_frame(news);
+                    self.queues.main.send_frame(news);
                     continue;
                 }
                 () = sleep(limits::HELLO_PATIENCE), if !self.has_heard => return None,
@@ -329,9 +329,9 @@ impl Task {
             } else if Gossip::is_gossip(&frame) {
                 // Answers must not pile up for a peer that asks and never reads.
                 if let Some(answer) = self.gossip.hear(&frame).ok()?
-                    && self.outlet.main.has_room()
+                    && self.queues.main.has_room()
                 {
-                    self.outlet.main.send_frame(answer);
+                    self.queues.main.send_frame(answer);
                 }
                 continue;
             }
@@ -342,14 +342,14 @@ impl Task {
 
 impl Drop for Task {
     fn drop(&mut self) {
-        let (remote, outlet) = (self.remote, self.outlet.clone());
+        let (remote, queues) = (self.remote, self.queues.clone());
         if let Some(slot) = self.peer.state().dossiers.get_mut(&self.dossier)
-            && slot.streams.get(&remote).is_some_and(|stream| stream.outlet.is(&outlet))
+            && slot.streams.get(&remote).is_some_and(|stream| stream.queues.is(&queues))
         {
             slot.streams.remove(&remote);
         }
         if let Some(worker) = &self.worker {
-            worker.post(move |open| open.hang_up(remote, &outlet));
+            worker.post(move |open| open.hang_up(remote, &queues));
         }
         self.peer.reconsider_partners();
     }

@@ -51,14 +51,14 @@ struct Shared {
 
 /// The near end of the queue for one stream.
 #[derive(Clone)]
-pub(crate) struct Queue {
+pub(crate) struct SendQueue {
     /// Each item, with the number of withdrawals before it.
     items: mpsc::UnboundedSender<(u64, Item)>,
     queued_bytes: Arc<AtomicUsize>,
     shared: Arc<Shared>,
 }
 
-impl Queue {
+impl SendQueue {
     /// Returns it with the task that writes it, which ends when the stream does. The stream is not
     /// asked for until there is something to write.
     fn new(
@@ -126,22 +126,22 @@ impl Shared {
     }
 }
 
-/// Where a dossier's thread puts what is for one peer. Clones are the same outlet.
+/// Where a dossier's thread puts what is for one peer. Clones are the same queues.
 #[derive(Clone)]
-pub(crate) struct Outlet {
-    pub main: Queue,
-    pub lane: Queue,
+pub(crate) struct SendQueues {
+    pub main: SendQueue,
+    pub lane: SendQueue,
 }
 
-impl Outlet {
+impl SendQueues {
     /// Returns it with the task that writes both streams, which ends when either does.
     pub fn new(
         main: FrameSender,
         lane: impl Future<Output = Option<FrameSender>>,
     ) -> (Self, impl Future<Output = ()>) {
         let shared = Arc::<Shared>::default();
-        let (main, writing_main) = Queue::new(shared.clone(), async { Some(main) });
-        let (lane, writing_lane) = Queue::new(shared, lane);
+        let (main, writing_main) = SendQueue::new(shared.clone(), async { Some(main) });
+        let (lane, writing_lane) = SendQueue::new(shared, lane);
         (Self { main, lane }, async {
             tokio::select! {
                 biased;
