@@ -4,7 +4,7 @@ use anyhow::Result;
 use tideline_core::Dossier;
 use tideline_sync::{
     Disk, Millis,
-    set_aside::{Divided, Manifest, add_to_copy},
+    set_aside::{Divided, Division, Manifest, add_to_copy},
 };
 
 use crate::laptop::Laptop;
@@ -26,7 +26,11 @@ impl Laptop {
     /// it stops short, and the caller must then restart the laptop, as after a crash.
     pub fn set_junk_aside(&mut self, steps: usize) -> Result<bool> {
         let division = self.replica.begin_division().filter(|it| steps > 0 && it.is_worthwhile());
-        let Some(division) = division else { return Ok(false) };
+        division.map_or(Ok(false), |division| self.carry_out(division, steps).map(|()| true))
+    }
+
+    /// Takes so many steps of a division that was begun earlier.
+    pub fn carry_out(&mut self, division: Division, steps: usize) -> Result<()> {
         let Divided { mut blocks, packs, manifest, end, .. } =
             division.run(&self.set_aside.packs)?;
         let earlier = self.set_aside.packs.len();
@@ -45,7 +49,7 @@ impl Laptop {
         if steps > 3 && is_replaced {
             self.set_aside.packs.drain(..earlier);
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Brings back what is set aside, if some of it could now count.

@@ -128,29 +128,37 @@ pub(crate) async fn read_bundle(
     bytes: Bytes,
 ) -> Answer<BundleRead> {
     let id = service.find_or_await(&dossier).await?;
-    if Bundle::decode(&bytes)?.dossier != id {
+    let Bundle { dossier, extent, packs } = Bundle::decode(&bytes)?;
+    if dossier != id {
         let hint = "send it to the dossier whose id it holds";
         return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
     }
     service.peer.expect(id);
-    service.peer.with(id, move |open| take_in(open, &Bundle::decode(&bytes)?).map(Json)).await?
+    let (mut is_whole, mut added) = (extent.is_complete() && !packs.is_empty(), 0);
+    // A job for each pack, so that saves go on meanwhile.
+    for pack in packs.into_iter().map(|pack| bytes.slice_ref(pack)) {
+        let (is_applied, new) = service.peer.with(id, move |open| take_in(open, &pack)).await??;
+        is_whole &= is_applied;
+        added += new;
+    }
+    let finish = move |open: &mut OpenDossier| {
+        if is_whole {
+            open.complete();
+        }
+        let (held, complete) = (open.report().held, open.is_complete());
+        Json(BundleRead { dossier: id.to_string(), added, held, complete })
+    };
+    Ok(service.peer.with(id, finish).await?)
 }
 
-fn take_in(open: &mut OpenDossier, bundle: &Bundle) -> Result<BundleRead, Problem> {
+/// Says whether the pack was applied, rather than held, and how many operations were new.
+fn take_in(open: &mut OpenDossier, pack: &[u8]) -> Result<(bool, u32), Problem> {
     let before = open.dossier().graph().end();
-    let mut is_whole = bundle.extent.is_complete() && !bundle.packs.is_empty();
-    for pack in &bundle.packs {
-        is_whole &= open.import(pack).map_err(|error| match error {
-            Error::Refused(refusal) => unsound(refusal),
-            other => other.into(),
-        })?;
-    }
-    if is_whole {
-        open.complete();
-    }
-    let added = open.dossier().graph().end().0 - before.0;
-    let (held, complete) = (open.report().held, open.is_complete());
-    Ok(BundleRead { dossier: bundle.dossier.to_string(), added, held, complete })
+    let is_applied = open.import(pack).map_err(|error| match error {
+        Error::Refused(refusal) => unsound(refusal),
+        other => other.into(),
+    })?;
+    Ok((is_applied, open.dossier().graph().end().0 - before.0))
 }
 
 /// Answers the moment that some operations are all saved and decided here, or when time is up.

@@ -130,6 +130,8 @@ impl<D: Disk> Replica<D> {
         self.index.store_from(self.dossier.graph(), end, |blocks| install(disk, blocks))?;
         let (graph, parts) = (self.dossier.graph(), &self.set_aside.manifest.parts);
         self.set_aside.unstored = graph.cut_of(parts.iter().filter_map(|it| graph.locate(&it.tip)));
+        // Whatever came during the division has just been stored again.
+        self.set_aside.unstored.intersect(&graph.before(end));
         self.set_aside.is_graph_ahead = !parts.is_empty();
         Ok(())
     }

@@ -156,3 +156,22 @@ fn packs_that_are_lost_while_set_aside_are_damage_once_they_are_wanted() -> Resu
     assert!(office.peer("bob").replica.is_damaged());
     Ok(())
 }
+
+#[test]
+fn junk_that_comes_again_during_a_division_is_taken_out_by_the_next() -> Result<()> {
+    let (mut office, first) = littered(Junk::Keystrokes, HEAVY_BYTES, &["ann", "bob"])?;
+    office.remove_mal_since("ann", first)?;
+    office.restart_after("ann", STEPS)?;
+    let bob = office.copy("bob");
+    let packs = bob.graph().packs(&mut Default::default(), &bob.graph().whole())?;
+    let (last, rest) = packs.split_last().expect("there is junk");
+
+    let ann = office.fleet.laptop(key("ann"))?;
+    rest.iter().try_for_each(|pack| ann.replica.import(pack, 0).map(drop))?;
+    let division = ann.replica.begin_division().expect("some junk is back");
+    ann.replica.import(last, 0)?;
+    ann.carry_out(division, STEPS)?;
+    assert!(office.restart_after("ann", STEPS)?);
+    assert!(office.loaded("ann") < 20);
+    Ok(())
+}
