@@ -11,7 +11,7 @@ use std::{
 };
 
 use tideline_core::{
-    Op,
+    Op, Pack,
     graph::{Branch, BranchId, Cut, Graph, Name},
 };
 
@@ -100,6 +100,13 @@ impl Holdings {
         let room = limits::NAMES.saturating_sub(self.offered.len() + self.asked.len());
         self.offered.extend(unknown.into_iter().take(room));
         bits
+    }
+
+    /// Notes that a pack of theirs was taken, and returns the operations that it has signatures for.
+    pub fn note_pack(&mut self, graph: &Graph, pack: &Pack) -> Vec<Op> {
+        let signed = Vec::from_iter(pack.signed().filter_map(|name| graph.locate(&name)));
+        signed.iter().for_each(|&op| self.confirmed.insert(graph, op));
+        signed
     }
 
     /// Notes that we have asked for all that is on offer.

@@ -146,9 +146,8 @@ impl Outsider {
 
     /// A pack of theirs has been taken, so they hold all that it proves.
     pub fn on_taken(&mut self, graph: &Graph, pack: &Pack) {
-        for op in pack.signed().filter_map(|name| graph.locate(&name)) {
+        for op in self.holdings.note_pack(graph, pack) {
             self.shown.insert(graph, op);
-            self.holdings.confirmed.insert(graph, op);
         }
         self.entitlement = None;
     }

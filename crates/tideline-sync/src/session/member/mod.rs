@@ -178,9 +178,7 @@ impl Member {
     }
 
     pub fn on_taken(&mut self, graph: &Graph, pack: &Pack) {
-        for op in pack.signed().filter_map(|name| graph.locate(&name)) {
-            self.epoch.holdings.confirmed.insert(graph, op);
-        }
+        self.epoch.holdings.note_pack(graph, pack);
     }
 
     /// They need not be sent back the notices that they brought.
