@@ -1361,7 +1361,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "contestable" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "dropped" | "little_room";
+        Concern: "removed" | "removal_expected" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "dropped" | "little_room";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
@@ -2408,6 +2408,8 @@ export interface components {
         Wording: {
             /** @description Whose it is. There are several if they wrote the same. */
             authors: components["schemas"]["Person"][];
+            /** @description The first few others who have added to it or deleted from it. */
+            changed_by: components["schemas"]["Person"][];
             /** @description The text. */
             text: string;
         };

@@ -56,10 +56,15 @@ function Card({ dossier, editor, collision }: AtDesk & { collision: Collision })
       >
         {inPlace(text)}
       </button>
-      {wordings.map(({ authors, text }, index) => (
+      {wordings.map(({ authors, changed_by, text }, index) => (
         <div class="wording" role="group" aria-label={`As ${names(authors)} had it`}>
           <small>
             As <bdi>{names(authors)}</bdi> had it
+            {changed_by.length > 0 && (
+              <>
+                , with changes by <bdi>{names(changed_by)}</bdi>
+              </>
+            )}
           </small>
           <p class="words" dir="auto">
             {inPlace(text)}

@@ -17,6 +17,7 @@ use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk};
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
 const LISTED: usize = 200;
 const LISTED_BYTES: usize = 1 << 20;
+const PEOPLE_LISTED: usize = 16;
 
 /// The collisions that are waiting for someone to choose.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -54,6 +55,8 @@ pub struct Collision {
 pub struct Wording {
     /// Whose it is. There are several if they wrote the same.
     pub authors: Vec<Person>,
+    /// The first few others who have added to it or deleted from it.
+    pub changed_by: Vec<Person>,
     /// The text.
     pub text: String,
 }
@@ -149,8 +152,12 @@ fn describe(
     document: &core::Document,
 ) -> Collision {
     let (view, graph) = (dossier.now(), dossier.graph());
+    let people = |keys: &[core::Key]| {
+        keys.iter().take(PEOPLE_LISTED).map(|&key| Person::of(&view, key)).collect()
+    };
     let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
-        authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
+        authors: people(&wording.authors),
+        changed_by: people(&dossier.changers(collision, wording)),
         text: dossier.text_with(collision, wording),
     }));
     let sides = Vec::from_iter(collision.unsettled.iter().map(|&op| graph.id(op).to_string()));

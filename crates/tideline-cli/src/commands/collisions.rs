@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use tideline_api::{Choose, Collision, Collisions, count};
+use tideline_api::{Choose, Collision, Collisions, count, list};
 
 use super::{Context, Outcome};
 use crate::client::within;
@@ -42,8 +42,11 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
     let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, the text now reads:")];
     lines.extend(quoted(text));
     for (number, wording) in (1..).zip(wordings) {
-        let authors = Vec::from_iter(wording.authors.iter().map(ToString::to_string));
-        lines.push(format!("  {number}. As {} had it:", authors.join(" and ")));
+        let changes = match wording.changed_by.as_slice() {
+            [] => String::new(),
+            others => format!(", with changes by {}", list(others, "and")),
+        };
+        lines.push(format!("  {number}. As {} had it{changes}:", list(&wording.authors, "and")));
         lines.extend(quoted(&wording.text));
     }
     lines.push(String::new());

@@ -105,6 +105,60 @@ fn typing_the_new_text_first_and_then_deleting_the_old_collides() -> Result<()> 
 }
 
 #[test]
+fn a_gap_that_is_filled_only_after_work_elsewhere_collides() -> Result<()> {
+    for seed in seeds(8) {
+        let [mut ann, mut bob, _] = team(seed, PRICE)?;
+        let detours = [true, seed % 2 == 0];
+        for ((writer, price), detour) in
+            [(&mut ann, "500"), (&mut bob, "900")].into_iter().zip(detours)
+        {
+            let at = writer.backspace("400")?;
+            if detour {
+                writer.type_word(writer.text().len() as u32, "!", false)?;
+            }
+            writer.type_word(at, price, false)?;
+        }
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings(), [["500", "900"]], "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn filling_a_gap_after_hearing_of_the_other_change_is_no_collision() -> Result<()> {
+    for (old, new, at) in [("400", "900", 8), ("400", "900", 11), ("400 pounds", "", 8)] {
+        let [mut ann, mut bob, _] = team(0, PRICE)?;
+        ann.backspace("400")?;
+        ann.type_over("It", "He")?;
+        bob.type_over(old, new)?;
+        meet([&mut ann, &mut bob])?;
+        ann.type_word(at, "5", false)?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings(), NONE, "{}", ann.text());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wording_that_someone_else_has_touched_says_so() -> Result<()> {
+    for (delete, insert) in [(1, "7"), (1, ""), (0, "7")] {
+        let [mut ann, mut bob, mut cy] = team(0, PRICE)?;
+        ann.type_over("400", "512")?;
+        bob.type_over("400", "900")?;
+        meet([&mut ann, &mut bob, &mut cy])?;
+        let changers = |Writer { dossier, .. }: &Writer| {
+            let collision = dossier.collisions().remove(0);
+            let anns = collision.wordings.iter().find(|it| it.authors == [ann.signer.key()]);
+            anns.map(|wording| dossier.changers(&collision, wording))
+        };
+        assert_eq!(changers(&cy), Some(Vec::new()));
+        cy.splice(cy.text().find('1').context("Ann typed it")? as u32, delete, insert)?;
+        assert_eq!(changers(&cy), Some(vec![cy.signer.key()]));
+    }
+    Ok(())
+}
+
+#[test]
 fn text_that_both_had_seen_belongs_to_neither_side() -> Result<()> {
     for (anns, expected) in [("500", &[["500", "900"]][..]), ("", &[])] {
         let [mut ann, mut bob, _] = team(0, PRICE)?;

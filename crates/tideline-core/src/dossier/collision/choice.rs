@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Collision, Wording};
-use crate::{ActError, Anchor, Author, Char, Dossier, Edit, Op, Refusal, Splice, limits};
+use crate::{ActError, Anchor, Author, Char, Dossier, Edit, Key, Op, Refusal, Splice, limits};
 
 /// A plan from [`Dossier::plan_choice`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,17 @@ impl Dossier {
         }
         chars.extend(revived.map(|(_, char)| char));
         self.spell(&chars)
+    }
+
+    /// Who besides its authors has had a hand in [`Dossier::text_with`] a wording. Without them,
+    /// anyone could put words in a colleague's mouth by typing into the middle of a collision.
+    pub fn changers(&self, collision: &Collision, wording: &Wording) -> Vec<Key> {
+        let typed = BTreeSet::from_iter(&collision.typed);
+        let shown = collision.positions.clone().filter_map(|at| self.char_at(collision.root, at));
+        let between = shown.filter(|char| !typed.contains(char));
+        let writers = between.map(|char| self.graph.author(self.graph.origin(char).0));
+        let everyone = BTreeSet::from_iter(writers.chain(wording.editors.iter().copied()));
+        everyone.into_iter().filter(|who| !wording.authors.contains(who)).collect()
     }
 
     /// What settles a collision: in favour of a wording, or with none, by leaving the text as it is.

@@ -9,7 +9,7 @@
 //! gone, so two deletions of one character are concurrent. From there:
 //!
 //! 1. [`history`] keeps each [`burst`] of consecutive deletions that shares a character with another,
-//!    and the [`typing`] that came straight after it, or straight before.
+//!    and the [`typing`] that came straight after it, straight before, or later into its [`gap`].
 //! 2. [`layout`] finds which of those characters lie together in a document, at one *site*.
 //! 3. [`replacement`] cuts the bursts by site into *replacements*, and gathers those that overlap.
 //! 4. [`side`] joins each author's replacements into a *side*. They are a [`Collision`] as long as
@@ -21,6 +21,7 @@
 
 mod burst;
 mod choice;
+mod gap;
 mod history;
 mod layout;
 mod replacement;
@@ -56,6 +57,8 @@ pub struct Collision {
 pub struct Wording {
     /// Who wrote it.
     pub authors: Vec<Key>,
+    /// Those who have since added to what its authors typed, or deleted any of it.
+    editors: Vec<Key>,
     /// In reading order, the characters that its side typed and those that only its rivals deleted.
     chars: Vec<Char>,
 }
@@ -63,7 +66,7 @@ pub struct Wording {
 impl Dossier {
     /// The collisions in all documents, by the id of the document and then in reading order.
     pub fn collisions(&self) -> Vec<Collision> {
-        let history = history::History::read(&self.now());
+        let history = history::History::read(self);
         let layout = layout::Layout::of(self, &history);
         let overlapping = replacement::overlapping(&history, &layout);
         let mut collisions = Vec::from_iter(

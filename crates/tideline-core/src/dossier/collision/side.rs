@@ -1,10 +1,10 @@
 //! Whether overlapping replacements are a collision, and how each side would have the text read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Collision, Wording, layout::Layout, replacement::Replacement};
 use crate::{
-    Char, Dossier, Op,
+    Char, Dossier, Key, Op,
     graph::Graph,
     ranges::{covers, union},
 };
@@ -29,6 +29,16 @@ impl Side<'_> {
     fn is_in_contention(&self) -> bool {
         let only_deletes = self.replacements.iter().all(|it| it.typing.is_none());
         !self.typed.is_empty() || only_deletes && !self.is_settled
+    }
+
+    /// Everyone who wrote any of its text that shows, or deleted any that does not.
+    fn editors(&self, graph: &Graph) -> Vec<Key> {
+        let typings = self.replacements.iter().filter_map(|it| it.typing);
+        let deletions = typings.flat_map(|typing| &typing.deleted_by).map(|burst| burst.0);
+        let insertions = self.typed.iter().map(|&char| graph.origin(char).0);
+        BTreeSet::from_iter(insertions.chain(deletions).map(|op| graph.author(op)))
+            .into_iter()
+            .collect()
     }
 
     fn last_op(&self) -> Op {
@@ -65,13 +75,15 @@ pub(super) fn collision(
         if text == present {
             return None;
         }
-        let writer = side.typed.first().map_or(side.last_op(), |&it| dossier.graph.origin(it).0);
-        let author = dossier.graph.author(writer);
+        let author = dossier.graph.author(side.last_op());
+        let editors = side.editors(&dossier.graph);
         match texts.iter().position(|other| *other == text).map(|index| &mut wordings[index]) {
-            Some(same) if same.authors.contains(&author) => {}
-            Some(same) => same.authors.push(author),
+            Some(same) => {
+                same.authors.extend(Some(author).filter(|it| !same.authors.contains(it)));
+                same.editors.extend(editors);
+            }
             None => {
-                wordings.push(Wording { authors: vec![author], chars });
+                wordings.push(Wording { authors: vec![author], editors, chars });
                 texts.push(text);
             }
         }
@@ -159,7 +171,7 @@ fn chars_for(graph: &Graph, side: &Side, sides: &[Side], replaced: &[Char]) -> V
 }
 
 /// Whether `later` is `earlier`, or reaches it by `prev`.
-fn follows(graph: &Graph, later: Op, earlier: Op) -> bool {
+pub(super) fn follows(graph: &Graph, later: Op, earlier: Op) -> bool {
     let ((branch, later_seq), (_, seq)) = (graph.position(later), graph.position(earlier));
     seq <= later_seq && graph.op_on_path(branch, seq) == earlier
 }

@@ -8,13 +8,15 @@ use std::{
 use super::burst::{Burst, Deletion};
 use crate::{
     Anchor, Char, Op, View,
-    graph::{Effect, Piece},
+    graph::{Effect, Graph, Piece},
     ranges::covers,
 };
 
-/// Text that was typed straight after a burst, with its later corrections, or straight before one.
+/// Text that was typed in place of what a burst deleted, with its later corrections.
 pub(super) struct Typing {
     pub burst: Burst,
+    /// Its first operation.
+    first: Op,
     /// Where it began.
     pub anchor: Anchor,
     pub chars: Vec<Range<Char>>,
@@ -38,7 +40,8 @@ impl Typings {
             return;
         };
         let begun = follows.map(|burst| {
-            self.all.push(Typing { burst, anchor, chars: Vec::new(), deleted_by: Vec::new() });
+            let (first, chars) = (piece.first(), Vec::new());
+            self.all.push(Typing { burst, first, anchor, chars, deleted_by: Vec::new() });
             self.all.len() - 1
         });
         if let Some(index) = begun.or_else(|| self.extended_by(view, piece.first(), anchor)) {
@@ -60,25 +63,25 @@ impl Typings {
         let graph = view.graph();
         let earlier =
             |&op: &Op| graph.prev(op).filter(|it| view.counts(*it) && !forks.contains(it));
-        let (mut typed, mut first_anchor) = (Vec::new(), None);
+        let (mut typed, mut start) = (Vec::new(), None);
         for op in std::iter::successors(earlier(&burst.0), earlier) {
             let (Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars }) =
                 graph.piece(op).effect()
             else {
                 break;
             };
-            if first_anchor.is_some_and(|next| next != Anchor::after(chars.end - 1)) {
+            if start.is_some_and(|(_, next)| next != Anchor::after(chars.end - 1)) {
                 break;
             }
             if self.owner(chars.start).is_some() || chars.clone().any(|char| covers(shared, char)) {
                 return;
             }
             typed.push(chars);
-            first_anchor = Some(anchor);
+            start = Some((op, anchor));
         }
-        let Some(anchor) = first_anchor else { return };
+        let Some((first, anchor)) = start else { return };
         self.owners.extend(typed.iter().map(|chars| (chars.start, (chars.end, self.all.len()))));
-        self.all.push(Typing { burst, anchor, chars: typed, deleted_by: Vec::new() });
+        self.all.push(Typing { burst, first, anchor, chars: typed, deleted_by: Vec::new() });
     }
 
     /// An insertion extends the typing from which it hangs if its author's last edit was to that
@@ -91,6 +94,14 @@ impl Typings {
         let carries_on = last_touched.and_then(|char| self.owner(char)) == Some(index);
         let is_own = graph.author(graph.origin(anchor.char).0) == graph.author(op);
         (carries_on || is_own && view.shows(anchor.char)).then_some(index)
+    }
+
+    /// The typings, those that precede their burst last, and otherwise as they come in their logs.
+    pub fn in_order(mut self, graph: &Graph) -> Vec<Typing> {
+        self.all.sort_by_cached_key(|&Typing { burst, first, .. }| {
+            (first < burst.0, graph.position(first).1, graph.id(first))
+        });
+        self.all
     }
 
     fn owner(&self, char: Char) -> Option<usize> {
