@@ -37,6 +37,23 @@ test("the founder is voted out in one step each, and it is not called final earl
   await expect(history).toContainText(/Ben saw the charter adopted.*Ben proposed.*In force/s);
 });
 
+test("a founder who contests in mid-vote is voted out all the same", async ({ office }) => {
+  const [ann, ben, cat] = await threeTrustees(office);
+  await ann.disconnect();
+  await office.ask(ben, "vote-out", { who: ann.key });
+  await office.sync(ann, ben);
+  await office.ask(ann, "contest", {});
+  for (const laptop of [ben, cat]) await office.sync(laptop, ann);
+
+  const cats = await office.open(cat);
+  await visit(cats, "People");
+  await press(cats, "Side with Ben…");
+  await expect(dialog(cats)).toContainText(/Ben \w+ will be an admin/);
+  await agree(cats, "Vote for it");
+  await office.sync(ben, cat);
+  await expect(people(cats).locator(".removed")).toHaveText([/Ann.*Removed, final/]);
+});
+
 test("a trustee's lost key is replaced in one step each", async ({ office }) => {
   const [ann, ben, cat] = await threeTrustees(office);
   const fresh = await office.laptop("Cat's new laptop");

@@ -84,9 +84,9 @@ pub mod rule;
 mod text;
 
 pub use dossier::{
-    Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Document,
-    Dossier, Draft, Load, NameChange, NextLinks, Obstacle, Passage, Preview, Proposal, Reason,
-    Remark, Restoration, Restore, Splice, Thread, Update, View, Wording,
+    Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
+    Document, Dossier, Draft, Load, NameChange, NextLinks, Obstacle, Passage, Preview, Proposal,
+    Reason, Remark, Restoration, Restore, Splice, Thread, Update, View, Wording,
 };
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};

@@ -34,7 +34,10 @@ function stepFor(
   if (concern === "little_room" && dossier.isAdmin.value)
     return ["Give more room", () => giveRoom(dossier, person)];
   if (!remedy || remedy === "contest") return;
-  if ("vote" in remedy) return ["Vote…", () => vote(dossier, remedy.vote.op)];
+  if ("vote" in remedy) {
+    const label = concern === "dispute" ? `Side with ${nameOf(person)}…` : "Vote…";
+    return [label, () => vote(dossier, remedy.vote.op)];
+  }
   if ("repair" in remedy) return ["Repair…", () => repair(dossier)];
   if ("confirm" in remedy)
     return [concern === "lapsed" ? "Adopt…" : "Confirm…", () => confirmRemoval(dossier, person)];

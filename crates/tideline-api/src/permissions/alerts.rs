@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Key, Obstacle, Op, Proposal, Reason, View,
+    Dispute, Key, Obstacle, Op, Proposal, Reason, View,
     rule::{Removal, Standing},
 };
 use utoipa::ToSchema;
@@ -44,6 +44,8 @@ pub enum Concern {
     RemovalExpected,
     /// A removed person can still overturn their removal.
     Contestable,
+    /// A trustee was removed by someone whose removal they had voted for.
+    Dispute,
     /// A removal fell with its author.
     Lapsed,
     /// A member has a closed admin seat that can still revoke.
@@ -82,10 +84,21 @@ impl Alerts<'_> {
         let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
         let lingering = members().filter(|&who| finality::can_strike_back(view, who));
         let mut proposals = view.proposals();
-        let is_explained = |charter| contestable.iter().any(|it| it.awaits(charter));
-        proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !is_explained(it.op));
+        let disputes = view.disputes();
+        let is_explained = |charter| {
+            contestable.iter().any(|it| it.awaits(charter))
+                || disputes.iter().any(|it| it.motions.contains(&charter))
+        };
+        // Trustees who begin the same vote at once write twin charters. Asking for both would split it.
+        let terms =
+            |it: &Proposal| (it.follows, BTreeSet::from_iter(it.trustees.clone()), it.quorum);
+        let asked = proposals.iter().filter(|it| is_explained(it.op));
+        let asked = BTreeSet::from_iter(asked.map(terms));
+        proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !asked.contains(&terms(it)));
 
-        let mut alerts = Vec::from_iter(contestable.iter().map(|it| self.contestable(it)));
+        let mut alerts =
+            Vec::from_iter(disputes.iter().filter_map(|it| self.dispute(it)).take(LISTED));
+        alerts.extend(contestable.iter().map(|it| self.contestable(it)));
         alerts.extend(lapsed.take(LISTED).map(|who| self.lapsed(who)));
         alerts.extend(lingering.take(LISTED).map(|who| self.can_still_revoke(who)));
         alerts.extend(within_reach_of_outsiders(view).take(LISTED).map(|who| self.vote_short(who)));
@@ -136,7 +149,11 @@ impl Alerts<'_> {
             return view.plan_repair(me).is_ok().then_some(Intention::Repair(Repair::default()));
         }
         if let Some(proposal) = proposal {
-            return self.vote(proposal.op);
+            // Someone who has voted for a later charter cannot vote for this, and must write another.
+            let is_awaited = proposal.ballot.awaited.contains(&me);
+            return self
+                .vote(proposal.op)
+                .or_else(|| self.confirmation(*who).filter(|_| is_awaited));
         }
         let is_mine = |obstacle: &Obstacle| match obstacle {
             Obstacle::SeatCanRevoke { seniors, ballot } => {
@@ -147,6 +164,22 @@ impl Alerts<'_> {
             Obstacle::NeedsRepair { .. } | Obstacle::BeyondRepair { .. } => false,
         };
         obstacles.iter().any(is_mine).then(|| self.confirmation(*who))?
+    }
+
+    /// It is for the trustees who have taken neither side.
+    fn dispute(&self, dispute: &Dispute) -> Option<Alert> {
+        let motion = finality::side_with_trustee(self.view, self.me, dispute)?;
+        let [trustee, opponent] =
+            [dispute.trustee, dispute.opponent].map(|it| Person::of(self.view, it));
+        let message = format!("{trustee} voted to remove {opponent}, who has removed {trustee}.");
+        let hint = format!(
+            "That vote still counts, so the other trustees decide. If you side with {trustee}, add \
+             your vote. If you side with {opponent}, confirm the removal of {trustee}."
+        );
+        Some(Alert {
+            remedy: self.vote(motion),
+            ..self.alert(Concern::Dispute, dispute.trustee, |_| message, hint)
+        })
     }
 
     fn lapsed(&self, who: Key) -> Alert {

@@ -1,7 +1,7 @@
 //! Saying why a removal is not final, and whose step is missing.
 
 use tideline_core::{
-    Ballot, Key, Obstacle, Op, Proposal, Role, View,
+    Ballot, Dispute, Key, Obstacle, Op, Proposal, Role, View,
     rule::{Rank, Seat, Standing},
 };
 
@@ -124,6 +124,18 @@ fn ways_to_acknowledge(view: &View, me: Key, charter: Op, awaited: &[Key]) -> St
             people(view, me, &others, "or")
         ),
     }
+}
+
+/// The motion by which `me` would side with the trustee in a dispute, unless `me` has taken a side.
+pub(crate) fn side_with_trustee(view: &View, me: Key, dispute: &Dispute) -> Option<Op> {
+    let has_voted = |motion: Op| {
+        let entry = view.graph().entry_of(motion);
+        entry.is_some_and(|entry| view.roster().voters(entry).any(|voter| voter == me))
+    };
+    let has_a_side = me == dispute.opponent
+        || dispute.motions.iter().copied().chain([dispute.removal]).any(has_voted);
+    let mut motions = dispute.motions.iter().copied();
+    motions.find(|&motion| !has_a_side && view.plan_vote(me, motion).is_ok())
 }
 
 /// How far a charter has got, unless it is adopted or can no longer be.

@@ -15,7 +15,7 @@ use tideline_core::{
 use super::{
     finality::{self, Finality},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
-    replacement::{replacement_in, with_replacement},
+    replacement::{former_name, key_replaced_by, replacement_in, with_replacement},
 };
 use crate::{Kind, Person, Problem, lookup};
 
@@ -254,6 +254,15 @@ impl<'a> Plan<'a> {
         if !self.before.roster().trustees().contains(&self.me()) {
             return Err(ActError::NotTrustee.into());
         }
+        // A fresh removal would keep the one by which they struck back, and so lose a trustee's vote.
+        let view = self.before.now();
+        let begun =
+            view.disputes().into_iter().filter(|it| it.opponent == who && it.keeps_all_edits);
+        let motion =
+            begun.filter_map(|it| finality::side_with_trustee(&view, self.me(), &it)).next();
+        if let (Some(motion), None) = (motion, since) {
+            return self.vote(motion);
+        }
         if self.before.roster().role(who).is_some() || since.is_some() {
             self.revoke(who, since.as_deref())?;
             if self.after.now().obstacles(who).is_empty() {
@@ -266,11 +275,13 @@ impl<'a> Plan<'a> {
     /// Every trustee can ask for the same here too, as long as they give the same new key.
     fn replace_key(&mut self, ReplaceKey { who, key, since }: &ReplaceKey) -> Result<(), Problem> {
         let view = self.before.now();
-        let (old, new) = (lookup::person(&view, who)?, lookup::key(key)?);
+        let (named, new) = (lookup::person(&view, who)?, lookup::key(key)?);
+        // The first trustee's step has moved the name to the new key.
+        let old = if named == new { key_replaced_by(&view, new)? } else { named };
         let (ledger, roster) = (view.ledger(), view.roster());
-        if old == new || old == self.me() {
-            let cause = "the old key must be neither the new one nor your own";
-            return Err(Kind::Invalid.because(cause, "another admin can replace your key"));
+        if old == self.me() {
+            let cause = "you cannot replace your own key";
+            return Err(Kind::Invalid.because(cause, "another admin can do it for you"));
         }
         let is_trustee = roster.trustees().contains(&old);
         let is_wanted = |it: &Proposal| replacement_in(&view, it, old) == Some(new);
@@ -301,9 +312,7 @@ impl<'a> Plan<'a> {
             })?;
         }
         if let (Some(name), None) = (view.person_name(old), view.person_name(new)) {
-            let former =
-                Some(format!("{name} (old key)")).filter(|it| lookup::new_name(it).is_ok());
-            self.names.extend(former.map(|former| (old, former)));
+            self.names.extend(former_name(&view, old).map(|former| (old, former)));
             self.names.insert(new, name.into());
         }
         Ok(())

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use tideline_core::{Action, Key, Proposal, View};
 
+use crate::{Kind, Person, Problem, lookup};
+
 /// The key that a proposal puts in the place of the trustee `old`, provided that it does nothing else.
 pub(crate) fn replacement_in(view: &View, proposal: &Proposal, old: Key) -> Option<Key> {
     let (ledger, roster) = (view.ledger(), view.roster());
@@ -19,6 +21,26 @@ pub(crate) fn replacement_in(view: &View, proposal: &Proposal, old: Key) -> Opti
         && proposal.quorum == quorum
         && proposal.upholds.iter().all(|&op| view.graph().entry_of(op).is_some_and(is_harmless));
     does_nothing_else.then_some(new)
+}
+
+/// The trustee whose key a pending charter replaces with `new`.
+pub(crate) fn key_replaced_by(view: &View, new: Key) -> Result<Key, Problem> {
+    let replaced = view.proposals().into_iter().find_map(|proposal| {
+        let mut trustees = view.roster().trustees().iter().copied();
+        let is_left_out = |old: &Key| !proposal.trustees.contains(old);
+        let was_renamed = |&old: &Key| view.person_name(old) == former_name(view, new).as_deref();
+        let old = trustees.find(|old| is_left_out(old) && was_renamed(old))?;
+        (replacement_in(view, &proposal, old) == Some(new)).then_some(old)
+    });
+    replaced.ok_or_else(|| {
+        let cause = format!("{} has that key already", Person::of(view, new));
+        Kind::Conflict.because(cause, "`tideline status` says whether any step is missing")
+    })
+}
+
+/// What an old key is called, once the name that `who` has is given to its replacement.
+pub(crate) fn former_name(view: &View, who: Key) -> Option<String> {
+    Some(format!("{} (old key)", view.person_name(who)?)).filter(|it| lookup::new_name(it).is_ok())
 }
 
 /// The trustees and the quorum once `new` has taken the place of `old`. Other trustees who are no

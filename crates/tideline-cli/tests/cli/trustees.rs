@@ -391,3 +391,86 @@ fn a_founder_is_told_what_is_wrong_with_one_or_two_trustees() -> Result<()> {
     assert!(three.contains("any 2 of") && !three.contains("safer"), "{three}");
     Ok(())
 }
+
+/// Ben begins to vote Ann out, she contests it, and Cat hears of both.
+fn contested_vote(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
+    let [ann, ben, cat] = trustees(sandbox, ["Ann", "Ben", "Cat"])?;
+    ben.run("vote-out d Ann --yes")?;
+    ann.receive("d", &ben)?;
+    ann.run("contest d --yes")?;
+    cat.receive("d", &ann)?;
+    assert_eq!(removal(&cat, &ben)?, "contestable");
+    Ok([ann, ben, cat])
+}
+
+/// Votes as the alert about a dispute suggests.
+fn take_sides(laptop: &Laptop) -> Result<String> {
+    let dispute = alerts(laptop)?.into_iter().find(|it| it["concern"] == "dispute");
+    let motion = dispute.unwrap_or_default()["remedy"]["vote"]["op"].take();
+    laptop.run(&format!("vote d {} --yes", motion.as_str().unwrap_or("none")))
+}
+
+#[test]
+fn a_trustee_who_contests_in_mid_vote_is_still_voted_out_in_one_step_each() -> Result<()> {
+    for is_guided in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let [ann, ben, cat] = contested_vote(&sandbox)?;
+        assert!(alerts(&ann)?.iter().all(|it| it["concern"] != "dispute"));
+        let _ = if is_guided { take_sides(&cat)? } else { cat.run("vote-out d Ann --yes")? };
+        share(&[&cat, &ben])?;
+        assert_trustees(&cat, &[&ben, &cat], 2)?;
+        assert_eq!(cat.json("members d")?["removed"], json!({ &ann.key: "final" }));
+        assert_eq!(alerts(&cat)?, [] as [Value; 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn voting_out_does_not_carry_a_removed_trustees_motion_that_excludes_work() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = contested_vote(&sandbox)?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    cat.receive("d", &ann)?;
+    assert!(cat.run("vote-out d Ann --yes")?.contains("Too few trustees"));
+    assert_eq!(cat.run("cat d notes")?, "The tide is out");
+
+    // That has left Cat as the only trustee who is a member. She can still bring Ben back.
+    assert!(take_sides(&cat)?.contains("is out”"));
+    take_step(&cat)?;
+    share(&[&cat, &ben])?;
+    take_step(&ben)?;
+    share(&[&cat, &ben])?;
+    assert_eq!(cat.json("members d")?["removed"], json!({ &ann.key: "final" }));
+    Ok(())
+}
+
+#[test]
+fn trustees_who_begin_the_same_vote_at_once_leave_the_others_one_step() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat, dee, _asleep] = trustees(&sandbox, ["Ann", "Ben", "Cat", "Dee", "Eve"])?;
+    ben.run("vote-out d Ann --yes")?;
+    cat.run("vote-out d Ann --yes")?;
+    share(&[&dee, &ben, &cat])?;
+    for laptop in [&ben, &cat, &dee] {
+        if laptop.run("status d")?.contains("your step") {
+            take_step(laptop)?;
+        }
+    }
+    share(&[&dee, &ben, &cat])?;
+    assert_eq!(removal(&dee, &ann)?, "final");
+    Ok(())
+}
+
+#[test]
+fn every_trustee_can_replace_a_key_by_name_though_the_name_moves() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, _] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let new = Laptop::new(&sandbox, "Cat again")?;
+    let replace = format!("replace-key d Cat {} --yes", new.key);
+    ann.run(&replace)?;
+    ben.receive("d", &ann)?;
+    ben.run(&replace)?;
+    assert_trustees(&ben, &[&ann, &ben, &new], 2)?;
+    assert!(refusal(&ben, &replace)?.contains("has that key already"));
+    Ok(())
+}

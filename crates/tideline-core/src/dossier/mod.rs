@@ -29,7 +29,7 @@ mod view;
 
 use std::{collections::BTreeMap, ops::Range};
 
-pub use acts::{Act, ActError, Ballot, Obstacle, Proposal};
+pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Proposal};
 pub use author::Author;
 pub use batch::{Batch, Preview, Update};
 pub use collision::{Choice, Collision, Wording};

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::{Act, ActError};
-use crate::{Deed, Key, Op, Role, View, limits, rule::Entry};
+use crate::{
+    Deed, Key, Op, Role, View, limits,
+    rule::{Entry, Ledger},
+};
 
 /// How many endorsements of one charter may carry a trustee's signature before software stops adding
 /// more. One vote and one second endorsement are enough, but for a restored backup.
@@ -16,6 +19,15 @@ pub(super) struct Terms {
     pub trustees: BTreeSet<Key>,
     pub quorum: u32,
     pub upholds: BTreeSet<Entry>,
+}
+
+impl Terms {
+    /// Whether a charter follows the same one as these terms, and has their trustees and quorum.
+    pub fn names_the_same(&self, ledger: &Ledger, charter: Entry) -> bool {
+        ledger.follows(charter) == Some(self.follows)
+            && ledger.quorum_of(charter) == self.quorum
+            && self.trustees == ledger.trustees_of(charter).iter().copied().collect()
+    }
 }
 
 impl View<'_> {
@@ -246,9 +258,7 @@ impl View<'_> {
     ) -> Option<Entry> {
         let ledger = self.ledger();
         self.pending_charters().into_iter().find(|&charter| {
-            ledger.follows(charter) == Some(terms.follows)
-                && ledger.quorum_of(charter) == terms.quorum
-                && terms.trustees == ledger.trustees_of(charter).iter().copied().collect()
+            terms.names_the_same(ledger, charter)
                 && is_acceptable(&ledger.upholds(charter).iter().copied().collect())
         })
     }

@@ -41,12 +41,18 @@ impl View<'_> {
     /// Their work up to the last of it that counts or stands.
     pub(super) fn standing_work_of(&self, who: Key) -> Cut {
         let graph = self.graph();
-        let last_counted =
-            |&branch| Some(graph.branch(branch).op_at(self.counted(branch).next_back()?.end - 1));
-        let edits = graph.branches_of(who, Log::Edits).iter().filter_map(last_counted);
+        let edits = self.last_counted_edits(who);
         let standing =
             self.ledger().authored_by(who).iter().filter(|&&entry| self.roster().stands(entry));
         graph.cut_of(edits.chain(standing.map(|&entry| graph.op_of(entry))))
+    }
+
+    /// The last edit that counts on each of someone's branches.
+    pub(super) fn last_counted_edits(&self, who: Key) -> impl Iterator<Item = Op> {
+        let graph = self.graph();
+        graph.branches_of(who, Log::Edits).iter().filter_map(move |&branch| {
+            Some(graph.branch(branch).op_at(self.counted(branch).next_back()?.end - 1))
+        })
     }
 
     /// A revocation of `who` that keeps these operations.

@@ -3,11 +3,13 @@
 
 mod charters;
 mod confirmation;
+mod disputes;
 mod error;
 mod finality;
 mod keep;
 mod removals;
 
+pub use disputes::Dispute;
 pub use error::ActError;
 pub use finality::{Ballot, Obstacle, Proposal};
 
