@@ -74,7 +74,8 @@ peer would be obliged to fetch and keep whatever junk one person had dismissed.
 
 ## What it misses
 
-- Changes to different characters of one word or figure: 400 made 500 by one and 405 by another is 505.
+- Changes to different letters of one word. The editor and `import` [rewrite a figure whole](trying-the-editor.md), but `edit`
+  does just what it is told, so there 400 made 500 by one and 405 by another is 505.
 - Two people who each put it right by hand, in opposite ways, and so delete both wordings.
 - Edits that were still waiting in the browser, as when the peer was stopped. They are moved past the colleague's and signed as if
   they had seen it. The page tells its own user, and nobody else is told.

@@ -45,6 +45,33 @@ test("concurrent replacements are marked for both, and one step settles them", a
   }
 });
 
+for (const [change, position, keys, wording] of [
+  ["changes its last digit", 11, ["Backspace", "9"], "409"],
+  ["adds a nought", 11, ["0"], "4000"],
+  ["drops a nought", 10, ["Backspace"], "40"],
+  ["rubs it all out, and types another", 11, [...Array(3).fill("Backspace"), "7", "5"], "75"],
+] as const) {
+  test(`one changes a figure's first digit, and another ${change}`, async ({ office }) => {
+    const [ann, ben] = await office.found("It cost 400 pounds.", { Ben: "editor" });
+    const [anns, bens] = [await office.open(ann), await office.open(ben)];
+    await ann.disconnect();
+    const pressAt = async (page: Page, position: number, keys: readonly string[]) => {
+      for (const key of ["Home", ...Array(position).fill("ArrowRight"), ...keys])
+        await page.keyboard.press(key);
+    };
+    await pressAt(anns, 8, ["Delete", "5"]);
+    await pressAt(bens, position, keys);
+    await expect.poll(() => office.text(ann)).toBe("It cost 500 pounds.");
+    await expect.poll(() => office.text(ben)).toBe(`It cost ${wording} pounds.`);
+    await office.sync(ann, ben);
+
+    await expect(bens.getByRole("group", { name: "As Ann had it" })).toContainText("cost 500 p");
+    await use(bens, `cost ${wording} pounds`);
+    await expect.poll(() => office.text(ann)).toBe(`It cost ${wording} pounds.`);
+    await expect(panel(anns)).toBeHidden();
+  });
+}
+
 test("opposite choices made offline are put to both again", async ({ office }) => {
   const { ann, ben, anns, bens } = await collide(office);
   await ann.disconnect();

@@ -16,6 +16,7 @@ import { effect, type Signal, signal } from "@preact/signals";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Collision, Marks, Reach } from "../peer/types";
+import { Figures } from "../text/figures";
 import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
@@ -56,6 +57,7 @@ export class Editor implements Screen {
   readonly subject = signal<string | null>(null);
   readonly writer: Writer;
 
+  private readonly figures = new Figures();
   private view?: EditorView;
   private stopFollowingMode?: () => void;
   private subjectRange = { from: 0, to: 0 };
@@ -221,6 +223,13 @@ export class Editor implements Screen {
     ];
   }
 
+  private save(transaction: Transaction) {
+    const { startState, changes } = transaction;
+    if (isTyped(transaction))
+      this.writer.edit(this.figures.widen(startState.doc, changes, performance.now()));
+    else this.figures.follow(changes);
+  }
+
   private follow({
     transactions,
     changes,
@@ -229,7 +238,7 @@ export class Editor implements Screen {
     viewportChanged,
     docChanged,
   }: ViewUpdate) {
-    for (const transaction of transactions.filter(isTyped)) this.writer.edit(transaction.changes);
+    for (const transaction of transactions) this.save(transaction);
     const { from, to } = this.subjectRange;
     this.subjectRange = { from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) };
     const { head } = state.selection.main;

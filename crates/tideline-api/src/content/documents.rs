@@ -204,13 +204,20 @@ impl Character {
 }
 
 impl Edit {
-    /// The shortest single edit that turns `old` into `new`.
+    /// The shortest single edit that turns `old` into `new` and cuts no figure in two.
+    /// Changes by two people to different digits of a figure then overlap, and are a collision.
     fn between(document: String, old: &str, new: &str) -> Self {
         let (old, new) = (Vec::from_iter(old.chars()), Vec::from_iter(new.chars()));
         let is_same = |(one, other): &(&char, &char)| one == other;
         let start = old.iter().zip(&new).take_while(is_same).count();
+        let (old_rest, new_rest) = (old[start..].iter().rev(), new[start..].iter().rev());
+        let end = old_rest.zip(new_rest).take_while(is_same).count();
+        let changed = [&old, &new].map(|text| &text[start..text.len() - end]);
+        let has_digit = changed.iter().copied().flatten().any(|char| char.is_numeric());
+        let is_figure = |char: &&char| has_digit && (char.is_numeric() || ".,:/-".contains(**char));
+        let end = end - old[old.len() - end..].iter().take_while(is_figure).count();
+        let start = start - old[..start].iter().rev().take_while(is_figure).count();
         let (old, new) = (&old[start..], &new[start..]);
-        let end = old.iter().rev().zip(new.iter().rev()).take_while(is_same).count();
         let insert = new[..new.len() - end].iter().collect();
         Self { document, at: start as u32, from: None, delete: (old.len() - end) as u32, insert }
     }

@@ -86,3 +86,23 @@ fn a_long_list_of_excluded_passages_comes_in_pages_that_miss_none() -> Result<()
     );
     Ok(())
 }
+
+#[test]
+fn imports_that_change_different_digits_of_one_figure_collide() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    ann.run("edit d notes --at 8 --insert ' cost 1,400 pounds'")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    std::fs::create_dir(sandbox.path().join("in"))?;
+    for (laptop, price) in [(&ann, "2,400"), (&ben, "1,409")] {
+        std::fs::write(
+            sandbox.path().join("in/notes.md"),
+            format!("The tide cost {price} pounds"),
+        )?;
+        laptop.run("import d in")?;
+    }
+    ann.receive("d", &ben)?;
+    let listing = ann.run("collisions d")?;
+    assert!(listing.contains("cost [2,400] p") && listing.contains("cost [1,409] p"), "{listing}");
+    Ok(())
+}
