@@ -61,7 +61,7 @@ pub use permissions::{
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
     names::{IdentityCheck, Naming},
     people::{Members, People, Profile},
-    room::{Room, RoomRequest},
+    room::{Room, RoomGiven, RoomRequest},
 };
 pub use problem::{Kind, Problem};
 pub use server::{Server, description, router};

@@ -2181,6 +2181,16 @@ export interface components {
              */
             used_mib: number;
         };
+        /** @description The outcome of giving room. */
+        RoomGiven: components["schemas"]["Signed"] & {
+            /** @description To whom. */
+            person: components["schemas"]["Person"];
+            /**
+             * Format: int32
+             * @description What they now have in all.
+             */
+            room_mib: number;
+        };
         /** @description Gives someone more room. */
         RoomRequest: {
             /**
@@ -2526,6 +2536,7 @@ export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
 export type Room = components['schemas']['Room'];
+export type RoomGiven = components['schemas']['RoomGiven'];
 export type RoomRequest = components['schemas']['RoomRequest'];
 export type Run = components['schemas']['Run'];
 export type Signed = components['schemas']['Signed'];
@@ -4143,7 +4154,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Signed"];
+                    "application/json": components["schemas"]["RoomGiven"];
                 };
             };
             /** @description Why it failed, and what to try */

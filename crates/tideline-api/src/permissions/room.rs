@@ -11,7 +11,7 @@ use tideline_node::{ROOM_BYTES, RoomUse};
 use utoipa::ToSchema;
 
 use super::alerts::Alerts;
-use crate::{Alert, Answer, Person, Problem, Service, Signed, lookup, service::Desk};
+use crate::{Alert, Answer, Kind, Person, Problem, Service, Signed, lookup, service::Desk};
 
 const MIB: u64 = 1 << 20;
 
@@ -36,6 +36,18 @@ pub struct RoomRequest {
     pub more_mib: Option<u32>,
 }
 
+/// The outcome of giving room.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RoomGiven {
+    /// The edit that gave it.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// To whom.
+    pub person: Person,
+    /// What they now have in all.
+    pub room_mib: u32,
+}
+
 /// The room of everyone who may edit, the fullest first.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/room",
     responses((status = OK, body = Vec<Room>)))]
@@ -58,22 +70,29 @@ pub(crate) async fn room(
 
 /// Gives someone more room. Only an admin can.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/room",
-    request_body = RoomRequest, responses((status = OK, body = Signed)))]
+    request_body = RoomRequest, responses((status = OK, body = RoomGiven)))]
 pub(crate) async fn give_room(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Json(request): Json<RoomRequest>,
-) -> Answer<Signed> {
+) -> Answer<RoomGiven> {
     let carry_out = move |desk: &mut Desk| {
         desk.require(Role::Admin)?;
         let view = desk.dossier().now();
         let who = lookup::person(&view, &request.who)?;
+        let person = Person::of(&view, who);
+        if view.roster().role(who) < Some(Role::Editor) {
+            let cause = format!("{person} may not write here, and so needs no room");
+            return Err(
+                Kind::Conflict.because(cause, "`tideline room DOSSIER` lists those who may")
+            );
+        }
         let standard_mib = (ROOM_BYTES / MIB) as u32;
         let present_mib = view.room_given(who).map_or(0, |(_, mib)| mib).max(standard_mib);
         let mib = present_mib.saturating_add(request.more_mib.unwrap_or(standard_mib));
         let edit = view.set(Setting::Room(who, mib));
         let op = desk.sign(|author| author.edit(&edit))?;
-        Ok(Json(desk.signed(op)))
+        Ok(Json(RoomGiven { signed: desk.signed(op), person, room_mib: mib }))
     };
     service.with(&dossier, carry_out).await
 }

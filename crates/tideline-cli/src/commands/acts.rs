@@ -135,7 +135,7 @@ fn as_shown(verb: &str, shown: &Consequences, consent: Consent) -> String {
     if consent.yes { verb.into() } else { format!("{verb}?shown={}", shown.outline) }
 }
 
-fn saved(signed: &Signed) -> String {
+pub fn saved(signed: &Signed) -> String {
     format!("Signed and saved as {:.12}.", signed.op)
 }
 

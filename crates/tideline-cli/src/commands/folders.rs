@@ -21,9 +21,11 @@ impl Context {
         let existing: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
         let names = BTreeMap::from_iter(files_for(existing.iter()).into_iter().zip(&existing));
         let mut documents = BTreeMap::new();
-        for file in markdown_files(folder)? {
+        let (files, others): (Vec<_>, Vec<_>) =
+            visible_files(folder)?.into_iter().partition(|file| is_markdown(file));
+        for file in files {
             let relative = file.strip_prefix(folder).unwrap_or(&file);
-            let stem = relative.to_str().and_then(|path| path.strip_suffix(EXTENSION));
+            let stem = relative.to_str().map(|path| &path[..path.len() - EXTENSION.len()]);
             let name = names.get(relative).map(|document| document.name.as_str()).or(stem);
             let bytes = fs::read(&file).map_err(|error| file_problem(&file, &error))?;
             let Decoded { text, is_guess } = Decoded::of(&file.display().to_string(), &bytes)?;
@@ -37,6 +39,10 @@ impl Context {
         if documents.is_empty() {
             let cause = format!("there is no Markdown in {}", folder.display());
             return Err(Kind::NotFound.because(cause, "only files that end in .md are imported"));
+        }
+        if let Some(first) = others.iter().min() {
+            let (number, first) = (count(others.len(), "file"), first.display());
+            self.console.warn(&format!("left out {number} not ending in .md, such as {first}"));
         }
         let (path, import) = (within(dossier, "import"), Import { documents });
         let request = self.client.post(&path, &import);
@@ -87,8 +93,12 @@ pub fn file_problem(path: &Path, error: &io::Error) -> Problem {
     kind.because(format!("cannot use {}: {error}", path.display()), hint)
 }
 
+fn is_markdown(file: &Path) -> bool {
+    file.to_string_lossy().to_ascii_lowercase().ends_with(EXTENSION)
+}
+
 /// Leaves out hidden files and folders, and follows no link to a folder.
-fn markdown_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
+fn visible_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
     let (mut files, mut unvisited) = (Vec::new(), vec![folder.to_owned()]);
     while let Some(folder) = unvisited.pop() {
         let entries = fs::read_dir(&folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -98,7 +108,7 @@ fn markdown_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
                 continue;
             } else if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
                 unvisited.push(entry.path());
-            } else if name.to_lowercase().ends_with(EXTENSION) {
+            } else {
                 files.push(entry.path());
             }
         }

@@ -23,7 +23,7 @@ use tideline_store::Home;
 
 use crate::{
     arguments::{Arguments, Bundle, Command, Request},
-    client::{Client, within},
+    client::Client,
     console::Console,
     home,
 };
@@ -77,7 +77,7 @@ impl Context {
             }
             Request::Room { dossier, who: None, .. } => self.room(&dossier).await,
             Request::Room { dossier, who: Some(who), more } => {
-                self.sign(&within(&dossier, "room"), &RoomRequest { who, more_mib: more }).await
+                self.give_room(&dossier, RoomRequest { who, more_mib: more }).await
             }
             Request::Revoke(revoke) => self.revoke(revoke).await,
             Request::Confirm { dossier, who, consent } => {

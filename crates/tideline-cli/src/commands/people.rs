@@ -1,8 +1,10 @@
 //! Commands that list people and name them.
 
-use tideline_api::{IdentityCheck, Members, Naming, People, Profile, Room, count};
+use tideline_api::{
+    IdentityCheck, Members, Naming, People, Profile, Room, RoomGiven, RoomRequest, count,
+};
 
-use super::{Context, Outcome, consequences::identify};
+use super::{Context, Outcome, acts::saved, consequences::identify};
 use crate::{arguments::Consent, client::within, console::table};
 
 impl Context {
@@ -37,6 +39,13 @@ impl Context {
             [room.person.to_string(), format!("{} of {} MiB", room.used_mib, room.room_mib)]
         };
         self.console.report(&rooms, |rooms| table(rooms.iter().map(row).collect()))
+    }
+
+    pub async fn give_room(&self, dossier: &str, request: RoomRequest) -> Outcome {
+        let given = self.client.post(&within(dossier, "room"), &request).await?;
+        self.console.report(&given, |RoomGiven { signed, person, room_mib }| {
+            vec![format!("{} {person} now has {room_mib} MiB of room.", saved(signed))]
+        })
     }
 
     pub async fn name(&mut self, dossier: &str, mut naming: Naming, consent: Consent) -> Outcome {

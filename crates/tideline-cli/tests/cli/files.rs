@@ -131,3 +131,18 @@ fn files_from_windows_are_imported_with_their_accents() -> Result<()> {
     assert_eq!([ann.run("cat d old")?, ann.run("cat d wide")?], ["Café “£400”"; 2]);
     Ok(())
 }
+
+#[test]
+fn an_import_takes_capital_extensions_and_says_what_it_left_out() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let folder = sandbox.path().join("in");
+    std::fs::create_dir(&folder)?;
+    for name in ["DEED.MD", "witness.txt"] {
+        std::fs::write(folder.join(name), "Signed")?;
+    }
+    let warnings = String::from_utf8(ann.command("import d in")?.output()?.stderr)?;
+    assert!(warnings.contains("left out 1 file") && warnings.contains("witness.txt"), "{warnings}");
+    assert_eq!(ann.run("cat d DEED")?, "Signed");
+    Ok(())
+}

@@ -126,3 +126,14 @@ fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> 
     assert!(forks <= 2, "{forks} forks");
     Ok(())
 }
+
+#[test]
+fn room_is_given_only_to_those_who_may_write_and_says_how_much() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Dee", "editor")?;
+    assert!(ann.run("room d Dee")?.contains("now has 96 MiB"));
+    ann.run("revoke d Dee --yes")?;
+    assert!(refusal(&ann, "room d Dee")?.contains("may not write"));
+    Ok(())
+}
