@@ -124,8 +124,9 @@ test("formatting needs no knowledge of Markdown, and its marks always show", asy
   await page.keyboard.type("\n\nEnd");
   await expect.poll(() => office.text(ann)).toBe("# Pier\n- deed\n- **price**\nEnd");
 
-  const stars = page.locator(".md-strong .md-mark").first();
-  await expect(stars).toBeVisible();
+  await expect(page.locator(".md-mark:visible")).toHaveText([/^#/, /^-/, /^-/, "**", "**"]);
+  await page.getByText("price").click();
+  expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
 });
 
 test("a word being composed is not doubled by a colleague's typing on either side of it", async ({

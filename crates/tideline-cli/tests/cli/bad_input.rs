@@ -84,7 +84,9 @@ fn what_is_not_text_is_refused_in_an_argument_and_in_a_file() -> Result<()> {
     std::fs::create_dir(sandbox.path().join("in"))?;
     std::fs::write(sandbox.path().join("in/good.md"), "fine")?;
     std::fs::write(sandbox.path().join("in/scan.md"), b"%PDF-1.4 1 0 obj")?;
-    assert_refused(&ann, &[("import d in", "scan.md is a PDF")])
+    assert_refused(&ann, &[("import d in", "scan.md is a PDF")])?;
+    std::fs::write(sandbox.path().join("in/scan.md"), b"caf\xc3\xa9 cr\xc3\xa8me \xe2")?;
+    assert_refused(&ann, &[("import d in", "scan.md is damaged")])
 }
 
 #[test]

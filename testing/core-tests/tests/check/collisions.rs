@@ -456,13 +456,14 @@ fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
 /// Returns how many choices it made: one, or none if there is no collision.
 fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
     let Some(collision) = writer.dossier.collisions().into_iter().next() else { return Ok(0) };
+    assert!(!collision.unsettled.is_empty());
     let wording = &collision.wordings[dice.random_range(0..collision.wordings.len())];
     let (text, mut expected) = (writer.dossier.text_with(&collision, wording), writer.text());
     expected
         .replace_range(collision.positions.start as usize..collision.positions.end as usize, &text);
     writer.choose(Some(&text))?;
     assert_eq!(writer.text(), expected);
-    let is_gone = |it: &tideline_core::Collision| it.unsettled != collision.unsettled;
-    assert!(writer.dossier.collisions().iter().all(is_gone));
+    let mut unsettled = writer.dossier.collisions().into_iter().flat_map(|it| it.unsettled);
+    assert!(!unsettled.any(|side| collision.unsettled.contains(&side)));
     Ok(1)
 }
