@@ -124,7 +124,7 @@ test("formatting needs no knowledge of Markdown, and its marks always show", asy
   await page.keyboard.type("\n\nEnd");
   await expect.poll(() => office.text(ann)).toBe("# Pier\n- deed\n- **price**\nEnd");
 
-  await expect(page.locator(".md-mark:visible")).toHaveText([/^#/, /^-/, /^-/, "**", "**"]);
+  await expect(sheet(page)).toHaveText("# Pier - deed - **price** End", { useInnerText: true });
   await page.getByText("price").click();
   expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
 });
