@@ -238,7 +238,10 @@ impl Listing {
             more: rest.count(),
             waiting: waiting.len(),
             left_out: authors.left_out.iter().map(|&key| Person::of(&view, key)).collect(),
-            others: others(dossier, by).into_iter().map(|op| why::explain(dossier, op)).collect(),
+            others: others(dossier, by)
+                .into_iter()
+                .map(|op| why::explain(dossier, &view, op))
+                .collect(),
         })
     }
 }

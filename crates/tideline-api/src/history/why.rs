@@ -47,16 +47,16 @@ pub(crate) async fn why(
     Path((dossier, op)): Path<(String, String)>,
 ) -> Result<Response, Problem> {
     let answer = move |dossier: &Dossier| {
-        Ok(Json(explain(dossier, lookup::operation(dossier.graph(), &op)?)))
+        Ok(Json(explain(dossier, &dossier.now(), lookup::operation(dossier.graph(), &op)?)))
     };
     service.view_whole(&dossier, answer).await
 }
 
-pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {
-    let (view, graph) = (dossier.now(), dossier.graph());
+pub(crate) fn explain(dossier: &Dossier, view: &View, op: Op) -> Explanation {
+    let graph = dossier.graph();
     Explanation {
         op: graph.id(op).to_string(),
-        author: Person::of(&view, graph.author(op)),
+        author: Person::of(view, graph.author(op)),
         summary: summary(dossier, op),
         text: match graph.piece(op).edit() {
             Some(
@@ -68,7 +68,7 @@ pub(crate) fn explain(dossier: &Dossier, op: Op) -> Explanation {
             .filter(|after| !after.ops.is_empty() && graph.entry_of(op).is_none())
             .map(|after| hex::encode(after.salt)),
         excluded: view.is_excluded(op),
-        grounds: grounds(&view, op),
+        grounds: grounds(view, op),
     }
 }
 

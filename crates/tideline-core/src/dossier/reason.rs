@@ -1,10 +1,10 @@
 //! Why an operation counts, or does not.
 
-use std::mem::discriminant;
+use std::{cmp::Reverse, mem::discriminant, sync::Arc};
 
 use super::{View, coverage::Coverage};
 use crate::{
-    Op, Role,
+    Key, Op, Role,
     rule::{Authority, Entry, Seat},
 };
 
@@ -36,6 +36,9 @@ pub enum Reason {
     NoSeat,
 }
 
+/// See [`View::seats_in_order`].
+pub(super) type SeatsInOrder = Arc<[(bool, Seat)]>;
+
 impl View<'_> {
     /// Why an operation of this version has the verdict that it has.
     pub fn reason(&self, op: Op) -> Reason {
@@ -55,16 +58,51 @@ impl View<'_> {
         }
     }
 
-    /// The best of the reasons that the seats of an operation's author give.
+    /// The best of the reasons that the seats of an operation's author give. Handles differ between
+    /// replicas and ranks do not, so within a kind the most junior seat's is taken.
+    ///
+    /// An admin can give themselves any number of seats, so this stops as soon as no other could
+    /// give a better reason.
     fn best_reason(&self, op: Op, reason_by: impl Fn(&Seat) -> Reason) -> Reason {
         let graph = self.graph();
-        let seats = self.ledger().seats_of(graph.author(op)).iter();
-        let present = seats.filter(|seat| self.holds(graph.op_of(seat.grant)));
-        let reasons = Vec::from_iter(present.map(|seat| (reason_by(seat), seat.rank)));
-        // Handles differ between replicas and ranks do not, so rank breaks ties within a kind.
-        let Some((best, _)) = reasons.iter().min() else { return Reason::NoSeat };
-        let alike = reasons.iter().filter(|(reason, _)| discriminant(reason) == discriminant(best));
-        alike.max_by_key(|&(_, rank)| rank).map_or(*best, |&(reason, _)| reason)
+        let mut best = (Reason::NoSeat, None);
+        let seats = self.seats_in_order(graph.author(op));
+        for &(has_passed, ref seat) in seats.iter().filter(|(_, it)| self.came_before(it, op)) {
+            if !has_passed && matches!(best.0, Reason::NotKept { .. }) {
+                break;
+            }
+            let reason = reason_by(seat);
+            let is_alike = discriminant(&reason) == discriminant(&best.0);
+            let is_better = if is_alike { Some(seat.rank) > best.1 } else { reason < best.0 };
+            if is_better {
+                best = (reason, Some(seat.rank));
+            }
+            match reason {
+                Reason::Seat { .. } => break,
+                Reason::NotKept { .. } if self.is_excluded(op) => break,
+                Reason::GrantFell { .. } if !has_passed => break,
+                _ => {}
+            }
+        }
+        best.0
+    }
+
+    /// What arrived after an operation cannot be in its past.
+    fn came_before(&self, seat: &Seat, op: Op) -> bool {
+        self.graph().op_of(seat.grant) < op
+    }
+
+    /// Someone's seats in this version, each with whether its grant passed. Those that did come
+    /// first, and within each part the most junior.
+    fn seats_in_order(&self, who: Key) -> SeatsInOrder {
+        let sort = || {
+            let seats = self.ledger().seats_of(who).iter();
+            let held = seats.filter(|seat| self.holds(self.graph().op_of(seat.grant)));
+            let mut seats = Vec::from_iter(held.map(|&it| (self.roster().passed(it.grant), it)));
+            seats.sort_unstable_by_key(|&(has_passed, seat)| Reverse((has_passed, seat.rank)));
+            seats.into()
+        };
+        self.seats_in_order.borrow_mut().entry(who).or_insert_with(sort).clone()
     }
 
     fn edit_reason(&self, op: Op, seat: &Seat) -> Reason {
