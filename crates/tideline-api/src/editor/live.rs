@@ -42,11 +42,9 @@ pub(super) async fn live(
     let dossier = service.find(&dossier).await?.to_string();
     let begin = move |desk: &mut Desk| {
         let session = Session::new(desk, &document, writers)?;
-        Ok((session, desk.open.watch(), desk.dossier().clone(), desk.open.records()))
+        Ok((session, desk.open.watch(), Some(Marker::new(desk.me(), desk.open.records()))))
     };
-    let (session, alarm, copy, records) = service.with(&dossier, begin).await?;
-    let me = service.peer.key();
-    let marker = Some(service.aside(move || Marker::new(&copy, me, records)).await?);
+    let (session, alarm, marker) = service.with(&dossier, begin).await?;
     let marking = JoinSet::new();
     let connection = move |socket| Connection { service, dossier, socket, alarm, marker, marking };
     // A paste arrives as one frame, however long.

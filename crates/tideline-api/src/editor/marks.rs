@@ -68,8 +68,8 @@ pub(super) struct Marker {
 }
 
 impl Marker {
-    pub fn new(dossier: &Dossier, me: Key, records: Records) -> Self {
-        Self { me, threads: Vec::new(), receipts: Receipts::load(dossier.graph(), me, records) }
+    pub fn new(me: Key, records: Records) -> Self {
+        Self { me, threads: Vec::new(), receipts: Receipts::new(me, records) }
     }
 
     pub fn marks(&mut self, scene: Scene) -> Marks {

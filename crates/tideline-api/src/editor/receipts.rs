@@ -39,24 +39,32 @@ pub(super) struct Receipts {
     said: BTreeMap<Key, Cut>,
     built_on: BTreeMap<Key, Cut>,
     records: Records,
-    record: Vec<u8>,
+    /// It is read at the first update.
+    record: Option<Vec<u8>>,
     /// Since when the record has differed from the one on disk.
     unsaved_since: Option<Instant>,
 }
 
 impl Receipts {
-    pub fn load(graph: &Graph, me: Key, records: Records) -> Self {
-        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
-        let (from, mut said) = (&mut Reader::new(&bytes), BTreeMap::<Key, Cut>::new());
+    pub fn new(me: Key, records: Records) -> Self {
+        let (said, built_on) = Default::default();
+        Self { me, said, built_on, records, record: None, unsaved_since: None }
+    }
+
+    fn load(&mut self, graph: &Graph) {
+        let bytes = self.record.insert(self.records.get(RECORD).ok().flatten().unwrap_or_default());
+        let from = &mut Reader::new(bytes);
         while let (Ok(key), Ok(name)) = (Key::decode(from), Name::decode(from)) {
             if let Some(op) = graph.locate(&name) {
-                said.entry(key).or_default().insert(graph, op);
+                self.said.entry(key).or_default().insert(graph, op);
             }
         }
-        Self { me, said, built_on: BTreeMap::new(), records, record: bytes, unsaved_since: None }
     }
 
     pub fn update(&mut self, dossier: &Dossier, holdings: &[(Key, Cut)]) {
+        if self.record.is_none() {
+            self.load(dossier.graph());
+        }
         for (key, held) in holdings {
             self.said.entry(*key).or_default().merge(held);
         }
@@ -86,16 +94,16 @@ impl Receipts {
                 graph.name(last).encode(&mut bytes);
             }
         }
-        if bytes != self.record {
-            self.record = bytes;
+        if self.record.as_ref() != Some(&bytes) {
+            self.record = Some(bytes);
             self.unsaved_since.get_or_insert_with(Instant::now);
         }
     }
 
     fn save(&mut self) {
-        if self.unsaved_since.take().is_some() {
+        if let Some((_, record)) = self.unsaved_since.take().zip(self.record.as_ref()) {
             // Without it, edits merely look provisional for longer.
-            _ = self.records.put(RECORD, &self.record, Durability::Cache);
+            _ = self.records.put(RECORD, record, Durability::Cache);
         }
     }
 

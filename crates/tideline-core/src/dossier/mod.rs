@@ -27,6 +27,8 @@ mod snapshot;
 mod typing;
 mod view;
 
+use std::sync::Arc;
+
 use std::{collections::BTreeMap, ops::Range};
 
 pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Proposal};
@@ -61,7 +63,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Dossier {
     graph: Graph,
-    roster: Roster,
+    roster: Arc<Roster>,
     verdicts: decide::Verdicts,
     text: Text,
     catalogue: catalogue::Catalogue,
@@ -80,7 +82,7 @@ impl Dossier {
     pub fn new(id: OpId) -> Self {
         Self {
             graph: Graph::new(id),
-            roster: Roster::default(),
+            roster: Arc::default(),
             verdicts: decide::Verdicts::default(),
             text: Text::default(),
             catalogue: catalogue::Catalogue::default(),

@@ -10,8 +10,7 @@ use crate::{
     Anchor, Char, Edit, Key, Log, Op, Refusal,
     bits::{masks, stretches},
     graph::{Effect, Piece},
-    ranges::{covers, union},
-    text::Visibility,
+    ranges::{covers, union, word_of},
 };
 
 /// What one author's excluded edits would change at one place: text that they wrote, text that they
@@ -69,13 +68,13 @@ impl Dossier {
         if pieces.is_empty() {
             return Vec::new();
         }
-        let (visibility, deleters) = (self.visibility_with(&pieces), deleters(&pieces));
+        let (would_show, deleters) = (self.shown_with(&pieces), deleters(&pieces));
         let places = self.places(union(pieces.iter().flat_map(Piece::chars)));
         let continues = self.continuations(&pieces, &places);
         let numbered = Vec::from_iter(places.iter().enumerate());
         let groups = numbered.chunk_by(|_, &(next, _)| covers(&continues, next as u32));
         let passages = groups.filter_map(|group| {
-            self.passage(author, group.iter().map(|&(_, place)| place), &visibility, &deleters)
+            self.passage(author, group.iter().map(|&(_, place)| place), &would_show, &deleters)
         });
         passages.collect()
     }
@@ -108,7 +107,7 @@ impl Dossier {
         &self,
         author: Key,
         places: impl Iterator<Item = &'a Place>,
-        visibility: &Visibility,
+        would_show: &impl Fn(u32) -> u64,
         deleters: &BTreeMap<Char, Op>,
     ) -> Option<Passage> {
         let (mut inserted, mut deleted, mut also_deleted) = (Vec::new(), Vec::new(), Vec::new());
@@ -117,7 +116,7 @@ impl Dossier {
             let start = inserted.len();
             for (word, mask) in place.chars.iter().cloned().flat_map(masks) {
                 let shown = self.text.shown().word(word);
-                let changed = mask & (shown ^ visibility.word(word));
+                let changed = mask & (shown ^ would_show(word));
                 let chars = |bits| stretches(bits, word * 64).flatten();
                 inserted.extend(chars(changed & !shown));
                 deleted.extend(chars(changed & shown));
@@ -185,11 +184,16 @@ impl Dossier {
         Restoration { deletion, insertions: insertions.collect() }
     }
 
-    /// Which characters would be shown if these edits counted.
-    fn visibility_with(&self, pieces: &[Piece]) -> Visibility {
-        let mut visibility = self.text.visibility.clone();
-        pieces.iter().for_each(|piece| visibility.set(&piece.effect(), true));
-        visibility
+    /// Which characters of each word would be shown if these edits counted.
+    fn shown_with(&self, pieces: &[Piece]) -> impl Fn(u32) -> u64 {
+        let inserts =
+            |piece: &&Piece| matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. });
+        let inserted = union(pieces.iter().filter(inserts).flat_map(Piece::chars));
+        let deleted = union(pieces.iter().filter(|it| !inserts(it)).flat_map(Piece::chars));
+        move |word| {
+            self.text.visibility.word_with(word, word_of(&inserted, word))
+                & !word_of(&deleted, word)
+        }
     }
 
     /// Groups characters into places, in reading order.

@@ -40,7 +40,7 @@ pub struct View<'a> {
 
 impl<'a> View<'a> {
     pub(super) fn present(dossier: &'a Dossier) -> Self {
-        let roster = Cow::Borrowed(&dossier.roster);
+        let roster = Cow::Borrowed(dossier.roster());
         let windows = Cow::from(&dossier.verdicts.windows);
         Self {
             dossier,

@@ -54,9 +54,18 @@ impl Visibility {
 
     /// Which of the 64 characters from `word · 64` should be shown.
     pub fn word(&self, word: u32) -> u64 {
+        self.word_with(word, 0)
+    }
+
+    /// As [`Visibility::word`], if the insertion of the characters in `also_inserted` counted too.
+    pub fn word_with(&self, word: u32, also_inserted: u64) -> u64 {
         let mut levels = self.blocks.iter().enumerate();
         let in_block = levels.any(|(level, blocks)| blocks.contains_key(&(word >> level)));
-        if in_block { 0 } else { self.inserted.word(word) & !self.deleted.word(word) }
+        if in_block {
+            0
+        } else {
+            (self.inserted.word(word) | also_inserted) & !self.deleted.word(word)
+        }
     }
 
     /// The words that may have changed since the last call, each once, in order.
