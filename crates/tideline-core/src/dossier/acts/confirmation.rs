@@ -1,6 +1,9 @@
 //! Confirming a removal: which step is next, and which revocation is safe to endorse.
 
-use std::cmp::Reverse;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{Act, ActError, Obstacle};
 use crate::{
@@ -81,11 +84,18 @@ impl View<'_> {
                 || roster.is_open(ledger, seat)
                 || roster.can_revoke(ledger, seat)
         };
+        // A removed admin can sign any number of seats that never pass, so those are left out once.
+        let signers = ledger.revocations_of(who).iter().map(|&motion| ledger.get(motion).author);
+        let admin_seats =
+            BTreeMap::from_iter(BTreeSet::from_iter(signers).into_iter().map(|signer| {
+                let seats = self.passed_seats(signer).filter(|seat| seat.role == Role::Admin);
+                let mut seats = Vec::from_iter(seats);
+                seats.sort_unstable_by_key(|seat| seat.rank);
+                (signer, seats)
+            }));
         let signer_rank = |motion: Entry| {
-            let seats = ledger.seats_of(ledger.get(motion).author).iter();
-            let held =
-                seats.filter(|seat| seat.role == Role::Admin && ledger.in_past(seat.grant, motion));
-            held.filter(|seat| roster.passed(seat.grant)).map(|seat| seat.rank).min()
+            let mut seats = admin_seats[&ledger.get(motion).author].iter();
+            seats.find(|seat| ledger.in_past(seat.grant, motion)).map(|seat| seat.rank)
         };
         let live = Vec::from_iter(self.passed_seats(who).filter(is_live));
         // A trustee whose grant lapsed is removed, though they have no seat to close.
