@@ -256,11 +256,13 @@ impl Attack {
                 };
                 Deed::Grant(signer.key(), if is_admin { Role::Admin } else { Role::Editor })
             }
-            Step::Revoke(who, keep) => {
-                let person = &people[picker.index(who, people.len())?];
-                let keep = keep.and_then(|pick| picker.among(pick, &person.edits));
-                Deed::Revoke(person.signer.key(), Vec::from_iter(keep))
-            }
+            Step::Revoke(who, keep) => match people.get(picker.index(who, people.len() + 1)?) {
+                Some(person) => {
+                    let keep = keep.and_then(|pick| picker.among(pick, &person.edits));
+                    Deed::Revoke(person.signer.key(), Vec::from_iter(keep))
+                }
+                None => Deed::Revoke(Person::Deputy.key(), Vec::new()),
+            },
             Step::Charter(follows, upholds) => Deed::Charter {
                 follows: picker.among(follows, &self.charters)?,
                 trustees: vec![people[self.signing].signer.key()],

@@ -1,6 +1,6 @@
 //! Starting peers in this process, and asking them things through their API.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use axum::{Router, body::Body, http};
@@ -25,45 +25,44 @@ use crate::{
     routes::{Kind, Request},
 };
 
-/// One peer's API. Only WebSockets go through the socket.
+/// One peer's API. Only WebSockets go through a socket.
 #[derive(Clone)]
-pub struct Client {
-    router: Router,
-    address: SocketAddr,
-}
+pub struct Client(Router);
 
 impl Client {
-    pub async fn of(peer: &Peer) -> Result<Self> {
-        let router = tideline_api::router(Service::new(peer.clone()));
-        let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let address = listener.local_addr()?;
-        tokio::spawn(axum::serve(listener, router.clone()).into_future());
-        Ok(Self { router, address })
+    pub fn of(peer: &Peer) -> Self {
+        Self(tideline_api::router(Service::new(peer.clone())))
     }
 
     /// Fails if the request was not understood, since that would measure nothing. Any other refusal
     /// is a fair answer: an attack may delete the document, or leave nothing to restore.
-    pub async fn ask(&self, Request { name, uri, kind }: &Request) -> Result<()> {
+    pub async fn ask(&self, Request { name, uri, kind, .. }: &Request) -> Result<()> {
         let request = match kind {
             Kind::Get => http::Request::get(uri).body(Body::empty())?,
             Kind::Post(body) => http::Request::post(uri)
                 .header(http::header::CONTENT_TYPE, "application/json")
                 .body(body.to_string().into())?,
             Kind::Socket(turns) => {
-                let url = format!("ws://{}{uri}", self.address);
-                return converse(&url, turns).await.context(name.clone());
+                let listener = TcpListener::bind("127.0.0.1:0").await?;
+                let url = format!("ws://{}{uri}", listener.local_addr()?);
+                let server = tokio::spawn(axum::serve(listener, self.0.clone()).into_future());
+                let outcome = converse(&url, turns).await.context(name.clone());
+                server.abort();
+                return outcome;
             }
         };
-        let status = send(self.router.clone(), request).await?;
+        let status = send(self.0.clone(), request).await?;
         ensure!(!matches!(status.as_u16(), 405 | 415 | 422 | 500), "{name} answered {status}");
         Ok(())
     }
 }
 
-pub fn open_peer(who: Person, homes: &Path) -> Result<Peer> {
+/// Opens someone's home, once the tasks of any peer that had it have ended.
+pub async fn open_peer(who: Person, homes: &Path) -> Result<Peer> {
     let home = Home::open(homes.join(who.key().to_string()))?;
     home.seed_or(who.seed())?;
-    let peer = Peer::open(home.lock(Duration::from_secs(60))?)?;
+    let locked = tokio::task::spawn_blocking(move || home.lock(Duration::from_secs(60))).await??;
+    let peer = Peer::open(locked)?;
     peer.set_roaming(false);
     Ok(peer)
 }
@@ -75,12 +74,11 @@ pub async fn stocked_peer(
     dossier: OpId,
     packs: &[Vec<u8>],
 ) -> Result<Peer> {
-    let peer = open_peer(who, homes)?;
+    let peer = open_peer(who, homes).await?;
     let packs = packs.iter().map(Vec::as_slice).collect();
     let bundle = Bundle { dossier, extent: Extent::Whole, packs }.encode();
     let request = http::Request::post(format!("/api/dossiers/{dossier}/bundle"));
-    let router = tideline_api::router(Service::new(peer.clone()));
-    let status = send(router, request.body(bundle.into())?).await?;
+    let status = send(Client::of(&peer).0, request.body(bundle.into())?).await?;
     ensure!(status.is_success(), "the history was refused with {status}");
     Ok(peer)
 }

@@ -54,7 +54,8 @@ pub(crate) enum Step {
     Link(Pick, Amount),
     /// Appoints a new puppet, or one of the attacker's people again, as an editor or an admin.
     Grant(Option<Pick>, bool),
-    /// Revokes one of the attacker's people, keeping one of their edits or nothing.
+    /// Revokes one of the attacker's people, keeping one of their edits or nothing; or, as the
+    /// last choice, an honest admin.
     Revoke(Pick, Option<Pick>),
     /// Writes a charter that follows the create or an earlier one, with the signer as its trustee
     /// and perhaps upholding a permission operation.

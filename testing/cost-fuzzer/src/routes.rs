@@ -13,6 +13,28 @@ pub struct Request {
     pub name: String,
     pub uri: String,
     pub kind: Kind,
+    pub is_large_save: bool,
+}
+
+/// The routes that sign something which may be as large as the attack, or change all its verdicts.
+const LARGE_SAVES: [&str; 11] = [
+    "restore",
+    "choose",
+    "grant",
+    "revoke",
+    "confirm",
+    "contest",
+    "vote",
+    "vote-out",
+    "replace-key",
+    "propose",
+    "repair",
+];
+
+/// Whether a stage is, or is part of, a request to one of those.
+pub fn is_large_save(stage: &str) -> bool {
+    let route = stage.strip_prefix("POST /").and_then(|rest| rest.split(',').next());
+    route.is_some_and(|route| LARGE_SAVES.contains(&route))
 }
 
 #[derive(Clone)]
@@ -98,7 +120,8 @@ pub fn requests(history: &History) -> Result<Vec<Request>> {
             };
             let short = route.trim_start_matches("/api/dossiers/{dossier}");
             let name = format!("{} {short}", method.to_uppercase());
-            requests.push((order, Request { name, uri: uri(route, operation, history)?, kind }));
+            let (uri, is_large_save) = (uri(route, operation, history)?, is_large_save(&name));
+            requests.push((order, Request { name, uri, kind, is_large_save }));
         }
     }
     requests.sort_by_key(|&(order, _)| order);

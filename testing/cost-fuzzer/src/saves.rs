@@ -40,7 +40,7 @@ impl SaveTimes {
         runtime.block_on(async {
             let id = history.dossier.id();
             let peer = stocked_peer(Person::Victim, homes.path(), id, &history.packs).await?;
-            let times = Self::under_views(&Client::of(&peer).await?, &history, duration).await;
+            let times = Self::under_views(&Client::of(&peer), &history, duration).await;
             peer.shut_down().await;
             times
         })

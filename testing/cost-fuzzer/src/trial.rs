@@ -9,7 +9,7 @@ use crate::{
     Cost, Program,
     engine::{self, Costs},
     history::History,
-    victim,
+    routes, victim,
 };
 
 /// How many times larger the second scale is.
@@ -71,9 +71,10 @@ pub struct Finding {
 }
 
 impl Finding {
-    /// Whether the stage is only that part of another which runs on the dossier's thread.
-    pub fn holds_up_saves(&self) -> bool {
-        self.stage.ends_with(victim::BLOCKING)
+    /// Whether the stage runs on the dossier's thread, and has no need to take longer for a larger
+    /// dossier.
+    pub fn must_be_brief(&self) -> bool {
+        self.stage.ends_with(victim::BLOCKING) && !routes::is_large_save(&self.stage)
     }
 }
 

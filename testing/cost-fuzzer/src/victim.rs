@@ -7,7 +7,7 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::Result;
 use tideline_core::OpId;
-use tideline_node::{Network, Peer};
+use tideline_node::{Network, OpenDossier, Peer};
 use tokio::time::timeout;
 
 use crate::{
@@ -37,13 +37,38 @@ pub fn measure_stages(history: &History, reach: Reach) -> Result<(Costs, bool)> 
         .enable_all()
         .build()?;
     let homes = tempfile::tempdir()?;
-    runtime.block_on(async {
-        let mut victim = Victim::open(history, homes.path()).await?;
-        let loaded = victim.peer.with(victim.dossier, |open| open.dossier().graph().end()).await?;
-        let outcome = victim.run(history, reach, homes.path()).await;
-        victim.peer.shut_down().await;
-        outcome.map(|()| (victim.costs, loaded < history.dossier.graph().end()))
-    })
+    runtime.block_on(run(history, reach, homes.path()))
+}
+
+async fn run(history: &History, reach: Reach, homes: &Path) -> Result<(Costs, bool)> {
+    let dossier = history.dossier.id();
+    stocked_peer(Person::Victim, homes, dossier, &history.packs).await?.shut_down().await;
+    let held = allocator::reset_peak();
+    let peer = open_peer(Person::Victim, homes).await?;
+    let load = |open: &mut OpenDossier| (Effort::of_this_thread(), open.dossier().graph().end());
+    let (opening, loaded) = peer.with(dossier, load).await?;
+    let costs = Costs::from([("open".into(), Cost::of(opening, allocator::peak_beyond(held)))]);
+    let has_set_aside = loaded < history.dossier.graph().end();
+
+    let mut victim = Victim { peer, dossier, costs };
+    victim.settle().await?;
+    if reach == Reach::Network {
+        victim.peer.go_online(loopback()).await?;
+        for (name, who) in [("a member", Person::Deputy), ("a removed peer", Person::Leaver)] {
+            let start = &history.packs[..history.peaceful_packs];
+            victim.serve(name, stocked_peer(who, homes, dossier, start).await?).await?;
+        }
+    }
+    for request in routes::requests(history)? {
+        let client = Client::of(&victim.peer);
+        victim.measure(&request.name, client.ask(&request)).await?;
+        drop(client);
+        if has_set_aside && request.is_large_save {
+            victim = victim.restart(homes).await?;
+        }
+    }
+    victim.peer.shut_down().await;
+    Ok((victim.costs, has_set_aside))
 }
 
 struct Victim {
@@ -53,31 +78,12 @@ struct Victim {
 }
 
 impl Victim {
-    /// Stores the history in a home, and opens that afresh.
-    async fn open(history: &History, homes: &Path) -> Result<Self> {
-        let dossier = history.dossier.id();
-        stocked_peer(Person::Victim, homes, dossier, &history.packs).await?.shut_down().await;
-        let peer = open_peer(Person::Victim, homes)?;
-        let held = allocator::reset_peak();
-        let opening = peer.with(dossier, |_| Effort::of_this_thread()).await?;
-        let costs = Costs::from([("open".into(), Cost::of(opening, allocator::peak_beyond(held)))]);
-        Ok(Self { peer, dossier, costs })
-    }
-
-    async fn run(&mut self, history: &History, reach: Reach, homes: &Path) -> Result<()> {
-        self.settle().await?;
-        if reach == Reach::Network {
-            self.peer.go_online(loopback()).await?;
-            for (name, who) in [("a member", Person::Deputy), ("a removed peer", Person::Leaver)] {
-                let start = &history.packs[..history.peaceful_packs];
-                self.serve(name, stocked_peer(who, homes, self.dossier, start).await?).await?;
-            }
-        }
-        let client = Client::of(&self.peer).await?;
-        for request in routes::requests(history)? {
-            self.measure(&request.name, client.ask(&request)).await?;
-        }
-        Ok(())
+    /// After a large save, junk is sorted afresh in the background, which would be charged to
+    /// whichever request came at its end. Closing the dossier waits for that.
+    async fn restart(self, homes: &Path) -> Result<Self> {
+        self.peer.shut_down().await;
+        drop(self.peer);
+        Ok(Self { peer: open_peer(Person::Victim, homes).await?, ..self })
     }
 
     async fn serve(&mut self, whom: &str, other: Peer) -> Result<()> {

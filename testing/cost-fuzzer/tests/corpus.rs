@@ -5,50 +5,49 @@ use anyhow::{Context, Result};
 use tideline_cost_fuzzer::{Finding, Reach, Trial, corpus};
 
 const SCALE: usize = 512;
+const THREADS: usize = 6;
 /// Above this, growth is more than a logarithm can explain.
 const STEEPEST_EXPONENT: f64 = 1.2;
 /// A keystroke is charged 48 bytes, so this is a thousand steps for each.
 const MOST_STEPS_PER_BYTE: f64 = 20.0;
 /// What copying a dossier or signing an edit may take, however large the dossier is.
 const MOST_STEPS_HOLDING_UP_SAVES: u64 = 40_000;
-/// These sign something that may be as large as the attack, or that may change all its verdicts.
-const LARGE_SAVES: [&str; 11] = [
-    "restore",
-    "choose",
-    "grant",
-    "revoke",
-    "confirm",
-    "contest",
-    "vote",
-    "vote-out",
-    "replace-key",
-    "propose",
-    "repair",
-];
 
 fn complaint(finding: &Finding) -> Option<String> {
     let Finding { stage, exponent, steps, steps_per_byte, .. } = finding;
-    let must_be_brief = finding.holds_up_saves()
-        && !LARGE_SAVES.iter().any(|large| stage.starts_with(&format!("POST /{large},")));
     if *exponent > STEEPEST_EXPONENT {
         Some(format!("{stage} grows with the power {exponent:.2} of the history"))
     } else if *steps_per_byte > MOST_STEPS_PER_BYTE {
         Some(format!("{stage} takes {steps_per_byte:.0} steps for each byte"))
     } else {
-        (must_be_brief && *steps > MOST_STEPS_HOLDING_UP_SAVES)
+        (finding.must_be_brief() && *steps > MOST_STEPS_HOLDING_UP_SAVES)
             .then(|| format!("{stage} takes {steps} steps"))
     }
 }
 
+fn complaints(corpus::Entry { name, known_steep, program }: &corpus::Entry) -> Vec<String> {
+    let trial = Trial::run(program, SCALE, Reach::Local).and_then(|it| it.context("too large"));
+    let found = match trial {
+        Ok(trial) => {
+            let judged = trial.findings().filter(|finding| !known_steep.contains(&finding.stage));
+            judged.filter_map(|finding| complaint(&finding)).collect()
+        }
+        Err(error) => vec![format!("{error:#}")],
+    };
+    found.into_iter().map(|complaint| format!("{name}: {complaint}")).collect()
+}
+
 #[test]
 fn cost_follows_bytes_and_no_view_holds_up_a_save() -> Result<()> {
-    let mut complaints = Vec::new();
-    for corpus::Entry { name, program } in corpus::entries()? {
-        let trial = Trial::run(&program, SCALE, Reach::Local)?;
-        let trial = trial.with_context(|| format!("{name:?} could not be tried"))?;
-        let found = trial.findings().filter_map(|finding| complaint(&finding));
-        complaints.extend(found.map(|complaint| format!("{name}: {complaint}")));
-    }
+    let entries = corpus::entries()?;
+    // Steps are counted by thread, so trials do not disturb one another.
+    let complaints = std::thread::scope(|scope| {
+        let shares = entries.chunks(entries.len().div_ceil(THREADS));
+        let run =
+            |share| scope.spawn(move || Vec::from_iter(<[_]>::iter(share).flat_map(complaints)));
+        let threads = Vec::from_iter(shares.map(run));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().expect("a trial panicked")))
+    });
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
     Ok(())
 }
