@@ -42,6 +42,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
 | [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
 | [The ledger](ledger.md) | Pasts are sets that share their structure, and a new operation is swept alone |
+| [Views](views.md) | A dossier is copied on write, so every view runs on a copy and no save waits for it |
 | [Rivals](rivals.md) | How Automerge, yrs and Loro are compared fairly, and where they win |
 
 ## Checking
@@ -51,6 +52,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Checking the engine](checking-the-engine.md) | Against a naive model written from the rule alone, not against other replicas |
 | [Checking the rule](checking-the-rule.md) | A SAT solver searches every history up to a size, and the guarantee needed one more exception |
 | [Checks that could not fail](checks-that-could-not-fail.md) | An attack must be shown to have arrived, and a promise to have been tested |
+| [The cost fuzzer](cost-fuzzer.md) | Small programs of attack are bred for the growth of their cost, in every stage and route |
 | [Simulation](simulation.md) | The real protocol lives through faults and attacks on a virtual clock, from a seed |
 | [Running scripts](running-scripts.md) | Three hundred real processes on one machine, in a lab that can fail |
 | [The fleet](fleet.md) | How many machines stand in for the cooperative |
