@@ -63,12 +63,17 @@ Six of them were also searched for from nothing, for five minutes each, which on
 
 ## The worst that remains
 
-These are from searches of a few minutes, so there will be more.
+These are from searches of a few minutes, so there will be more. For an editor, only the product of branches
+and packs was found to be worse than linear. Admins have no room, so nothing but their removal bounds the first two rows.
 
 | Stage | Program | Cost |
 |---|---|---|
+| Serving | An admin in office signs thousands of revocations and endorsements | **Quadratic, on the dossier's thread**: 3.4 s for 4,000 of each. `deciding` and `ReadablePast::update`, in the protocol, take the time. |
+| Deciding, loading | An admin's grants to themselves, each in a pack of its own | **Quadratic**: 0.6 s for 4,000. From a removed admin, 0.4 s for 8,000. See also [the ledger](ledger.md). |
 | Staging | A pack and a signature for every keystroke | Linear, but the most for each byte: about 600 ns |
 | Deciding | A removed admin's grants and revocations of themselves | Exponent 1.3, and 0.9 s for 24 MB. The corpus lists it as known. |
 | Taking and serving packs | Many branches, then many small packs | Each pack visits every branch: exponent 1.8, and 0.1 s to serve 1,000 puppets. Only the limit on branches bounds it. |
 | `/excluded` | A million excluded keystrokes, each in its own place | Linear, and 6 s |
+| Comparing versions | Large pastes | Linear, and about 180 ns for each byte |
+| Memory | Any | At most 10 bytes for each byte of size, in any one stage |
 | `log` | Keystrokes | Linear, and about 7 bytes printed for each byte of size |

@@ -69,4 +69,4 @@ In an earlier set of runs, with more else going on, the worst p99 was 30 ms.
 ## What still holds up a save
 
 Things that the user asked for, once: signing a permission operation, which walks its past; a revocation that flips a million
-verdicts; a large restoration; and reading a bundle, which is one job however many packs it has.
+verdicts; and a large restoration. An admin can also [make serving slow](cost-fuzzer.md#the-worst-that-remains).
