@@ -384,3 +384,13 @@ test("a damaged copy says so on every page, across restarts, until the loss is a
   await banner.getByRole("button", { name: "Accept the loss" }).click();
   await expect(banner).toBeHidden();
 });
+
+test("with the peer stopped, Sync does not say that work is being saved", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  const page = await office.open(ann);
+  await visit(page, "Sync");
+  await expect(page.getByRole("main")).toContainText("your work is saved here");
+  await ann.kill();
+  await expect(page.getByRole("main")).toContainText("nothing is being saved");
+  await expect(page.getByRole("main")).not.toContainText("your work is saved here");
+});

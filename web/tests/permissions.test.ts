@@ -260,3 +260,34 @@ test("a colleague's typing does not make the removal dialog say that nobody is i
   await ann.disconnect();
   await expect(dialog(anns)).toContainText("You are not in sync with any colleague");
 });
+
+test("a senior who is demoted by a junior is offered a contest", async ({ office }) => {
+  const [ann, ben, cat] = await office.found("Text.", { Ben: "admin", Cat: "admin" });
+  await office.ask(cat, "grant", { who: ben.key, role: "reader" });
+  for (const laptop of [cat, ben]) await office.sync(laptop, ann);
+  const page = await office.open(ben);
+  await visit(page, "1 to review");
+  await press(page, "Contest…");
+  await agree(page, "Contest");
+  await expect.poll(async () => (await office.ask(ann, "members")).members[ben.key]).toBe("admin");
+});
+
+test("an editor who has run out of room is told so as they write, and whom to ask", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("Text.", { Dee: "editor" });
+  const [anns, dees] = [await office.open(ann), await office.open(dee)];
+  for (const name of ["Scan 1", "Scan 2", "Scan 3"])
+    await office.ask(dee, "filing", { make: { name, text: "The tide.\n".repeat(800_000) } });
+  const banner = dees.getByRole("region", { name: "You are short of room" });
+  await expect(banner).toContainText(/used all your room.*Ask an admin/);
+  await visit(dees, "Sync");
+  await expect(dees.getByRole("list", { name: "Connected colleagues" })).toContainText(
+    /Dee \(\w+\) has no room left/,
+  );
+
+  await visit(anns, "1 to review");
+  await press(anns, "Give more room");
+  await agree(anns, "Give more room");
+  await expect(banner).toBeHidden();
+});

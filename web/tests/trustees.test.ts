@@ -47,6 +47,9 @@ test("a founder who contests in mid-vote is voted out all the same", async ({ of
 
   const cats = await office.open(cat);
   await visit(cats, "People");
+  await expect(cats.getByRole("list", { name: "Permission history" })).toContainText(
+    /Ben proposed.*together Awaits votes/,
+  );
   await press(cats, "Side with Ben…");
   await expect(dialog(cats)).toContainText(/Ben \w+ will be an admin/);
   await agree(cats, "Vote for it");

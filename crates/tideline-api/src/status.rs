@@ -6,7 +6,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, View};
-use tideline_node::{Access, Progress, Report};
+use tideline_node::{Access, Decline, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
@@ -197,8 +197,15 @@ fn partner(view: &View, progress: &Progress) -> Partner {
     } else {
         SyncState::Syncing
     };
-    let theirs = progress.declined_by_them.map(|why| format!("they turn operations away: {why}"));
-    let ours = progress.declined_by_us.map(|why| format!("you turn operations away: {why}"));
+    let in_words = |why| match why {
+        Decline::NoRoom(who) => {
+            format!("{} has no room left, until an admin gives more", Person::of(view, who))
+        }
+        other => other.to_string(),
+    };
+    let turned_away = |by, why| format!("{by} turn work away: {}", in_words(why));
+    let theirs = progress.declined_by_them.map(|why| turned_away("they", why));
+    let ours = progress.declined_by_us.map(|why| turned_away("you", why));
     let (person, stuck) = (Person::of(view, progress.peer), theirs.or(ours));
     Partner { person, state, lacks, received, duplicates, expected, rounds, stuck }
 }

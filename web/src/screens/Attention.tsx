@@ -6,13 +6,31 @@ import { Sentence } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Alert, Person } from "../peer/types";
 import { nameOf } from "../words";
-import { confirmRemoval } from "./Removals";
+import { confirmRemoval, contest } from "./Removals";
 import type { Within } from "./Shell";
 import { repair, vote } from "./Trustees";
 
+/** What keeps the user's own work from their colleagues is shown above every page instead. */
+export function hasBanner(dossier: Dossier, { concern, person }: Alert): boolean {
+  if (concern === "little_room") return person.key === dossier.me && !dossier.isAdmin.value;
+  return concern === "removed" || concern === "removal_expected";
+}
+
+export function ShortOfRoom({ dossier }: Within) {
+  const alert = dossier.status.value?.alerts.find(
+    (alert) => alert.concern === "little_room" && hasBanner(dossier, alert),
+  );
+  return alert ? (
+    <section class="banner" aria-label="You are short of room">
+      <p role="status">
+        <strong>{alert.message}</strong> {alert.hint}
+      </p>
+    </section>
+  ) : null;
+}
+
 export function Attention({ dossier, alert }: Within & { alert: Alert }) {
-  // These two are about the user, and have a banner above every page.
-  if (alert.concern === "removed" || alert.concern === "removal_expected") return null;
+  if (hasBanner(dossier, alert)) return null;
   const [label, take] = stepFor(dossier, alert) ?? [];
   return (
     <div class="note warning attention">
@@ -33,7 +51,8 @@ function stepFor(
 ): [label: string, take: () => void] | undefined {
   if (concern === "little_room" && dossier.isAdmin.value)
     return ["Give more room", () => giveRoom(dossier, person)];
-  if (!remedy || remedy === "contest") return;
+  if (!remedy) return;
+  if (remedy === "contest") return ["Contest…", () => contest(dossier)];
   if ("vote" in remedy) {
     const label = concern === "dispute" ? `Side with ${nameOf(person)}…` : "Vote…";
     return [label, () => vote(dossier, remedy.vote.op)];

@@ -28,7 +28,7 @@ export function confirmRemoval(dossier: Dossier, person: Person) {
 
 export function contest(dossier: Dossier) {
   openDialog(
-    "Contest your removal",
+    dossier.isRemoved.value ? "Contest your removal" : "Contest your demotion",
     <Act dossier={dossier} act="contest" action="Contest">
       <p class="soft">
         This removes whoever removed you, and anyone who backed them. The more senior stays, unless

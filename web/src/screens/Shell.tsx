@@ -8,6 +8,7 @@ import { go, type Page, route } from "../route";
 import { Outbox } from "../text/outbox";
 import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
+import { hasBanner, ShortOfRoom } from "./Attention";
 import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
@@ -54,6 +55,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         {damage && <Damaged dossier={dossier} damage={damage} />}
+        <ShortOfRoom dossier={dossier} />
         <Content dossier={dossier} />
         <Notices dossier={dossier} />
       </main>
@@ -131,7 +133,7 @@ function Documents({ dossier }: Within) {
 function Pages({ dossier }: Within) {
   const status = dossier.status.value;
   const alerts =
-    status?.alerts.filter(({ remedy }) => dossier.isAdmin.value || (remedy && remedy !== "contest"))
+    status?.alerts.filter((it) => !hasBanner(dossier, it) && (dossier.isAdmin.value || it.remedy))
       .length ?? 0;
   const peers = status?.peers.filter(({ state }) => state !== "removed") ?? [];
   const isStuck = status?.disk_full || peers.some((peer) => peer.stuck);

@@ -28,8 +28,11 @@ export function Sync({ dossier }: Within) {
       <h2>Connected now</h2>
       {!peers.length && (
         <p class="soft">
-          Nobody. Carry on writing: your work is saved here, and goes out by itself when a colleague
-          can be reached.
+          Nobody.{" "}
+          {isReachable &&
+            !status.disk_full &&
+            dossier.canEdit.value &&
+            "Carry on writing: your work is saved here, and goes out by itself when a colleague can be reached."}
         </p>
       )}
       <ul class="rows" aria-label="Connected colleagues">

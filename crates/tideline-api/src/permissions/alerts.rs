@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dispute, Key, Obstacle, Op, Proposal, Reason, View,
+    Dispute, Key, Obstacle, Op, Proposal, Reason, Role, View,
     rule::{Removal, Standing},
 };
 use utoipa::ToSchema;
@@ -115,7 +115,15 @@ impl Alerts<'_> {
         self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint)
     }
 
-    pub fn little_room(&self, who: Key) -> Alert {
+    pub fn little_room(&self, who: Key, is_full: bool) -> Alert {
+        if who == self.me {
+            let message = match is_full {
+                true => "You have used all your room. What you add stays on this computer.",
+                false => "You have used most of your room. Work beyond it stays on this computer.",
+            };
+            let hint = "Ask an admin to give you more. Nothing is lost meanwhile.";
+            return self.alert(Concern::LittleRoom, who, |_| message.into(), hint);
+        }
         let message = |it: &Person| {
             format!("{it} has used most of their room. Work beyond it stays on their laptop.")
         };
@@ -190,6 +198,13 @@ impl Alerts<'_> {
     }
 
     fn can_still_revoke(&self, who: Key) -> Alert {
+        let is_demoted = self.view.roster().role(who) < Some(Role::Admin);
+        if who == self.me && is_demoted && self.view.plan_contest(who).is_ok() {
+            let message = "You have been demoted, but that is not final.";
+            let hint = "You can contest it, until a more senior admin or the trustees confirm it.";
+            let alert = self.alert(Concern::CanStillRevoke, who, |_| message.into(), hint);
+            return Alert { remedy: Some(Intention::Contest), ..alert };
+        }
         let message =
             |it: &Person| format!("{it} has a former admin seat that can still remove people.");
         let seniors = finality::seniors_of(self.view, who);

@@ -118,7 +118,8 @@ pub(crate) async fn permissions(
     let list = |dossier: &Dossier| {
         let (view, times) = (dossier.now(), ClaimedTimes::in_graph(dossier.graph()));
         let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(LISTED));
-        let proposed = BTreeSet::from_iter(view.proposals().into_iter().map(|it| it.op));
+        let mut proposed = BTreeSet::from_iter(view.proposals().into_iter().map(|it| it.op));
+        proposed.extend(view.disputes().into_iter().flat_map(|it| it.motions));
         let acts =
             entries.map(|it| (view.graph().op_of(it), describe(&view, &times, it, &proposed)));
         let names = view.name_changes().rev().take(LISTED);

@@ -102,7 +102,9 @@ pub(crate) fn alerts(dossier: &Dossier, me: Key) -> Vec<Alert> {
     let is_admin = dossier.roster().role(me) == Some(Role::Admin);
     room_uses(dossier)
         .filter(|&(who, room_use)| room_use.is_running_out() && (is_admin || who == me))
-        .map(|(who, _)| Alerts { view: &dossier.now(), me }.little_room(who))
+        .map(|(who, it)| {
+            Alerts { view: &dossier.now(), me }.little_room(who, it.used_bytes >= it.room_bytes)
+        })
         .collect()
 }
 
