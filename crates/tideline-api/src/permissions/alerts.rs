@@ -70,8 +70,11 @@ impl Alerts<'_> {
     /// The alerts that follow from the permission state.
     pub fn of_permissions(&self) -> Vec<Alert> {
         let (view, roster) = (self.view, self.view.roster());
+        let disputes = view.disputes();
+        let sides = disputes.iter().filter_map(|it| self.dispute(it)).take(LISTED);
+        // A trustee who is removed still has a vote.
         if let Some(Standing::Removed(removal)) = roster.standing(self.me) {
-            return vec![self.removed(removal)];
+            return [self.removed(removal)].into_iter().chain(sides).collect();
         }
         let members = || roster.members().map(|(who, _)| who);
         let contestable = roster.removed().filter(|&(_, it)| it == Removal::Contestable);
@@ -84,7 +87,6 @@ impl Alerts<'_> {
         let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
         let lingering = members().filter(|&who| finality::can_strike_back(view, who));
         let mut proposals = view.proposals();
-        let disputes = view.disputes();
         let is_explained = |charter| {
             contestable.iter().any(|it| it.awaits(charter))
                 || disputes.iter().any(|it| it.motions.contains(&charter))
@@ -95,9 +97,10 @@ impl Alerts<'_> {
         let asked = proposals.iter().filter(|it| is_explained(it.op));
         let asked = BTreeSet::from_iter(asked.map(terms));
         proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !asked.contains(&terms(it)));
+        let may_serve = |who: &Key| roster.role(*who).is_some() || roster.trustees().contains(who);
+        proposals.retain(|it| it.trustees.iter().all(may_serve));
 
-        let mut alerts =
-            Vec::from_iter(disputes.iter().filter_map(|it| self.dispute(it)).take(LISTED));
+        let mut alerts = Vec::from_iter(sides);
         alerts.extend(contestable.iter().map(|it| self.contestable(it)));
         alerts.extend(lapsed.take(LISTED).map(|who| self.lapsed(who)));
         alerts.extend(lingering.take(LISTED).map(|who| self.can_still_revoke(who)));

@@ -11,6 +11,7 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
         lost_quorum(plan),
         lapsing_motions(plan, outcome),
         new_trustees(plan),
+        removed_trustees(plan, outcome),
         outsiders_charter(plan),
         unfinished_repair(plan),
         rival_charter(plan),
@@ -61,6 +62,12 @@ fn new_trustees(plan: &Plan) -> Option<String> {
             list(&joining, "and")
         )
     })
+}
+
+fn removed_trustees(plan: &Plan, outcome: &Roster) -> Option<String> {
+    let who = plan.new_trustees().find(|&who| outcome.role(who).is_none())?;
+    let person = Person::of(&plan.before.now(), who);
+    Some(format!("{person} has been removed, and this would give them a trustee's vote."))
 }
 
 fn outsiders_charter(plan: &Plan) -> Option<String> {

@@ -254,13 +254,7 @@ impl<'a> Plan<'a> {
         if !self.before.roster().trustees().contains(&self.me()) {
             return Err(ActError::NotTrustee.into());
         }
-        // A fresh removal would keep the one by which they struck back, and so lose a trustee's vote.
-        let view = self.before.now();
-        let begun =
-            view.disputes().into_iter().filter(|it| it.opponent == who && it.keeps_all_edits);
-        let motion =
-            begun.filter_map(|it| finality::side_with_trustee(&view, self.me(), &it)).next();
-        if let (Some(motion), None) = (motion, since) {
+        if let (Some(motion), None) = (self.interrupted(who, None), since) {
             return self.vote(motion);
         }
         if self.before.roster().role(who).is_some() || since.is_some() {
@@ -270,6 +264,15 @@ impl<'a> Plan<'a> {
             }
         }
         self.confirm(who)
+    }
+
+    /// The motion by which another trustee had begun to remove `who`, in favour of `newcomer`, when
+    /// `who` struck back. A fresh removal would keep that blow, and so lose that trustee's vote.
+    fn interrupted(&self, who: Key, newcomer: Option<Key>) -> Option<Op> {
+        let view = self.before.now();
+        let mut disputes = view.disputes();
+        disputes.retain(|it| it.opponent == who && it.newcomer == newcomer && it.keeps_all_edits);
+        disputes.iter().find_map(|it| finality::side_with_trustee(&view, self.me(), it))
     }
 
     /// Every trustee can ask for the same here too, as long as they give the same new key.
@@ -282,6 +285,9 @@ impl<'a> Plan<'a> {
         if old == self.me() {
             let cause = "you cannot replace your own key";
             return Err(Kind::Invalid.because(cause, "another admin can do it for you"));
+        }
+        if let (Some(motion), None) = (self.interrupted(old, Some(new)), since) {
+            return self.vote(motion);
         }
         let is_trustee = roster.trustees().contains(&old);
         let is_wanted = |it: &Proposal| replacement_in(&view, it, old) == Some(new);

@@ -17,21 +17,19 @@ pub(crate) fn replacement_in(view: &View, proposal: &Proposal, old: Key) -> Opti
         _ => roster.is_carried(entry),
     };
     let does_nothing_else = !proposal.is_repair
+        && roster.role(new).is_some()
         && BTreeSet::from_iter(&proposal.trustees) == BTreeSet::from_iter(&trustees)
         && proposal.quorum == quorum
         && proposal.upholds.iter().all(|&op| view.graph().entry_of(op).is_some_and(is_harmless));
     does_nothing_else.then_some(new)
 }
 
-/// The trustee whose key a pending charter replaces with `new`.
+/// The trustee who gave up their name to `new`, and whose key has yet to be replaced in the charter.
 pub(crate) fn key_replaced_by(view: &View, new: Key) -> Result<Key, Problem> {
-    let replaced = view.proposals().into_iter().find_map(|proposal| {
-        let mut trustees = view.roster().trustees().iter().copied();
-        let is_left_out = |old: &Key| !proposal.trustees.contains(old);
-        let was_renamed = |&old: &Key| view.person_name(old) == former_name(view, new).as_deref();
-        let old = trustees.find(|old| is_left_out(old) && was_renamed(old))?;
-        (replacement_in(view, &proposal, old) == Some(new)).then_some(old)
-    });
+    let name = former_name(view, new).filter(|_| !view.roster().trustees().contains(&new));
+    let was_renamed = |&old: &Key| name.is_some() && view.person_name(old) == name.as_deref();
+    let renamed = Vec::from_iter(view.roster().trustees().iter().copied().filter(was_renamed));
+    let replaced = renamed.first().copied().filter(|_| renamed.len() == 1);
     replaced.ok_or_else(|| {
         let cause = format!("{} has that key already", Person::of(view, new));
         Kind::Conflict.because(cause, "`tideline status` says whether any step is missing")

@@ -474,3 +474,52 @@ fn every_trustee_can_replace_a_key_by_name_though_the_name_moves() -> Result<()>
     assert!(refusal(&ben, &replace)?.contains("has that key already"));
     Ok(())
 }
+
+#[test]
+fn a_thief_who_contests_the_replacement_of_a_stolen_key_does_not_stop_it() -> Result<()> {
+    for is_guided in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let [thief, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+        let new = Laptop::new(&sandbox, "Ann again")?;
+        let replace = format!("replace-key d Ann {} --yes", new.key);
+        ben.run(&replace)?;
+        thief.receive("d", &ben)?;
+        thief.run("contest d --yes")?;
+        cat.receive("d", &thief)?;
+        let vote_out = cat.command(&format!("vote-out d {}", thief.key))?.output()?;
+        let newcomer = format!("{:.8}", new.key);
+        assert!(!String::from_utf8(vote_out.stdout)?.contains(&newcomer));
+
+        let preview = if is_guided { take_sides(&cat)? } else { cat.run(&replace)? };
+        assert!(preview.contains(&new.field("id", "fingerprint")?), "{preview}");
+        share(&[&cat, &ben])?;
+        assert_trustees(&cat, &[&new, &ben, &cat], 2)?;
+        assert_eq!(cat.json("members d")?["removed"], json!({ &thief.key: "final" }));
+    }
+    Ok(())
+}
+
+#[test]
+fn two_trustees_who_are_both_removed_by_the_third_can_still_outvote_her() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = contested_vote(&sandbox)?;
+    ann.run("revoke d Cat --yes")?;
+    cat.receive("d", &ann)?;
+    take_sides(&cat)?;
+    share(&[&cat, &ben])?;
+    assert_eq!(cat.json("members d")?["removed"], json!({ &ann.key: "final" }));
+    Ok(())
+}
+
+#[test]
+fn a_charter_for_a_key_that_was_given_by_mistake_is_nobodys_step() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let wrong = Laptop::new(&sandbox, "Wrong")?;
+    let charter = ann.field(&format!("replace-key d {} {}", cat.key, wrong.key), "op")?;
+    ann.run(&format!("revoke d {} --yes", wrong.key))?;
+    ben.receive("d", &ann)?;
+    assert!(alerts(&ben)?.iter().all(|it| it["remedy"]["vote"]["op"] != charter));
+    assert!(ben.run(&format!("vote d {charter} --yes"))?.contains("has been removed"));
+    Ok(())
+}

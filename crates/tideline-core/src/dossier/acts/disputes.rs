@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use super::charters::Terms;
 use crate::{Key, Op, View, graph::Effect, rule::Entry};
 
 /// A quarrel that the other trustees can decide either way.
@@ -17,10 +18,19 @@ pub struct Dispute {
     /// The revocation that did so. It stands, but is not carried.
     pub removal: Op,
     /// What to vote for to side with the trustee, the most decisive first: their charter that only
-    /// leaves out the opponent, if they wrote one, and then their revocation of the opponent.
+    /// leaves out or replaces the opponent, and their revocation of the opponent. Each has their vote.
     pub motions: Vec<Op>,
-    /// Whether that revocation keeps all of the opponent's edits that count now.
+    /// The key that their charter puts in the opponent's place.
+    pub newcomer: Option<Key>,
+    /// Whether the revocation keeps all of the opponent's edits that count now.
     pub keeps_all_edits: bool,
+}
+
+/// A charter that does nothing but leave out one trustee, or replace their key.
+struct Ousting {
+    charter: Entry,
+    revocation: Entry,
+    newcomer: Option<Key>,
 }
 
 impl View<'_> {
@@ -44,42 +54,48 @@ impl View<'_> {
     fn dispute(&self, trustee: Key, removal: Entry) -> Option<Dispute> {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
         let opponent = Some(ledger.get(removal).author).filter(|&it| it != trustee)?;
-        let is_backed = |&motion: &Entry| self.has_voted(trustee, motion);
-        let is_overruled = |motion: &Entry| !roster.stands(*motion) && is_backed(motion);
-        let answers = ledger.revocations_of(opponent).iter().copied().filter(is_overruled);
-        let answers = BTreeSet::from_iter(answers);
-        let charter = self.dismissal_upholding(opponent, &answers, is_backed);
-        let upheld =
-            charter.iter().flat_map(|&it| ledger.upholds(it)).find(|it| answers.contains(it));
-        let revocation = *upheld.or(answers.last())?;
+        let is_backed = |motion: &Entry| self.has_voted(trustee, *motion);
+        let overruled = ledger.revocations_of(opponent).iter().filter(|&&it| !roster.stands(it));
+        let overruled = BTreeSet::from_iter(overruled.copied());
+
+        // Any number of puppets can be opponents, so the ledger is read only for a trustee.
+        let terms = roster.trustees().contains(&opponent).then(|| self.dismissal_terms(opponent));
+        let ousting = terms.and_then(Result::ok).and_then(|terms| {
+            let charters = ledger.entries().filter(|&it| ledger.is_charter(it)).filter(is_backed);
+            charters
+                .filter_map(|charter| self.ousting(charter, &terms))
+                .filter(|it| overruled.contains(&it.revocation))
+                .max_by_key(|it| ledger.lateness(it.charter))
+        });
+        let upheld = ousting.as_ref().map(|it| it.revocation);
+        let revocation = upheld.or_else(|| overruled.iter().copied().rfind(is_backed))?;
+        let motions = ousting.iter().map(|it| it.charter).chain([revocation]).filter(is_backed);
         Some(Dispute {
             trustee,
             opponent,
             removal: graph.op_of(removal),
-            motions: charter.into_iter().chain([revocation]).map(|it| graph.op_of(it)).collect(),
+            motions: motions.map(|motion| graph.op_of(motion)).collect(),
+            newcomer: ousting.and_then(|it| it.newcomer),
             keeps_all_edits: self.keeps_all_edits(revocation, opponent),
         })
     }
 
-    /// The latest charter that leaves out the trustee `who`, upholds one of `revocations`, and does
-    /// nothing else.
-    fn dismissal_upholding(
-        &self,
-        who: Key,
-        revocations: &BTreeSet<Entry>,
-        is_backed: impl Fn(&Entry) -> bool,
-    ) -> Option<Entry> {
+    /// Reads a charter that has the terms of a `dismissal`, or that also puts one new key in the
+    /// vacant place. Besides that key's grant, it must uphold exactly one motion more.
+    fn ousting(&self, charter: Entry, dismissal: &Terms) -> Option<Ousting> {
         let (ledger, roster) = (self.ledger(), self.roster());
-        let terms = self.dismissal_terms(who).ok().filter(|_| roster.trustees().contains(&who))?;
-        let does_only_that = |&charter: &Entry| {
-            let mut upholds = BTreeSet::from_iter(ledger.upholds(charter).iter().copied());
-            terms.names_the_same(ledger, charter)
-                && terms.upholds.iter().all(|kept| upholds.remove(kept))
-                && upholds.len() == 1
-                && upholds.is_subset(revocations)
-        };
-        let charters = ledger.entries().filter(|&entry| ledger.is_charter(entry));
-        charters.filter(is_backed).filter(does_only_that).max_by_key(|&it| ledger.lateness(it))
+        let mut trustees = ledger.trustees_of(charter).iter().copied();
+        let newcomer = trustees.find(|who| !roster.trustees().contains(who));
+        let mut terms = dismissal.clone();
+        if let Some(newcomer) = newcomer {
+            terms.trustees.insert(newcomer);
+            terms.quorum = roster.quorum();
+        }
+        let mut upholds = BTreeSet::from_iter(ledger.upholds(charter).iter().copied());
+        let keeps_all = terms.upholds.iter().all(|kept| upholds.remove(kept));
+        upholds.retain(|&it| !ledger.is_grant(it) || ledger.get(it).who() != newcomer);
+        let is_plain = terms.names_the_same(ledger, charter) && keeps_all && upholds.len() == 1;
+        Some(Ousting { charter, revocation: *upholds.first().filter(|_| is_plain)?, newcomer })
     }
 
     fn keeps_all_edits(&self, revocation: Entry, who: Key) -> bool {
