@@ -13,7 +13,7 @@ chance hardly ever does. We wanted every history up to a size, with hostile and 
 |---|---|
 | Enumerating states, by hand or with an explicit-state checker | Not built. One more operation can have any author, any downward-closed past and any content: with five people, a charter alone has 48 choices of trustees and quorum, times every subset to uphold. That is thousands of successors a step, so five or six operations at best. Version 1's flaw takes seven. |
 | An SMT solver | Not built. Everything here is a small finite set, so it would come down to the same bits, with a large dependency besides. |
-| **A SAT solver, on a circuit for the rule** | Sixteen operations and more. It is `testing/rule-check`. |
+| **A SAT solver, on a circuit for the rule** | Fifteen to twenty operations. It is `testing/rule-check`. |
 
 The history is a few thousand unknown bits. The rule is built over them twice, with the attack and without, and the solver is asked for a
 difference. Three simplifications made it small, and each *adds* histories, so an answer of "none" stays true:
@@ -73,13 +73,16 @@ Times are for one core of a busy machine.
 | With lemmas for the line too: honest, 10 and 5 | 26 s | 18 s |
 | Unruly, 16 and 6 | 133 s | 65 s |
 | Honest, 14 and 6 | 610 s | 368 s |
+| **Unruly, 20 and 7**, as in `make check-rule` | 1,050 s | |
+| **Honest, 15 and 6**, likewise | 1,080 s | |
+| Honest, 16 and 6, or 14 and 7 | stopped after 2,000 s | |
 
 We expected the sweeps to be the hard part. Proved equal seat by seat, they are not: nearly all the time went into the first lemma, that
 the line is the same, which takes counting quorums for every pair of charters. So the solver is now given the argument that one would write on paper, as
 thousands of small claims, and proves each before it may use it. A wrong one costs time and never the answer. One of ours was wrong: it took a member
 who signs on the strength of a void grant for an attacker with a vote.
 
-CaDiCaL is about twice as fast, which is worth two operations. We chose batsat, which is plain Rust and builds in seconds, where the other adds a minute
+CaDiCaL is about twice as fast, which is worth about one operation. We chose batsat, which is plain Rust and builds in seconds, where the other adds a minute
 and a half of C++ to every fresh `make test`.
 
 ## What remains
