@@ -55,6 +55,7 @@ impl<D: Disk> Replica<D> {
     /// Begins a session, in place of any other with this peer.
     pub fn attach(&mut self, peer: Key, opening: Opening, round_trip: Millis, now: Millis) {
         let mut session = Session::new(peer, self.access(peer), opening, round_trip, now);
+        session.delivered = self.dossier.graph().whole();
         self.shared = self.shared();
         self.sessions.remove(&peer);
         match opening {
@@ -331,7 +332,7 @@ impl<D: Disk> Replica<D> {
         let graph = self.dossier.graph();
         let Some(session) = self.sessions.get_mut(&peer) else { return Handled::NoNews };
         session.on_taken(graph, pack, new, now);
-        let is_news = is_mostly_new(graph, pack, new);
+        let is_news = is_mostly_new(graph, pack, &mut session.delivered);
         if new > 0 {
             let mut orphans = session.orphans.take();
             self.release(&mut orphans, Origin::Peer { sender: peer, needed: false }, now);
@@ -386,13 +387,9 @@ impl<D: Disk> Replica<D> {
             return Some(pack);
         }
         let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
-        let (message, operations) =
+        let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
-        // An outsider's budget must not tell them how much the dossier has grown.
-        let is_member = self.sessions[&peer].access() == Access::Member;
-        let whole = if is_member { self.dossier.graph().end().0.into() } else { 0 };
-        let share = operations as u64 * 1_000_000 / limits::SERVED_LEAST_OPERATIONS.max(whole);
-        self.account(peer).served.spend(limits::SERVED, share, now);
+        self.charge_serving(peer, served_bytes, now);
         let sign =
             || Reservation::new(self.dossier.id(), &self.signer, peer, self.turns.next_nonce(now));
         Some(self.sessions.get_mut(&peer)?.reserve_ahead_of(message, sign))

@@ -6,9 +6,12 @@
 
 use std::time::Duration;
 
-use tideline_core::{Key, Op, Pack, graph::Graph};
+use tideline_core::{
+    Key, Pack,
+    graph::{Cut, Graph},
+};
 
-use crate::{Disk, Millis, Replica, bucket::Bucket, limits};
+use crate::{Access, Disk, Millis, Replica, bucket::Bucket, limits};
 
 /// What one peer has used. It outlasts their connections.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,15 +40,37 @@ impl<D: Disk> Replica<D> {
     pub fn deaf_until(&mut self, peer: Key, now: Millis) -> Option<Millis> {
         self.account(peer).time.empty_until(limits::PROCESSOR_TIME, now)
     }
+
+    /// Charges a peer for being sent so much, as a part of the whole dossier.
+    pub(crate) fn charge_serving(&mut self, peer: Key, bytes: usize, now: Millis) {
+        if bytes == 0 {
+            return;
+        }
+        // An outsider's budget must not tell them how much the dossier has grown.
+        let is_member = self.access(peer) == Access::Member;
+        let branches = self.dossier.graph().branches().filter(|_| is_member);
+        let whole: u64 = branches.map(|(id, _)| self.dossier.load_of(id).total).sum();
+        let share = bytes as u64 * 1_000_000 / limits::SERVED_LEAST_BYTES.max(whole);
+        self.account(peer).served.spend(limits::SERVED, share, now);
+    }
 }
 
-/// Whether a pack that added the last `new` operations to `graph` was worth its cost. An honest relay
-/// must not pay for what it brings, however slow that is to decide; but one new keystroke must not
-/// excuse a megabyte of old operations or signatures.
-pub(crate) fn is_mostly_new(graph: &Graph, pack: &Pack, new: u32) -> bool {
-    let added = graph.pieces(Op(graph.end().0 - new)..graph.end());
-    let added_bytes: u64 = added.map(|piece| piece.size()).sum();
+/// What a pack takes of its receiver's budget. Neither its length nor its operations would do alone:
+/// typing packs into very few bytes, and an import is very few operations.
+pub(crate) fn served_bytes(operations: usize, pack: &[u8]) -> usize {
+    pack.len().max(operations * limits::SERVED_OPERATION_BYTES)
+}
+
+/// Whether a pack that has been taken was worth its cost, and adds it to what its session has
+/// `delivered`. An honest relay must not pay for what it brings, however slow that is to decide, and
+/// even if someone else has just brought it first. But one new keystroke must not excuse a megabyte
+/// of old operations or signatures.
+pub(crate) fn is_mostly_new(graph: &Graph, pack: &Pack, delivered: &mut Cut) -> bool {
+    let before = delivered.clone();
+    pack.signed().filter_map(|name| graph.locate(&name)).for_each(|op| delivered.insert(graph, op));
+    let new = delivered.count_beyond(graph, &before);
+    let new_bytes: u64 = graph.pieces_between(&before, delivered).map(|piece| piece.size()).sum();
     new > 0
-        && pack.operations() <= 2 * new as usize
-        && pack.size_bytes() as u64 <= 4 * added_bytes + PACK_OVERHEAD_BYTES
+        && pack.operations() <= 2 * new
+        && pack.size_bytes() as u64 <= 4 * new_bytes + PACK_OVERHEAD_BYTES
 }

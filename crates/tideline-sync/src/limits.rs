@@ -90,7 +90,7 @@ pub(crate) const TRICKLE_PERIOD: Millis = 4000;
 /// How many peers may take more at once. With one, a member who withheld would stop an import.
 pub(crate) const TURNS: usize = 2;
 /// How fast each may. A whole room takes six seconds.
-pub(crate) const TURN_BYTES_PER_SECOND: u64 = 8 * MIB;
+pub(crate) const TURN_PACE: Rate = Rate { burst: 2 * MIB, per_second: 8 * MIB };
 /// How often a peer that is using its turn says so again.
 pub(crate) const TURN_RENEWAL: Millis = 1000;
 /// How long a turn lasts after that.
@@ -109,11 +109,15 @@ pub(crate) const QUEUED_CLAIMS: usize = 64;
 pub(crate) const PROCESSOR_TIME: Rate = Rate { burst: 500_000, per_second: 100_000 };
 /// How much of the dossier a peer may be sent, in millionths.
 pub(crate) const SERVED: Rate = Rate { burst: 2_500_000, per_second: 10_000 };
-/// For that purpose, no dossier has fewer operations than this.
-pub(crate) const SERVED_LEAST_OPERATIONS: u64 = 1_000_000;
+/// For that purpose, no operation is smaller than a keystroke.
+pub(crate) const SERVED_OPERATION_BYTES: usize = 48;
+/// And no dossier is smaller than a million of those.
+pub(crate) const SERVED_LEAST_BYTES: u64 = 1_000_000 * SERVED_OPERATION_BYTES as u64;
 /// After this many authors' excluded work is declined, a session offers no more of anyone's.
 pub(crate) const DECLINED_AUTHORS: usize = 8;
 
+/// How many runs of others' work are picked out for one pack, while the user's own is declined.
+pub(crate) const RELAYED_PIECES: usize = 4096;
 /// The most operations that are sent on the guess that the receiver lacks them.
 pub(crate) const EARLY_OPERATIONS: u32 = 65_536;
 

@@ -86,7 +86,8 @@ impl<D: Disk> Replica<D> {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         if (reservation.author, reservation.receiver) == (peer, self.signer.key()) {
             session.keep_reservation(reservation);
-        } else if session.access() == Access::Member {
+        } else if session.access() == Access::Member && reservation.author != peer {
+            // An author who could spend a reservation here would silence its receiver's claim.
             self.turns.claim(reservation, peer, &self.dossier, &mut self.sessions, now);
         }
     }

@@ -11,14 +11,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_core::{Key, graph::BranchId};
 
 use super::Reservation;
-use crate::{Millis, limits};
+use crate::{Millis, bucket::Bucket, limits};
 
 /// What a pack brings that no member has vouched for by relaying it.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct FirstHand {
     pub bytes: u64,
     /// The branches that it extends or begins.
     pub branches: BTreeSet<BranchId>,
+}
+
+impl FirstHand {
+    fn with(&self, more: &Self) -> Self {
+        Self { bytes: self.bytes + more.bytes, branches: &self.branches | &more.branches }
+    }
 }
 
 /// How this peer is placed among the members.
@@ -57,14 +63,19 @@ pub(crate) struct Intake {
 struct Trickle {
     ends_at: Millis,
     taken: FirstHand,
+    /// What was taken in the period before. It counts ever less as this one passes, or two trickles
+    /// could come within a moment of each other.
+    earlier_bytes: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Turn {
     since: Millis,
     renewed_at: Millis,
     /// What has been taken in it, if it is this peer's.
-    taken_bytes: u64,
+    taken: FirstHand,
+    /// Keeps a turn that has been idle from making up for lost time all at once.
+    pace: Bucket,
 }
 
 impl Intake {
@@ -86,7 +97,7 @@ impl Intake {
         if is_outranked || is_too_soon || !self.spent.insert((receiver, nonce)) {
             return false;
         }
-        let begun = Turn { since: now, renewed_at: now, taken_bytes: 0 };
+        let begun = Turn { since: now, renewed_at: now, ..Turn::default() };
         self.turns.entry(receiver).or_insert(begun).renewed_at = now;
         if self.turns.len() > limits::TURNS {
             self.turns.pop_last();
@@ -105,18 +116,19 @@ impl Intake {
     pub fn admit(&mut self, work: &FirstHand, here: Surroundings, now: Millis) -> Admission {
         self.forget_lapsed(now);
         if self.trickle.has_room_for(work, here, now) {
-            self.trickle.taken.bytes += work.bytes;
-            self.trickle.taken.branches.extend(&work.branches);
+            self.trickle.taken = self.trickle.taken.with(work);
             return Admission::Now;
         }
         let Some(turn) = self.turns.get_mut(&here.me) else { return Admission::NoTurn };
-        let bytes = turn.taken_bytes + work.bytes;
-        let pace = bytes * 1000 / limits::TURN_BYTES_PER_SECOND;
-        let due = turn.since + pace.max(time_to_hear_of_rivals(bytes, here));
+        let taken = turn.taken.with(work);
+        let time_to_take = taken.bytes * 1000 / limits::TURN_PACE.per_second;
+        let due = turn.since + time_to_take.max(time_to_hear_of_rivals(&taken, here));
+        let due = due.max(turn.pace.empty_until(limits::TURN_PACE, now).unwrap_or(0));
         if now < due {
             return Admission::At(due);
         }
-        turn.taken_bytes = bytes;
+        turn.taken = taken;
+        turn.pace.spend(limits::TURN_PACE, work.bytes, now);
         Admission::Now
     }
 
@@ -129,9 +141,14 @@ impl Trickle {
     /// Begins a new period if it is time.
     fn has_room_for(&mut self, work: &FirstHand, here: Surroundings, now: Millis) -> bool {
         if now >= self.ends_at {
-            *self = Self { ends_at: now + limits::TRICKLE_PERIOD, taken: FirstHand::default() };
+            let is_next = now < self.ends_at + limits::TRICKLE_PERIOD;
+            let (start, earlier_bytes) =
+                if is_next { (self.ends_at, self.taken.bytes) } else { (now, 0) };
+            let ends_at = start + limits::TRICKLE_PERIOD;
+            *self = Self { ends_at, taken: FirstHand::default(), earlier_bytes };
         }
-        self.taken.bytes + work.bytes <= trickle_bytes(here)
+        let lingering = self.earlier_bytes * (self.ends_at - now) / limits::TRICKLE_PERIOD;
+        lingering + self.taken.bytes + work.bytes <= trickle_bytes(here)
             && self.taken.branches.union(&work.branches).count() <= limits::TRICKLE_BRANCHES
     }
 }
@@ -142,9 +159,29 @@ fn trickle_bytes(here: Surroundings) -> u64 {
 }
 
 /// With each hop a claim reaches at least four times as many peers, which leaves a quarter as many
-/// who think that the turn is theirs. So four times the bytes call for one hop more.
-fn time_to_hear_of_rivals(bytes: u64, here: Surroundings) -> Millis {
-    let trickles = bytes.div_ceil(trickle_bytes(here).max(1)).clamp(1, here.members.max(1) as u64);
+/// who think that the turn is theirs. So four times the bytes, or the branches, call for one hop more.
+fn time_to_hear_of_rivals(work: &FirstHand, here: Surroundings) -> Millis {
+    let by_bytes = work.bytes.div_ceil(trickle_bytes(here).max(1));
+    let by_branches = work.branches.len().div_ceil(limits::TRICKLE_BRANCHES) as u64;
+    let trickles = by_bytes.max(by_branches).clamp(1, here.members.max(1) as u64);
     let hops = trickles.next_power_of_two().ilog2().div_ceil(2).max(1);
     Millis::from(hops) * (here.round_trip / 2 + limits::HOP_HANDLING)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_period_does_not_let_two_trickles_through_together() {
+        let here =
+            Surroundings { me: Key([1; 32]), members: 8, room_left_bytes: 0, round_trip: 80 };
+        let of = |bytes| FirstHand { bytes, ..FirstHand::default() };
+        let (mut intake, most) = (Intake::default(), of(trickle_bytes(here) - 1));
+        let period = limits::TRICKLE_PERIOD;
+        assert_eq!(intake.admit(&of(1), here, 5 * period), Admission::Now);
+        assert_eq!(intake.admit(&most, here, 6 * period - 1), Admission::Now);
+        assert_eq!(intake.admit(&most, here, 6 * period), Admission::NoTurn);
+        assert_eq!(intake.admit(&most, here, 7 * period), Admission::Now);
+    }
 }

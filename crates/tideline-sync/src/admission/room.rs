@@ -2,7 +2,7 @@
 //!
 //! | The account's holder | What is counted | The limit |
 //! |---|---|---|
-//! | An editor | All their edits; more dearly, what lies off their heaviest path | Their room |
+//! | An editor | All their edits but those made as an admin; more dearly, what lies off their heaviest path | Their room |
 //! | An admin | In each log, what lies off its heaviest path | Their room |
 //! | Someone who may not edit | Their excluded edits | An allowance |
 //! | Someone who is no admin | Their permission operations that no removal keeps | A smaller one |
@@ -73,9 +73,10 @@ impl Totals<'_> {
                 let loads = Vec::from_iter(branches.iter().map(|&branch| self.load(branch)));
                 let counted: u64 = loads.iter().map(|load| load.counted).sum();
                 let excluded = loads.iter().map(|load| load.total).sum::<u64>() - counted;
+                let as_admin: u64 = loads.iter().map(|load| load.as_admin).sum();
                 let forks = loads.iter().filter(|load| load.counted == 0).count();
                 forks <= limits::ALLOWANCE_BRANCHES
-                    && excluded <= self.edit_allowance(account, counted)
+                    && excluded <= self.edit_allowance(account, counted.saturating_sub(as_admin))
             }
             Log::Permissions => {
                 let unkept = branches.iter().map(|&branch| self.unkept_bytes(branch));
@@ -88,9 +89,12 @@ impl Totals<'_> {
 
     fn used(&self, who: Key, log: Log, role: Role) -> u64 {
         let branches = self.graph().branches_of(who, log);
-        let total: u64 = branches.iter().map(|&branch| self.load(branch).total).sum();
-        let plain = self.heaviest_path(branches);
-        let forked = total - plain;
+        let bytes_on = |branch| {
+            let load = self.load(branch);
+            if role == Role::Admin { load.total } else { load.total - load.as_admin }
+        };
+        let plain = self.heaviest_path(branches, bytes_on);
+        let forked = branches.iter().copied().map(bytes_on).sum::<u64>() - plain;
         let bytes = match role {
             Role::Admin => forked,
             Role::Editor | Role::Reader => plain + forked * limits::FORKED_BYTE_PRICE,
@@ -116,11 +120,11 @@ impl Totals<'_> {
     }
 
     /// The most bytes on any chain of these branches, which are one log's, parents first.
-    fn heaviest_path(&self, branches: &[BranchId]) -> u64 {
+    fn heaviest_path(&self, branches: &[BranchId], bytes_on: impl Fn(BranchId) -> u64) -> u64 {
         let mut paths = BTreeMap::<BranchId, u64>::new();
         for &branch in branches {
             let parent = self.graph().branch(branch).parent.and_then(|parent| paths.get(&parent));
-            paths.insert(branch, parent.unwrap_or(&0) + self.load(branch).total);
+            paths.insert(branch, parent.unwrap_or(&0) + bytes_on(branch));
         }
         paths.into_values().max().unwrap_or(0)
     }

@@ -83,6 +83,11 @@ impl Conversation {
         matches!(self.phase, Phase::Open(sending, _) if !matches!(sending, Sending::Paused { .. }))
     }
 
+    /// Whether the peer has declined our own work, and would still take other people's.
+    pub fn may_only_relay(&self) -> bool {
+        matches!(self.pause(), Some((_, Decline::NoTurn | Decline::NoRoom(_))))
+    }
+
     /// When our packs may go again, and why they stopped, if the peer has declined one.
     pub fn pause(&self) -> Option<(Millis, Decline)> {
         match self.phase {
@@ -157,9 +162,7 @@ impl Conversation {
     }
 
     pub fn on_declined(&mut self, why: Decline, now: Millis) {
-        if self.may_send() {
-            self.set_sending(Sending::Paused { until: now + why.retry_after(), why });
-        }
+        self.set_sending(Sending::Paused { until: now + why.retry_after(), why });
     }
 
     /// Ends a long pause soon, since what called for it may have changed.

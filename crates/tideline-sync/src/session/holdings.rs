@@ -227,6 +227,11 @@ impl Holdings {
         }
     }
 
+    /// They have declined a pack, and so probably all that came after it.
+    pub fn forget_sent(&mut self) {
+        self.sent = Cut::default();
+    }
+
     /// Notes that they have been sent what makes an estimate true, presumptions apart.
     pub fn note_sent(&mut self, graph: &Graph, Estimate { held, presumed }: &Estimate) {
         for id in held.branches().filter(|id| presumed.binary_search(id).is_err()) {

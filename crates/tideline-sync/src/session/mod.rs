@@ -62,6 +62,8 @@ pub(crate) struct Session {
     /// A member's packs that lack an ancestor.
     pub orphans: OrphanBuffer,
     pub fetch: Fetch,
+    /// What was here when the session began, and what the peer has brought since, first or not.
+    pub delivered: Cut,
     conversation: Conversation,
     treatment: Treatment,
     round_trip: Millis,
@@ -91,6 +93,7 @@ impl Session {
             introducer: None,
             orphans: OrphanBuffer::new(limits::SESSION_ORPHANS),
             fetch: Fetch::new(round_trip, now),
+            delivered: Cut::default(),
             conversation: Conversation::new(phase),
             treatment: match access {
                 Access::Member => Treatment::Member(Member::new(peer, round_trip, now).into()),
@@ -244,8 +247,11 @@ impl Session {
         {
             self.statistics.spare_declined = Some(why);
             self.restart(local, self.conversation.request());
-        } else {
+        } else if self.conversation.may_send() {
             self.conversation.on_declined(why, local.now);
+            if let Treatment::Member(member) = &mut self.treatment {
+                member.on_paused();
+            }
         }
     }
 
@@ -282,7 +288,7 @@ impl Session {
             Treatment::Outsider(outsider) => outsider.on_taken(graph, pack),
         }
         if new as usize >= limits::BULK_OPERATIONS && self.is_catching_up() {
-            self.fetch.await_catch_up(now);
+            self.fetch.await_rest_of_catch_up(now);
         }
         self.statistics.received += u64::from(new);
         self.statistics.duplicates += pack.operations() as u64 - u64::from(new);
@@ -356,6 +362,9 @@ impl Session {
         self.fetch.tick(local.now);
         if self.conversation.pause().is_some_and(|(until, _)| until <= local.now) {
             self.restart(local, Request::Everything);
+            if let Treatment::Member(member) = &mut self.treatment {
+                member.on_pause_over();
+            }
         } else if let Treatment::Member(member) = &mut self.treatment
             && member.tick(&mut self.conversation, local)
         {
@@ -382,8 +391,8 @@ impl Session {
         }
     }
 
-    /// The next message for the main stream, with the number of operations in it. There are packs
-    /// only if the peer's budget says that we `may_serve`.
+    /// The next message for the main stream, with what it takes of the peer's budget. There are packs
+    /// only if that says that we `may_serve`.
     pub fn poll(&mut self, local: Local, may_serve: bool) -> Option<(Message, usize)> {
         let conversation = &mut self.conversation;
         let next = match (conversation.next_message(), conversation.phase(), &mut self.treatment) {

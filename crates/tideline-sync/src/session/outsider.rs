@@ -21,6 +21,7 @@ use super::{
 use crate::{
     Message, Notice, Query, Tips,
     access::{ReadablePast, deciding},
+    fair_share::served_bytes,
     notice::Briefing,
 };
 
@@ -172,7 +173,7 @@ impl Outsider {
 
 /// Speaking.
 impl Outsider {
-    /// The next message, with the number of operations in it.
+    /// The next message, with what it takes of their budget.
     pub fn poll(
         &mut self,
         conversation: &mut Conversation,
@@ -203,8 +204,8 @@ impl Outsider {
             return conversation.owes_flushed().then(|| (conversation.flush(None), 0));
         };
         self.holdings.note_sent(graph, &estimate);
-        let pack = Message::Pack { epoch: conversation.epoch(), spare: None, bytes };
-        Some((pack, estimate.held.count(graph) - before))
+        let cost = served_bytes(estimate.held.count(graph) - before, &bytes);
+        Some((Message::Pack { epoch: conversation.epoch(), spare: None, bytes }, cost))
     }
 
     fn notices(&mut self, local: Local) -> Option<Message> {

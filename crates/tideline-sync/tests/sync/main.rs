@@ -4,6 +4,7 @@ mod access;
 mod branches;
 mod budgets;
 mod catch_up;
+mod delays;
 mod disks;
 mod fair_share;
 mod frames;

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use anyhow::Result;
 use tideline_attacks::{Attack, Attacker, Plan};
 use tideline_core::{
-    Act, ActError, Anchor, Dossier, Edit, Founding, Key, Role, View, rule::Standing,
+    Act, ActError, Anchor, Dossier, Edit, Founding, Key, Role, View, graph::Name, rule::Standing,
 };
 use tideline_core_tests::signer_named;
 use tideline_sim::{
@@ -13,12 +13,17 @@ use tideline_sim::{
     fleet::Fleet,
     laptop::{Home, Laptop},
 };
-use tideline_sync::{Message, Millis, Opening, Progress};
+use tideline_sync::{Handled, Incoming, Message, Millis, Opening, Progress, Query, Tips};
 
 pub const ROUND_TRIP: Millis = 2 * Link::OFFICE.delay;
 
 pub fn key(name: &str) -> Key {
     signer_named(name).key()
+}
+
+/// A member's tips, which ask for nothing.
+pub fn tips(epoch: u32, names: Vec<Name>) -> Message {
+    Message::Tips(Tips { epoch, names: Some(Query { number: 0, names }), ..Tips::default() })
 }
 
 /// Messages that honest peers sent, each with its receiver.
@@ -172,6 +177,23 @@ impl Office {
             Link::OFFICE,
         );
         Ok(())
+    }
+
+    /// Begins a session on `to` for a hostile client, whose every message the test [says](Self::say).
+    pub fn dial_by_hand(&mut self, from: &str, to: &str, opening: Opening) -> Result<()> {
+        let (hello, now) = (self.peer(from).replica.hello(), self.fleet.now);
+        self.fleet.laptop(key(to))?.replica.attach(key(from), opening, ROUND_TRIP, now);
+        self.say(from, to, &Message::Hello(hello))?;
+        self.say(from, to, &tips(0, Vec::new())).map(drop)
+    }
+
+    /// Hands a peer a message at once. Whatever it has to say to the sender is thrown away.
+    pub fn say(&mut self, from: &str, to: &str, message: &Message) -> Result<Handled> {
+        let now = self.fleet.now;
+        let replica = &mut self.fleet.laptop(key(to))?.replica;
+        while replica.poll_message(key(from), now).is_some() {}
+        let frame = Incoming::check(replica.dossier().id(), &message.encode())?;
+        Ok(replica.handle_frame(key(from), frame, now)?)
     }
 
     pub fn copy(&self, name: &str) -> Dossier {

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use tideline_attacks::Attack;
-use tideline_core::Role;
+use tideline_core::{Anchor, Edit, Links, Log, Role};
 use tideline_core_tests::signer_named;
-use tideline_sync::{Incoming, Message, Reservation};
+use tideline_sync::{Handled, Incoming, Message, Opening, Reservation};
 
 use crate::office::{Office, key};
 
@@ -107,4 +107,111 @@ fn nobody_can_reserve_in_anothers_name() -> Result<()> {
     forged.author = key("dee");
     let refusal = Incoming::check(dossier, &Message::Reservation(forged).encode()).err();
     refusal.context("a forged reservation was believed").map(drop)
+}
+
+fn reservation(office: &Office, receiver: &str, nonce: u64) -> Message {
+    let dossier = office.peer("ann").dossier().id();
+    Message::Reservation(Reservation::new(dossier, &signer_named("mal"), key(receiver), nonce))
+}
+
+/// Mal's first edit is everywhere, and he has dialled everyone.
+fn surrounded(readers: usize) -> Result<(Office, Vec<String>)> {
+    let (mut office, names) = connected(readers)?;
+    for (nth, name) in names.iter().enumerate() {
+        office.connect(name, &names[(nth + 11) % names.len()])?;
+    }
+    office.write("mal", "m")?;
+    office.sync("mal", "ann")?;
+    names.iter().try_for_each(|name| office.dial_by_hand("mal", name, Opening::Accepted))?;
+    Ok((office, names))
+}
+
+/// Offers everyone a hundred tiny forks of their own, behind the reservation numbered 7. Says how
+/// many peers took theirs.
+fn offer_forks_to_all(office: &mut Office, names: &[String]) -> Result<usize> {
+    let mut waiting = Vec::new();
+    for name in names {
+        let mut mals = office.copy("mal");
+        let (mut held, root) = (mals.graph().whole(), mals.now().documents()[0].root);
+        let last = mals.now().next_links(key("mal")).last_edit.context("no first edit")?;
+        let mut draft = mals.draft();
+        for nth in 0..100 {
+            let links = Links::following(key("mal"), last);
+            let text = format!("{name} {nth}");
+            draft.edit(links, &Edit::Insert { anchor: Anchor::after(root), text })?;
+        }
+        draft.seal_as(&signer_named("mal"), 0)?.commit();
+        let bytes = mals.graph().next_pack(&mut held, &mals.graph().whole())?.context("no pack")?;
+        office.say("mal", name, &reservation(office, name, 7))?;
+        waiting.push((name, Message::Pack { epoch: 0, spare: None, bytes }, 0));
+    }
+    while let Some(next) = (0..waiting.len()).min_by_key(|&index| waiting[index].2) {
+        let (name, pack, due) = waiting.remove(next);
+        office.fleet.run(due.max(office.fleet.now) - office.fleet.now)?;
+        if let Handled::Postponed(_, until) = office.say("mal", name, &pack)? {
+            waiting.push((name, pack, until));
+        }
+    }
+    office.fleet.run(3000)?;
+    Ok(office.peer("ann").dossier().graph().branches_of(key("mal"), Log::Edits).len() / 100)
+}
+
+#[test]
+fn many_small_forks_wait_for_rival_claims_as_long_as_large_ones() -> Result<()> {
+    let (mut office, names) = surrounded(39)?;
+    assert_eq!(offer_forks_to_all(&mut office, &names)?, 2);
+    Ok(())
+}
+
+#[test]
+fn an_author_cannot_hide_claims_by_spending_them_beforehand() -> Result<()> {
+    let (mut office, mut names) = surrounded(15)?;
+    // From the highest key down, so that each is taken. Its receiver hears of it too late to.
+    names.sort_by_key(|name| std::cmp::Reverse(key(name)));
+    for name in &names {
+        for other in names.iter().filter(|&other| other != name) {
+            office.say("mal", name, &reservation(&office, other, 7))?;
+        }
+    }
+    office.fleet.run(6000)?;
+    assert!((1..=2).contains(&offer_forks_to_all(&mut office, &names)?));
+    Ok(())
+}
+
+#[test]
+fn a_turn_that_was_kept_idle_does_not_take_a_whole_room_at_once() -> Result<()> {
+    let (mut office, _) = surrounded(11)?;
+    let mut held = office.copy("mal").graph().whole();
+    office.write("mal", &"The tide. ".repeat(1_500_000))?;
+    let mals = office.copy("mal");
+    let packs = mals.graph().packs(&mut held, &mals.graph().whole())?;
+    let mut packs = packs.into_iter().map(|bytes| Message::Pack { epoch: 0, spare: None, bytes });
+    // A pack a second is enough to have the turn renewed.
+    for (nonce, pack) in (0..7).zip(packs.by_ref()) {
+        office.say("mal", "ann", &reservation(&office, "ann", nonce))?;
+        office.say("mal", "ann", &pack)?;
+        office.fleet.run(1000)?;
+        office.say("mal", "ann", &pack)?;
+    }
+    let before = office.weight("ann");
+    for pack in packs {
+        if matches!(office.say("mal", "ann", &pack)?, Handled::Postponed(..)) {
+            break;
+        }
+    }
+    let at_once = office.weight("ann") - before;
+    assert!(before > 6 * MIB && at_once <= 4 * MIB, "{before}, and then {at_once}");
+    Ok(())
+}
+
+#[test]
+fn a_newcomers_import_is_taken_by_peers_that_have_yet_to_hear_of_them() -> Result<()> {
+    let (mut office, names) = connected(7)?;
+    office.fleet.isolate(key("ann"));
+    office.grant("ann", "new", Role::Editor)?;
+    office.start("new", office.peer("ann").home());
+    office.write("new", &"The tide. ".repeat(40_000))?;
+    office.connect("new", &names[0])?;
+    assert!(office.converge(&["new", &names[0]], 3000)?.is_some());
+    Ok(())
 }

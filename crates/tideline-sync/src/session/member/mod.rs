@@ -4,12 +4,13 @@ mod agreement;
 mod lane;
 mod pace;
 mod packs;
+mod relaying;
 mod tips;
 
 use agreement::{Agreement, Check};
 use lane::Lane;
 use pace::Pace;
-use packs::{Backlog, Unwanted, ends_beyond};
+use packs::{Backlog, Trial, Unwanted, ends_beyond};
 use tideline_core::{
     Key, Log, Op, Pack,
     graph::{BranchId, Cut, Graph, Name},
@@ -194,6 +195,16 @@ impl Member {
             && self.unwanted.declined.insert(author)
     }
 
+    /// They have declined a pack that they need.
+    pub fn on_paused(&mut self) {
+        self.epoch.holdings.forget_sent();
+    }
+
+    /// The pause that followed has run its course, and a new epoch has begun.
+    pub fn on_pause_over(&mut self) {
+        self.epoch.backlog.trial = Trial::Due;
+    }
+
     /// Takes the status in their `Flushed` or `Stored`. Says whether the catch-up must be done over.
     pub fn on_status(&mut self, conversation: &Conversation, local: Local, status: Status) -> bool {
         self.agreement.on_status(status, local.now);
@@ -269,7 +280,7 @@ impl Member {
         self.lane.poll(local.permissions, &holdings.confirmed).map(Message::Notices)
     }
 
-    /// The next message for the main stream, with the number of operations in it.
+    /// The next message for the main stream, with what it takes of their budget.
     pub fn poll(
         &mut self,
         conversation: &mut Conversation,
@@ -281,7 +292,8 @@ impl Member {
         }
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
         backlog.settle_guess(local.graph, holdings);
-        let owes = conversation.may_send() && !backlog.is_empty(holdings);
+        let may_send = conversation.may_send() || conversation.may_only_relay();
+        let owes = may_send && !backlog.is_empty(holdings);
         if owes
             && may_serve
             && let Some(pack) = self.next_pack(conversation, local)
@@ -306,7 +318,7 @@ impl Member {
     ) -> Option<(Message, usize)> {
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
         let choice = backlog.choose(conversation, holdings, &self.unwanted, local)?;
-        let pack = backlog.pack(local.graph, holdings, conversation.epoch(), choice)?;
+        let pack = backlog.pack(local.graph, holdings, conversation, choice)?;
         if !backlog.is_empty(holdings) {
             // Others' live edits are offered between the packs of a long transfer.
             self.announce(conversation, local, true);

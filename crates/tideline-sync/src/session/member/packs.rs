@@ -12,8 +12,11 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
+use super::relaying::independent_of;
 use crate::{
-    Message, limits,
+    Message,
+    fair_share::served_bytes,
+    limits,
     session::{
         conversation::Conversation,
         holdings::{Estimate, Holdings},
@@ -32,6 +35,18 @@ pub(super) struct Backlog {
     guess: Option<Guess>,
     /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
     pub is_careful: bool,
+    pub trial: Trial,
+}
+
+/// After a pause, one pack goes alone to see whether the peer takes it. That one is free. Otherwise
+/// a disk that stayed full would be sent everything each second, until the peer's budget ran out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Trial {
+    #[default]
+    Over,
+    Due,
+    /// It has been sent, and behind it a query whose answer will show that it has been read.
+    Sent,
 }
 
 #[derive(Debug)]
@@ -120,24 +135,38 @@ impl Backlog {
         unwanted: &Unwanted,
         local: Local,
     ) -> Option<Choice> {
-        let graph = local.graph;
+        if self.trial == Trial::Sent {
+            if holdings.is_waiting() {
+                return None;
+            }
+            self.trial = Trial::Over;
+        }
+        let (graph, only_relays) = (local.graph, conversation.may_only_relay());
         let estimate = if self.is_careful { holdings.certain() } else { holdings.presumed(graph) };
         let held = &estimate.held;
-        if let Some(want) = self.take_live(graph, held) {
+        if !only_relays && let Some(want) = self.take_live(graph, held) {
             return Some(Choice { estimate, want, spare: None });
         } else if holdings.is_probing() {
             return None;
         }
         let mut needed = self.requested.clone();
         needed.intersect(&local.essentials.cut);
+        if only_relays {
+            needed = independent_of(local.me, graph, held, &needed);
+            // Room that they have yet to see may follow earlier room, which is about to be sent.
+            if !held.covers(&needed) && local.own_room.is_some_and(|op| !held.contains(graph, op)) {
+                conversation.hasten(local.now);
+            }
+        }
         let mut tips = ends_beyond(graph, &needed, held);
         // Room is often given after the work that needs it, but must arrive before it.
-        if let Some(room) =
-            local.own_room.filter(|&op| !tips.is_empty() && !held.contains(graph, op))
+        if let Some(room) = local
+            .own_room
+            .filter(|&op| !only_relays && !tips.is_empty() && !held.contains(graph, op))
         {
             tips = vec![room];
         }
-        let is_spare = tips.is_empty();
+        let is_spare = tips.is_empty() && !only_relays;
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);
             unwanted.sift(local, &mut tips);
@@ -161,12 +190,12 @@ impl Backlog {
         None
     }
 
-    /// The message for a choice, with the number of operations in it.
+    /// The message for a choice, with what it takes of the peer's budget.
     pub fn pack(
-        &self,
+        &mut self,
         graph: &Graph,
         holdings: &mut Holdings,
-        epoch: u32,
+        conversation: &mut Conversation,
         Choice { mut estimate, want, spare }: Choice,
     ) -> Option<(Message, usize)> {
         let before = estimate.held.count(graph);
@@ -175,7 +204,13 @@ impl Backlog {
         // A provable history can always be packed. If not, the digests differ and say so.
         let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
         holdings.note_sent(graph, &estimate);
-        Some((Message::Pack { epoch, spare, bytes }, estimate.held.count(graph) - before))
+        let mut cost = served_bytes(estimate.held.count(graph) - before, &bytes);
+        if self.trial == Trial::Due {
+            (self.trial, cost) = (Trial::Sent, 0);
+            let query = holdings.query(graph, conversation.next_query(), &[]);
+            conversation.say(Message::Probe(query));
+        }
+        Some((Message::Pack { epoch: conversation.epoch(), spare, bytes }, cost))
     }
 
     /// `held` and the live operations that are small and link nothing else, if there are any.

@@ -1,0 +1,124 @@
+//! Honest people who might be kept waiting: by one hostile member, or by their own bad luck.
+
+use anyhow::Result;
+use tideline_core::{Op, Role, Setting};
+use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
+use tideline_sync::{Millis, Opening};
+
+use crate::office::{Office, key, tips};
+
+/// How long the last operation that `from` holds takes to reach `to`, if it is within `patience`.
+fn arrival(office: &mut Office, from: &str, to: &str, patience: Millis) -> Result<Option<Millis>> {
+    let graph = office.peer(from).dossier().graph();
+    let last = graph.name(Op(graph.end().0 - 1));
+    let has_arrived =
+        |fleet: &Fleet| fleet.laptops()[&key(to)].dossier().graph().locate(&last).is_some();
+    office.fleet.run_until(patience, has_arrived)
+}
+
+#[test]
+fn a_partner_that_keeps_beginning_again_does_not_hold_up_a_returning_laptop() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Editor), ("mal", Role::Reader)])?;
+    office.type_keys("ann", 'a', 20_000)?;
+    let now = office.fleet.now;
+    office.dial_by_hand("mal", "bob", Opening::Chosen)?;
+    office.fleet.connect(key("bob"), key("ann"), Opening::Chosen, Link::OFFICE)?;
+    // While anyone is typing, digests are not compared.
+    for epoch in 1..40 {
+        office.write("ann", "a")?;
+        office.write("bob", "b")?;
+        office.say("mal", "bob", &tips(epoch, Vec::new()))?;
+        office.fleet.run(500)?;
+        if office.text("bob").len() > 20_000 {
+            break;
+        }
+    }
+    assert!(office.fleet.now - now <= 2000, "{} ms", office.fleet.now - now);
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_was_full_for_a_minute_catches_up_as_soon_as_it_has_room() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.type_keys("ann", 'a', 500_000)?;
+    office.peer("bob").replica.disk().set_health(Health::Full);
+    office.connect("ann", "bob")?;
+    office.fleet.run(60_000)?;
+    office.peer("bob").replica.disk().set_health(Health::Sound);
+    let took = arrival(&mut office, "ann", "bob", 200_000)?;
+    assert!(took.is_some_and(|took| took < 3000), "{took:?}");
+    Ok(())
+}
+
+#[test]
+fn an_editor_who_is_out_of_room_still_relays_everyone_elses_work() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "dee"])?;
+    office.write("dee", &"The tide. ".repeat(2_500_000))?;
+    office.connect("dee", "bob")?;
+    office.connect("dee", "ann")?;
+    office.fleet.run(10_000)?;
+    office.fleet.isolate(key("dee"));
+    office.connect("dee", "ann")?;
+    office.connect("dee", "bob")?;
+    for _ in 0..3 {
+        office.fleet.run(3000)?;
+        office.write("ann", "a")?;
+        let took = arrival(&mut office, "ann", "bob", 100_000)?;
+        assert!(took.is_some_and(|took| took < 1000), "{took:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn what_an_admin_wrote_in_office_takes_none_of_their_room_as_an_editor() -> Result<()> {
+    let mut office = Office::with(&[("dee", Role::Admin)])?;
+    office.write("dee", &"The tide. ".repeat(2_500_000))?;
+    office.sync("dee", "ann")?;
+    office.grant("ann", "dee", Role::Editor)?;
+    office.sync("dee", "ann")?;
+    office.write("dee", "d")?;
+    office.connect("dee", "ann")?;
+    assert!(arrival(&mut office, "dee", "ann", 1000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn those_who_got_no_turn_at_a_large_piece_of_work_still_get_its_authors_next_edit() -> Result<()> {
+    let others = ["ann", "bob", "cy", "eve"];
+    let mut office = Office::of_editors(&["bob", "cy", "dee", "eve"])?;
+    (0..4).try_for_each(|nth| office.connect(others[nth], others[(nth + 1) % 4]))?;
+    office.fleet.run(1000)?;
+    office.type_keys("dee", 'd', 1_000_000)?;
+    others.iter().try_for_each(|name| office.connect("dee", name))?;
+    for name in others {
+        assert!(arrival(&mut office, "dee", name, 10_000)?.is_some());
+    }
+    (0..4).for_each(|nth| office.fleet.disconnect(key(others[nth]), key(others[(nth + 1) % 4])));
+    office.fleet.run(1000)?;
+    office.write("dee", "d")?;
+    for name in others {
+        let took = arrival(&mut office, "dee", name, 100_000)?;
+        assert!(took.is_some_and(|took| took < 1000), "{name}: {took:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_first_copy_comes_from_an_editor_whose_room_was_twice_given_after_the_work() -> Result<()> {
+    let mut office = Office::of_editors(&["dee"])?;
+    office.write("dee", &"The tide. ".repeat(2_500_000))?;
+    for mib in [96, 192] {
+        let now = office.fleet.now;
+        let edit = office.peer("ann").dossier().now().set(Setting::Room(key("dee"), mib));
+        office.fleet.laptop(key("ann"))?.sign(now, |author| author.edit(&edit))?;
+        office.sync("dee", "ann")?;
+        office.write("ann", "This follows Dee's work.")?;
+    }
+    office.grant("ann", "cy", Role::Reader)?;
+    office.sync("dee", "ann")?;
+    office.start("cy", Home::default());
+    office.connect("cy", "dee")?;
+    let took = office.converge(&["cy", "dee"], 100_000)?;
+    assert!(took.is_some_and(|took| took < 10_000), "{took:?}");
+    Ok(())
+}
