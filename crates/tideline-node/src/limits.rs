@@ -28,6 +28,9 @@ pub const HEAVY_FRAME_BYTES: usize = 2048;
 /// How often the reading of such a frame's pack is abandoned for the user's sake. Right after one
 /// keystroke there is time for it before the next, so it seldom takes more than once.
 pub const COURTESIES: u32 = 2;
+/// What a frame is charged besides the time that it is seen to take. Each wakes the dossier's thread,
+/// which then looks at every timer and session.
+pub const FRAME_OVERHEAD: Duration = Duration::from_micros(100);
 /// A longer chain of grants than this is checked off the network's threads.
 pub const LIGHT_CHAIN: usize = 16;
 /// After each frame, a lane rests for this many times as long as the dossier's thread spent on it.

@@ -1,8 +1,13 @@
 //! Removed peers and far-off members, on real sockets and disks, against peers that are spoken by hand.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::{
+    net::SocketAddr,
+    path::Path,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use cpu_time::ThreadTime;
 use tideline_core::{Anchor, Deed, Dossier, Founding, Key, OpId, Role, Signer, graph::Cut};
 use tideline_net::{Config, Connection, Endpoint, FrameReceiver, FrameSender};
 use tideline_node::{Network, OpenDossier, Peer};
@@ -267,4 +272,79 @@ async fn someone_contestably_removed_is_dialled_and_someone_finally_removed_is_n
     timeout(PATIENCE, founder.recv(&mut [0; 2048])).await??;
     assert!(editor.try_recv(&mut [0; 2048]).is_err());
     Ok(())
+}
+
+/// Has the second signer send `frames(1)`, `frames(2)` and so on as fast as a peer with this dossier
+/// answers. Fails if the dossier's thread then works for much more than that signer's share.
+async fn flood(dossier: &Dossier, frames: impl Fn(u32) -> Vec<Message>) -> Result<()> {
+    let (home, id) = (tempfile::tempdir()?, dossier.id());
+    let peer = start_with(home.path(), seed(0), dossier).await?;
+    let worked = async || peer.with(id, |_| ThreadTime::now().as_duration()).await;
+    let (mut caller, _) = Caller::greet(1, dossier, &peer, false).await?;
+    let (before, began) = (worked().await?, Instant::now());
+    let (mut spent, mut round) = (Duration::ZERO, 0);
+    while spent < Duration::from_secs(1) && began.elapsed() < PATIENCE / 6 {
+        round += 1;
+        for message in frames(round) {
+            caller.sender.send(message.encode()).await?;
+        }
+        caller.hear_all().await?;
+        spent = worked().await? - before;
+    }
+    // The share is half a second and then a tenth. Asking how much was worked costs a little too.
+    let allowed = Duration::from_millis(600) + began.elapsed() / 8;
+    println!("{spent:?} of work in {:?}, for {round} rounds", began.elapsed());
+    ensure!((Duration::from_millis(100)..allowed).contains(&spent), "{allowed:?} were allowed");
+    Ok(())
+}
+
+/// A new epoch, in which the sender holds nothing and takes the receiver for no member.
+fn new_epoch(epoch: u32) -> Vec<Message> {
+    let tips = Message::Tips(Tips { epoch, ..Tips::default() });
+    vec![tips, Message::Holds(epoch + 1, Vec::new())]
+}
+
+/// A dossier in which the second signer was given this role after many others had come and gone.
+fn with_long_history(role: Role) -> Result<Dossier> {
+    let mut dossier = founded()?;
+    for nth in 100..600 {
+        sign(&mut dossier, 0, &Deed::Grant(signer(nth).key(), Role::Editor))?;
+        sign(&mut dossier, 0, &Deed::Revoke(signer(nth).key(), Vec::new()))?;
+    }
+    sign(&mut dossier, 0, &Deed::Grant(signer(1).key(), role))?;
+    Ok(dossier)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_peer_pays_for_working_out_what_it_is_told() -> Result<()> {
+    let mut dossier = with_long_history(Role::Editor)?;
+    sign(&mut dossier, 0, &Deed::Revoke(signer(1).key(), Vec::new()))?;
+    let names = Some(Query { number: 1, names: Vec::new() });
+    let tips = |epoch| Message::Tips(Tips { epoch, names: names.clone(), ..Tips::default() });
+    flood(&dossier, |epoch| vec![tips(epoch)]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_pays_for_working_out_what_it_is_told() -> Result<()> {
+    flood(&with_long_history(Role::Reader)?, new_epoch).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_pays_for_all_that_its_smallest_frames_set_going() -> Result<()> {
+    flood(&with_long_history(Role::Reader)?, |_| vec![Message::Got(Vec::new()); 500]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_admin_pays_each_time_that_his_notices_are_decided() -> Result<()> {
+    let mut dossier = with_long_history(Role::Admin)?;
+    let mut his = dossier.clone();
+    sign(&mut dossier, 0, &Deed::Revoke(signer(1).key(), Vec::new()))?;
+    for nth in 1000..1400 {
+        sign(&mut his, 1, &Deed::Grant(signer(nth).key(), Role::Admin))?;
+    }
+    // There is room for only the first few hundred, so the rest are news each time.
+    let graph = his.graph();
+    let notices = graph.ledger().entries().skip(dossier.graph().ledger().len() - 1);
+    let notices = Message::Notices(notices.filter_map(|it| Notice::of(graph, it)).collect());
+    flood(&dossier, |_| vec![notices.clone()]).await
 }

@@ -95,7 +95,9 @@ impl Delivery {
             }
         };
         if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_) | Handled::Postponed(..))) {
-            open.replica.charge_time(self.remote, spent + start.elapsed(), now);
+            let spent = spent + start.elapsed() + limits::FRAME_OVERHEAD;
+            open.replica.charge_time(self.remote, spent, now);
+            open.just_heard = Some(self.remote);
         }
         match outcome {
             Ok(Handled::News | Handled::NoNews) => {

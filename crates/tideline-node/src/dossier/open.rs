@@ -58,6 +58,8 @@ pub struct OpenDossier {
     pub(crate) peer: Peer,
     pub(crate) replica: Replica<LogDisk>,
     pub(crate) send_queues: BTreeMap<Key, SendQueues>,
+    /// Whose frame, which brought nothing new, has been handled since sessions were last polled.
+    pub(crate) just_heard: Option<Key>,
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
@@ -117,6 +119,7 @@ impl OpenDossier {
             was_damaged: replica.is_damaged(),
             replica,
             send_queues: BTreeMap::new(),
+            just_heard: None,
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
             has_unsaved_notices: false,

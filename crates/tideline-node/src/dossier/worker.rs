@@ -9,7 +9,7 @@ use std::{
 
 use cpu_time::ThreadTime;
 use tideline_core::OpId;
-use tideline_sync::Access;
+use tideline_sync::{Access, Message};
 use tokio::{runtime::Handle, sync::watch};
 
 use crate::{Error, Event, OpenDossier, Peer, limits};
@@ -252,6 +252,7 @@ impl OpenDossier {
     /// Sends what there is to send, a message to each peer in turn. After the first round it goes on
     /// only while `may_go_on`.
     fn pump(&mut self, may_go_on: impl Fn() -> bool) {
+        let just_heard = self.just_heard.take();
         loop {
             for (&key, queues) in &self.send_queues {
                 while queues.lane.has_room()
@@ -265,11 +266,17 @@ impl OpenDossier {
                 self.send_queues.iter().filter(|(_, queues)| queues.main.has_room())
             {
                 let now = self.peer.now();
-                // A member's messages are for the common good. Anyone else's are at their own cost.
                 let is_member = self.replica.access(key) == Access::Member;
-                let start = (!is_member).then(ThreadTime::now);
+                let start = ThreadTime::now();
                 let message = self.replica.poll_message(key, now);
-                if let Some(start) = start {
+                // A member's packs have a budget of their own, and it must not pay for being polled
+                // after other people's frames. All else is at a peer's own cost.
+                let is_free = match message {
+                    Some(Message::Pack { .. } | Message::Reservation(_)) => true,
+                    Some(_) => false,
+                    None => just_heard != Some(key),
+                };
+                if !(is_member && is_free) {
                     self.replica.charge_time(key, start.elapsed(), now);
                 }
                 if let Some(message) = message {
