@@ -88,6 +88,20 @@ fn work_beyond_an_editors_room_waits_on_their_laptop_until_an_admin_gives_more()
 }
 
 #[test]
+fn admins_are_told_of_an_editor_who_is_filling_their_room_until_they_remove_them() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.up()?;
+    import(&sandbox, &dee, "flood", 17_000_000)?;
+    dee.sync("d", &ann)?;
+    assert!(concerns(&ann)?.contains("little_room"));
+    ann.run("revoke d Dee --yes")?;
+    assert_eq!(concerns(&ann)?, "[]");
+    Ok(())
+}
+
+#[test]
 fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
@@ -116,7 +130,9 @@ fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> 
     eprintln!("agreed after {:?}", began.elapsed());
     assert_eq!(ann.run("cat d notes")?.matches('<').count(), 80);
     let rooms: Vec<Room> = serde_json::from_value(ann.json("room d")?)?;
-    assert_eq!(rooms.iter().map(|room| room.used_mib).max(), Some(1));
+    let bobs = rooms.iter().find(|room| room.person.key == bob.key);
+    assert_eq!(bobs.map(|room| room.used_mib), Some(1));
+    assert!(!concerns(&ann)?.contains("little_room"));
     let mut prevs = Vec::new();
     for line in ann.run("log d")?.lines() {
         let operation: Value = serde_json::from_str(line)?;

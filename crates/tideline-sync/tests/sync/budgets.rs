@@ -143,6 +143,7 @@ fn an_editor_has_one_room_however_many_peers_they_write_to_in_turn() -> Result<(
     assert!((36 * MIB..49 * MIB).contains(&office.weight("ann")), "{}", office.weight("ann"));
     Ok(())
 }
+
 #[test]
 fn a_relay_is_not_slowed_by_how_much_one_author_wrote() -> Result<()> {
     let mut office = besieged()?;
@@ -291,7 +292,9 @@ fn an_admins_forked_grants_are_bounded_and_block_nobody_elses_revocation() -> Re
     office.connect("ann", "bob")?;
     let took = office.converge(&["ann", "bob"], 10_000)?;
     println!("an admin's puppets: {entries} permission operations, undone in {took:?} ms");
-    assert!(entries < 2 * 320 && took.is_some(), "two operations on each fork that a room holds");
+    // There are two operations on each fork, and a room holds 316 forks at most.
+    assert!((2 * 100..=4 + 2 * 317).contains(&entries) && took.is_some(), "{entries}");
+    assert!(office.weight("bob") < 2 * MIB, "{}", office.weight("bob"));
     assert_eq!(office.peer("bob").dossier().roster().members().count(), 2);
     Ok(())
 }
