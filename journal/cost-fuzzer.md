@@ -49,7 +49,8 @@ Bytes are those of `Piece::size`, which is what room is charged in. Findings als
 
 ## Does it find what is known?
 
-`make cost-mutants` puts eight defects back. The corpus caught seven. It missed free links, so that entry was made larger.
+`make cost-mutants` puts eight defects back. The corpus caught seven. It missed free links, so that entry was made larger;
+the eight have not been run again since.
 Six of them were also searched for from nothing, for five minutes each, which on a busy machine was 40 to 110 programs.
 
 | Defect | Found by program |

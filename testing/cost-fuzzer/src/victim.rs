@@ -5,7 +5,7 @@
 
 use std::{net::SocketAddr, path::Path, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tideline_core::OpId;
 use tideline_node::{Network, OpenDossier, Peer};
 use tokio::time::timeout;
@@ -26,6 +26,8 @@ pub const BLOCKING: &str = ", holding up saves";
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Longer than the pause after which a dossier's thread tidies its blocks.
 const SETTLING: Duration = Duration::from_millis(30);
+/// How many of those pauses its chores may last.
+const SETTLING_ROUNDS: usize = 1000;
 /// A probe of the dossier's thread takes fewer steps than this.
 const IDLE_STEPS: u64 = 500;
 
@@ -118,13 +120,14 @@ impl Victim {
 
     /// Waits until the dossier's thread has no chores left, which would be charged to some request.
     async fn settle(&self) -> Result<()> {
-        loop {
+        for _ in 0..SETTLING_ROUNDS {
             let [before, _] = self.efforts().await?;
             tokio::time::sleep(SETTLING).await;
             if Cost::of(self.efforts().await?[0] - before, 0).steps < IDLE_STEPS {
                 return Ok(());
             }
         }
+        bail!("the dossier's thread goes on working though nothing is asked of it")
     }
 }
 
