@@ -133,3 +133,11 @@ test("files in Windows-1252 and UTF-16 are read rightly, dropped or imported", a
   await agree(page, "Import");
   expect(await office.text(ann, "wide")).toBe("Пирс 🌊");
 });
+
+test("a hidden character cannot make a figure read backwards", async ({ office }) => {
+  const [ann] = await office.found("Pay \u202e009\u202c pounds.");
+  const page = await office.open(ann);
+  await expect(sheet(page).getByTitle("right-to-left override")).toBeVisible();
+  expect(await sheet(page).textContent()).not.toContain("\u202e");
+  expect(String(await office.text(ann))).toContain("\u202e009");
+});

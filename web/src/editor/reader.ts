@@ -2,8 +2,14 @@
 
 import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
-import { EditorView, keymap } from "@codemirror/view";
+import { EditorView, highlightSpecialChars, keymap } from "@codemirror/view";
 import { formatting } from "./formatting";
+
+/**
+ * An override of direction makes "009" read as 900. No script needs one, so it is drawn as a dot,
+ * and has no effect.
+ */
+const DECEPTIVE = /[\u202d\u202e]/g;
 
 export function reading(label: string): Extension {
   return [
@@ -11,6 +17,7 @@ export function reading(label: string): Extension {
     EditorView.cspNonce.of(document.getElementById("nonce")?.nonce ?? ""),
     EditorView.lineWrapping,
     EditorView.contentAttributes.of({ "aria-label": label, tabindex: "0" }),
+    highlightSpecialChars({ specialChars: DECEPTIVE }),
     search({ top: true }),
     keymap.of(searchKeymap),
     formatting,
