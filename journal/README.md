@@ -30,6 +30,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Two deletions of one character are concurrent; a choice is an edit, and can itself collide |
+| [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest, and a figure is changed whole |
 | [Unaltered evidence](unaltered-evidence.md) | Formatting hides no character, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
 
