@@ -332,7 +332,9 @@ impl<D: Disk> Replica<D> {
         let graph = self.dossier.graph();
         let Some(session) = self.sessions.get_mut(&peer) else { return Handled::NoNews };
         session.on_taken(graph, pack, new, now);
-        let is_news = is_mostly_new(graph, pack, &mut session.delivered);
+        // Whatever is waiting is read again now, which a mere keystroke must not excuse.
+        let is_news = is_mostly_new(graph, pack, &mut session.delivered)
+            && session.orphans.work() <= 4 * pack.work();
         if new > 0 {
             let mut orphans = session.orphans.take();
             self.release(&mut orphans, Origin::Peer { sender: peer, needed: false }, now);

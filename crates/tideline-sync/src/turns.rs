@@ -13,7 +13,7 @@ use crate::{
 
 #[derive(Debug, Default)]
 pub(crate) struct Turns {
-    intakes: BTreeMap<Account, Intake>,
+    intakes: BTreeMap<Option<Account>, Intake>,
     last_nonce: u64,
 }
 
@@ -44,12 +44,7 @@ impl Turns {
         let room_left_bytes = room_use.map_or(0, |it| it.room_bytes.saturating_sub(it.used_bytes));
         let members = dossier.roster().members().count();
         let here = Surroundings { me, members, room_left_bytes, round_trip };
-        let account = match sessions.get(&sender).and_then(|session| session.introducer) {
-            Some(introducer) if dossier.roster().standing(sender).is_none() => {
-                Account::PuppetsOf(account_of(dossier, introducer).sponsor())
-            }
-            _ => account_of(dossier, sender),
-        };
+        let account = account_of(dossier, sender);
         if self.intakes.entry(account).or_default().needs_claim(work, here, now)
             && let Some(own) = sessions.get_mut(&sender).and_then(Session::take_reservation)
         {
@@ -59,8 +54,6 @@ impl Turns {
     }
 
     /// Takes a claim, and if it is news, passes it on to every member but the one who brought it.
-    /// Only a key that every member knows of can reserve, or a removed admin would make a new one for
-    /// each peer.
     fn claim(
         &mut self,
         claim: Reservation,
@@ -69,12 +62,13 @@ impl Turns {
         sessions: &mut BTreeMap<Key, Session>,
         now: Millis,
     ) {
-        let roster = dossier.roster();
-        let is_known =
-            roster.standing(claim.author).is_some() && roster.role(claim.receiver).is_some();
-        if is_known
-            && self.intakes.entry(account_of(dossier, claim.author)).or_default().claim(&claim, now)
-        {
+        let account = account_of(dossier, claim.author);
+        let intake = self.intakes.entry(account).or_default();
+        // Anyone can make a guest's reservation, so remembering those would only help to hide a claim.
+        if account.is_none() {
+            intake.forget_spent();
+        }
+        if dossier.roster().role(claim.receiver).is_some() && intake.claim(&claim, now) {
             let is_other = |it: &&mut Session| it.peer != from && it.peer != claim.author;
             sessions.values_mut().filter(is_other).for_each(|session| session.pass_on(claim));
         }
@@ -93,6 +87,9 @@ impl<D: Disk> Replica<D> {
     }
 }
 
-fn account_of(dossier: &Dossier, who: Key) -> Account {
-    Account::of(dossier.graph().ledger(), dossier.roster(), who)
+/// Whose turns someone takes. All guests, to whom no grant is known to have passed, share one pair: a
+/// removed admin can make a new key for each peer, and only that peer would know whose it is.
+fn account_of(dossier: &Dossier, who: Key) -> Option<Account> {
+    let roster = dossier.roster();
+    roster.standing(who).map(|_| Account::of(dossier.graph().ledger(), roster, who))
 }

@@ -54,10 +54,9 @@ impl OrphanBuffer {
 
     /// Holds a pack if there is room, and says whether there was.
     pub fn hold(&mut self, pack: VerifiedPack) -> bool {
-        let work: u64 = self.packs().map(|held| held.work()).sum();
         let fits = self.packs.len() < self.limits.packs
             && self.size_bytes() + pack.size_bytes() <= self.limits.bytes
-            && work + pack.work() <= self.limits.work;
+            && self.work() + pack.work() <= self.limits.work;
         if fits {
             self.packs.push_back((pack, 0));
         }
@@ -89,6 +88,11 @@ impl OrphanBuffer {
     /// How many operations the packs say that they hold.
     pub fn operations(&self) -> usize {
         self.packs().map(|pack| pack.operations()).sum()
+    }
+
+    /// What offering each of the packs once can cost.
+    pub fn work(&self) -> u64 {
+        self.packs().map(|pack| pack.work()).sum()
     }
 
     /// The bytes held.

@@ -92,7 +92,7 @@ impl Intake {
             .get(&receiver)
             .is_some_and(|turn| now < turn.renewed_at + limits::TURN_RENEWAL / 2);
         if self.spent.len() >= limits::SPENT_RESERVATIONS {
-            self.spent.clear();
+            self.forget_spent();
         }
         if is_outranked || is_too_soon || !self.spent.insert((receiver, nonce)) {
             return false;
@@ -103,6 +103,11 @@ impl Intake {
             self.turns.pop_last();
         }
         true
+    }
+
+    /// Lets every reservation serve again.
+    pub fn forget_spent(&mut self) {
+        self.spent.clear();
     }
 
     /// Whether taking `work` calls for claiming a turn first, or for renewing one.

@@ -74,8 +74,19 @@ impl Outlook {
         sender: Option<Key>,
         mut arrived: Vec<Notice>,
     ) -> bool {
-        let ledger = self.enforced(dossier).ledger;
+        let Permissions { ledger, roster, applied_roster, .. } = self.enforced(dossier);
         arrived.retain(|notice| ledger.find(notice.permission.id(dossier.id())).is_none());
+        // Deciding a full frame takes longer than a save may wait, so it is done only for admins.
+        let is_admin = |who| roster.role(who).max(applied_roster.role(who)) == Some(Role::Admin);
+        if !arrived.iter().any(|notice| is_admin(notice.permission.author)) {
+            let mut bytes = 0;
+            let fitting = arrived.iter().take_while(|notice| {
+                let has_room = bytes < limits::UNVOUCHED_NOTICES_BYTES;
+                bytes += notice.size_bytes();
+                has_room
+            });
+            arrived.truncate(fitting.count());
+        }
         let is_news = !arrived.is_empty();
         self.notices.append(&mut arrived);
         self.senders.resize(self.notices.len(), sender);
@@ -177,4 +188,37 @@ fn vouchers(dossier: &Dossier, ledger: &Ledger) -> Vec<Option<Rank>> {
         }
     }
     vouchers
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Deed, Founding, Signer};
+
+    use super::*;
+
+    /// Signs the deeds, and returns their notices.
+    fn sign(dossier: &mut Dossier, by: &Signer, deeds: &[Deed]) -> Vec<Notice> {
+        let (known, mut author) = (dossier.graph().ledger().len(), dossier.author(by, 0));
+        deeds.iter().for_each(|deed| _ = author.deed(deed).unwrap());
+        author.seal().unwrap().commit();
+        let entries = dossier.graph().ledger().entries().skip(known);
+        entries.map(|entry| Notice::of(dossier.graph(), entry).unwrap()).collect()
+    }
+
+    #[test]
+    fn notices_that_cannot_find_room_are_dropped_before_they_are_decided() {
+        let [ann, out] = [1, 2].map(|seed| Signer::from_seed([seed; 32]));
+        let mut anns = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        sign(&mut anns, &ann, &[Deed::Grant(out.key(), Role::Admin)]);
+        let grants = vec![Deed::Grant(Key([9; 32]), Role::Reader); 1000];
+        let notices = sign(&mut anns.clone(), &out, &grants);
+        let awaiting_review = |dossier: &Dossier| {
+            let mut outlook = Outlook::default();
+            outlook.hold(dossier, Some(out.key()), notices.clone());
+            outlook.notices().len()
+        };
+        assert_eq!(awaiting_review(&anns), 1000);
+        sign(&mut anns, &ann, &[Deed::Revoke(out.key(), Vec::new())]);
+        assert!((300..400).contains(&awaiting_review(&anns)));
+    }
 }

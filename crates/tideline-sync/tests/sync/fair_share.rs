@@ -101,3 +101,21 @@ fn a_relay_does_not_pay_for_a_keystroke_by_each_of_many_authors() -> Result<()> 
     assert!(matches!(hand_over(&mut office, start)?, Handled::News));
     Ok(())
 }
+
+#[test]
+fn a_keystroke_does_not_excuse_reading_a_large_orphan_again() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.connect("bob", "ann")?;
+    office.fleet.run(1000)?;
+    office.write("cy", "withheld")?;
+    let mut held = office.copy("cy").graph().whole();
+    office.type_keys("cy", 'c', 50_000)?;
+    let cys = office.copy("cy");
+    let bytes = cys.graph().next_pack(&mut held, &cys.graph().whole())?.context("no pack")?;
+    office.say("bob", "ann", &Message::Pack { epoch: Message::EARLY, spare: None, bytes })?;
+    assert_eq!(office.peer("ann").replica.held(), 50_000);
+    let start = office.copy("bob").graph().whole();
+    office.type_keys("bob", 'b', 1)?;
+    assert!(matches!(hand_over(&mut office, start)?, Handled::NoNews));
+    Ok(())
+}

@@ -215,3 +215,21 @@ fn a_newcomers_import_is_taken_by_peers_that_have_yet_to_hear_of_them() -> Resul
     assert!(office.converge(&["new", &names[0]], 3000)?.is_some());
     Ok(())
 }
+
+#[test]
+fn someone_whose_grant_fell_can_still_hand_over_an_editors_many_forks() -> Result<()> {
+    let mut office =
+        Office::with(&[("bob", Role::Reader), ("mal", Role::Editor), ("out", Role::Admin)])?;
+    office.remove("ann", "out")?;
+    office.grant("out", "fay", Role::Editor)?;
+    office.start("fay", office.peer("out").home());
+    let forks = Attack::Equivocate { depth: 1, chars: 1 };
+    office.attack("mal", &office.copy("fay"), &["fay"], forks, 50)?;
+    office.fleet.run(3000)?;
+    office.connect("ann", "bob")?;
+    office.fleet.run(1000)?;
+    office.connect("fay", "ann")?;
+    office.fleet.run(3000)?;
+    assert_eq!(office.peer("bob").dossier().graph().branches_of(key("mal"), Log::Edits).len(), 50);
+    Ok(())
+}
