@@ -392,6 +392,9 @@ impl<D: Disk> Replica<D> {
         let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
         self.charge_serving(peer, served_bytes, now);
+        if matches!(message, Message::Pack { .. }) && self.are_turns_kept_from(peer) {
+            return Some(message);
+        }
         let sign =
             || Reservation::new(self.dossier.id(), &self.signer, peer, self.turns.next_nonce(now));
         Some(self.sessions.get_mut(&peer)?.reserve_ahead_of(message, sign))

@@ -3,11 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Dossier, Key};
+use tideline_core::{Dossier, Key, Log};
 
 use crate::{
     Access, Disk, Millis, Replica, Reservation, RoomUse,
     admission::{Account, Admission, FirstHand, Intake, Surroundings},
+    limits,
     session::Session,
 };
 
@@ -76,6 +77,20 @@ impl Turns {
 }
 
 impl<D: Disk> Replica<D> {
+    /// Whether the turns at the user's work are kept for nearer members, who are still taking it. A
+    /// turn on a slow link lasts minutes, and everyone else waits for what it brings.
+    pub(crate) fn are_turns_kept_from(&self, peer: Key) -> bool {
+        let graph = self.dossier.graph();
+        let own = graph.branches_of(self.signer.key(), Log::Edits);
+        let lacks_own = |it: &Session| {
+            own.iter().any(|&id| it.holdings().end(id) < self.essentials.cut.end(id))
+        };
+        let place = |it: &Session| (it.round_trip(), it.peer);
+        let theirs = self.sessions.get(&peer).map(place);
+        let nearer = self.sessions.values().filter(|it| Some(place(it)) < theirs);
+        nearer.filter(|it| it.is_taking_packs() && lacks_own(it)).count() >= limits::TURNS
+    }
+
     pub(crate) fn handle_reservation(&mut self, peer: Key, reservation: Reservation, now: Millis) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         if (reservation.author, reservation.receiver) == (peer, self.signer.key()) {

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::Session;
-use crate::{Access, Message, Millis, Reservation, limits};
+use super::{Session, Treatment};
+use crate::{Access, Decline, Message, Millis, Reservation, limits};
 
 #[derive(Debug, Default)]
 pub(super) struct Reservations {
@@ -26,6 +26,12 @@ impl Reservations {
 impl Session {
     pub fn is_heard_member(&self) -> bool {
         self.is_heard() && self.access() == Access::Member
+    }
+
+    /// Whether the peer is a member who takes us for one, and has declined nothing but for want of a turn.
+    pub fn is_taking_packs(&self) -> bool {
+        matches!(&self.treatment, Treatment::Member(it) if it.is_welcome() != Some(false))
+            && self.conversation.pause().is_none_or(|(_, why)| why == Decline::NoTurn)
     }
 
     pub fn round_trip(&self) -> Millis {

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use tideline_attacks::Attack;
 use tideline_core::{Anchor, Edit, Links, Log, Role};
 use tideline_core_tests::signer_named;
+use tideline_sim::{Link, fleet::Fleet};
 use tideline_sync::{Handled, Incoming, Message, Opening, Reservation};
 
 use crate::office::{Office, key};
@@ -231,5 +232,34 @@ fn someone_whose_grant_fell_can_still_hand_over_an_editors_many_forks() -> Resul
     office.connect("fay", "ann")?;
     office.fleet.run(3000)?;
     assert_eq!(office.peer("bob").dossier().graph().branches_of(key("mal"), Log::Edits).len(), 50);
+    Ok(())
+}
+
+#[test]
+fn colleagues_on_slow_links_do_not_keep_the_turns_from_one_in_the_office() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
+    // Among so many members, even a slow link brings more than a trickle.
+    (0..50).try_for_each(|nth| office.grant("ann", &nth.to_string(), Role::Reader))?;
+    ["bob", "cy", "dee"].iter().for_each(|name| office.start(name, office.peer("ann").home()));
+    let mut names = ["ann", "bob", "cy"];
+    names.sort_by_key(|name| key(name));
+    // Some 19 MB, which unlike one phrase repeated takes time to send.
+    let mut dice = 1_u64;
+    let words = std::iter::repeat_with(|| {
+        dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        ["the ", "tide ", "and ", "harbour ", "of ", "a ", "boat ", "net. "][(dice >> 61) as usize]
+    });
+    office.write("dee", &String::from_iter(words.take(4_400_000)))?;
+    for slow in &names[..2] {
+        office.fleet.connect(key(slow), key(names[2]), Opening::Requested, Link::FIELD)?;
+    }
+    office.fleet.run(3000)?;
+    for (name, link) in names.into_iter().zip([Link::FIELD, Link::FIELD, Link::OFFICE]) {
+        office.fleet.connect(key("dee"), key(name), Opening::Requested, link)?;
+    }
+    let end = office.peer("dee").dossier().graph().end();
+    let has_all = |fleet: &Fleet| fleet.laptops()[&key(names[2])].dossier().graph().end() == end;
+    let took = office.fleet.run_until(200_000, has_all)?;
+    assert!(took.is_some_and(|took| took < 10_000), "{took:?}");
     Ok(())
 }
