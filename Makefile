@@ -33,6 +33,12 @@ mutants:
 	testing/core-tests/mutants.sh testing/core-tests/mutants.txt crates/tideline-core/src -p tideline-core-tests --test check
 	testing/core-tests/mutants.sh testing/sim/mutants.txt crates -p tideline-sim --test stories
 
+# Puts each scheme of admission that lost in place of the real one. What it costs is in target/mutants.
+.PHONY: schemes
+schemes:
+	testing/core-tests/mutants.sh alternatives/admission/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- \
+		--nocapture one_room million_keystrokes different_flood different_large_forks an_import_offered
+
 # The simulator at length, where `make test` tries a few hundred seeds.
 SIM_SEEDS ?= 0..100000
 .PHONY: sim

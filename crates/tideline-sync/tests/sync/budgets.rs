@@ -139,6 +139,7 @@ fn an_editor_has_one_room_however_many_peers_they_write_to_in_turn() -> Result<(
         office.fleet.run(10_000)?;
         office.fleet.isolate(key("mal"));
     }
+    println!("of 77 MiB written to peers in turn, {} were taken", office.weight("ann") / MIB);
     assert!(office.agree(&["ann", "bob", "cy"]));
     assert!((36 * MIB..49 * MIB).contains(&office.weight("ann")), "{}", office.weight("ann"));
     Ok(())
