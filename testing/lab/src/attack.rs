@@ -4,11 +4,12 @@
 
 use std::{
     net::SocketAddr,
+    str::FromStr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use tideline_attacks::{Attack, Attacker, Base, Plan, Tally, is_marked};
 use tideline_core::Key;
 use tideline_net::{Config, Endpoint, FrameReceiver, FrameSender};
@@ -30,6 +31,18 @@ pub struct Target {
     pub key: Key,
     /// Where it can be dialled.
     pub addresses: Vec<SocketAddr>,
+}
+
+impl FromStr for Target {
+    type Err = anyhow::Error;
+
+    /// Reads `KEY@IP:PORT`, on loopback only.
+    fn from_str(text: &str) -> Result<Self> {
+        let (key, address) = text.split_once('@').context("expected KEY@IP:PORT")?;
+        let address: SocketAddr = address.parse()?;
+        ensure!(address.ip().is_loopback(), "the lab attacks nothing but this machine");
+        Ok(Self { key: key.parse()?, addresses: vec![address] })
+    }
 }
 
 /// An attack that is going on, on threads of its own. Dropping it ends it.

@@ -8,6 +8,7 @@ pub mod bench;
 pub mod demo;
 pub mod fleet;
 pub mod histories;
+pub mod hostile_client;
 pub mod intruder;
 pub mod judge;
 pub mod output;

@@ -1,0 +1,167 @@
+//! A client that a test steers one message at a time against a real peer, over real QUIC.
+//!
+//! A [`Siege`](crate::attack::Siege) runs one of the standard attacks as fast as it can. This client
+//! instead sends exactly the packs and questions that it is given, and reports each answer.
+
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use tideline_core::{Dossier, Signer, graph::Name};
+use tideline_net::{Config, Connection, Endpoint, FrameReceiver, FrameSender};
+use tideline_sync::{Decline, Hello, Message, Query, Reservation, Tips, credentials, limits};
+use tokio::{runtime::Runtime, time::timeout};
+
+use crate::attack::Target;
+
+/// How long a peer may take over one answer, or keep the client waiting for a turn.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// The wait before a pack is offered again, and for the connection to close.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// What a peer did with a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// It made no complaint: it stored the pack, had it already, or holds it for want of an ancestor.
+    Read,
+    /// It declined the pack.
+    Declined(Decline),
+    /// It ended the stream, as it does on anything malformed or forged.
+    HungUp,
+}
+
+/// One key's dealings with one peer. It dials when it first speaks, and again after any refusal.
+pub struct HostileClient {
+    signer: Signer,
+    hello: Hello,
+    target: Target,
+    stream: Option<Stream>,
+    last_query: u32,
+    sent_bytes: usize,
+    endpoint: Endpoint,
+    runtime: Runtime,
+}
+
+struct Stream {
+    sender: FrameSender,
+    receiver: FrameReceiver,
+    _connection: Connection,
+}
+
+/// A peer's reply to a query, and any refusal that came before it.
+struct Reply {
+    bits: Vec<u8>,
+    decline: Option<Decline>,
+}
+
+impl HostileClient {
+    /// A client with this secret key, which shows the credentials that `dossier` gives it.
+    pub fn new(secret: [u8; 32], dossier: &Dossier, target: Target) -> Result<Self> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let endpoint =
+            runtime.block_on(Endpoint::bind(Config::new(secret, "127.0.0.1:0".parse()?)))?;
+        let signer = Signer::from_seed(secret);
+        let credentials = credentials(dossier, signer.key());
+        let hello = Hello { dossier: dossier.id(), digest: None, dormant: false, credentials };
+        let (stream, last_query, sent_bytes) = (None, 0, 0);
+        Ok(Self { signer, hello, target, stream, last_query, sent_bytes, endpoint, runtime })
+    }
+
+    /// The bytes of all the frames that it has sent.
+    pub fn sent_bytes(&self) -> usize {
+        self.sent_bytes
+    }
+
+    /// Offers a pack, and goes on offering it for as long as the peer only lacks a turn.
+    pub fn offer(&mut self, pack: &[u8]) -> Result<Answer> {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            let (dossier, nonce) = (self.hello.dossier, rand::random());
+            let reservation = Reservation::new(dossier, &self.signer, self.target.key, nonce);
+            let pack = Message::Pack { epoch: 0, spare: None, bytes: pack.into() };
+            match self.ask(vec![Message::Reservation(reservation), pack], Vec::new())? {
+                None => return Ok(Answer::HungUp),
+                Some(Reply { decline: None, .. }) => return Ok(Answer::Read),
+                Some(Reply { decline: Some(Decline::NoTurn), .. }) => sleep(PAUSE),
+                Some(Reply { decline: Some(why), .. }) => return Ok(Answer::Declined(why)),
+            }
+        }
+        bail!("the peer never had a turn")
+    }
+
+    /// Offers packs in order until one is refused. Returns how many were read, and the last answer.
+    pub fn offer_all(&mut self, packs: &[Vec<u8>]) -> Result<(usize, Answer)> {
+        for (read, pack) in packs.iter().enumerate() {
+            let answer = self.offer(pack)?;
+            if answer != Answer::Read {
+                return Ok((read, answer));
+            }
+        }
+        Ok((packs.len(), Answer::Read))
+    }
+
+    /// Whether the peer admits to holding each of these operations.
+    pub fn probe(&mut self, names: &[Name]) -> Result<Vec<bool>> {
+        let Reply { bits, .. } = self.ask(Vec::new(), names.into())?.context("it hung up")?;
+        let is_set = |index: usize| bits.get(index / 8).is_some_and(|it| it >> (index % 8) & 1 == 1);
+        Ok((0..names.len()).map(is_set).collect())
+    }
+
+    /// Sends messages and then a query, whose answer shows that all before it has been dealt with.
+    /// There is no reply if the peer hangs up.
+    fn ask(&mut self, mut messages: Vec<Message>, names: Vec<Name>) -> Result<Option<Reply>> {
+        self.last_query += 1;
+        messages.push(Message::Probe(Query { number: self.last_query, names }));
+        let mut stream = match self.stream.take() {
+            Some(stream) => stream,
+            None => {
+                let names = Some(Query { number: 0, names: Vec::new() });
+                let tips = Message::Tips(Tips { names, ..Tips::default() });
+                messages.splice(..0, [Message::Hello(self.hello.clone()), tips]);
+                self.runtime.block_on(self.dial())?
+            }
+        };
+        let frames = Vec::from_iter(messages.iter().map(Message::encode));
+        self.sent_bytes += frames.iter().map(Vec::len).sum::<usize>();
+        let exchange = async { timeout(PATIENCE, stream.exchange(frames, self.last_query)).await };
+        let reply = self.runtime.block_on(exchange).context("the peer never answered")?;
+        // After declining a pack, a peer ignores the others of that epoch.
+        if reply.as_ref().is_some_and(|reply| reply.decline.is_none()) {
+            self.stream = Some(stream);
+        }
+        Ok(reply)
+    }
+
+    async fn dial(&self) -> Result<Stream> {
+        let connection = self.endpoint.dial(self.target.key.0, &self.target.addresses).await?;
+        let (sender, receiver) = connection.open_stream().await?;
+        Ok(Stream { sender, receiver, _connection: connection })
+    }
+}
+
+impl Drop for HostileClient {
+    fn drop(&mut self) {
+        self.runtime.block_on(async { timeout(PAUSE, self.endpoint.close()).await.ok() });
+    }
+}
+
+impl Stream {
+    async fn exchange(&mut self, frames: Vec<Vec<u8>>, query: u32) -> Option<Reply> {
+        for frame in frames {
+            self.sender.send(frame).await.ok()?;
+        }
+        let mut decline = None;
+        loop {
+            match Message::decode(&self.receiver.receive(limits::FRAME_BYTES).await.ok()??) {
+                Ok(Message::Holds(number, bits)) if number == query => {
+                    return Some(Reply { bits, decline });
+                }
+                Ok(Message::Declined { why, .. }) => decline = Some(why),
+                _ => {}
+            }
+        }
+    }
+}
