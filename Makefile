@@ -20,6 +20,11 @@ lint: web/node_modules
 test-damage:
 	cargo test -p tideline-store --locked -- --ignored
 
+# The attacks of docs/DEFECTS.md on real peers, with the one that is too long for `make test`.
+.PHONY: test-attacks
+test-attacks:
+	cargo test -p tideline-cli --locked --test cli -- --include-ignored hostile:: never_stopped::
+
 # Has a SAT solver check the rule's guarantee on every history up to these sizes, where `make test`
 # stops at eight operations. Each line takes one core for about 18 minutes.
 .PHONY: check-rule

@@ -39,7 +39,6 @@ pub struct HostileClient {
     target: Target,
     stream: Option<Stream>,
     last_query: u32,
-    sent_bytes: usize,
     endpoint: Endpoint,
     runtime: Runtime,
 }
@@ -66,13 +65,7 @@ impl HostileClient {
         let signer = Signer::from_seed(secret);
         let credentials = credentials(dossier, signer.key());
         let hello = Hello { dossier: dossier.id(), digest: None, dormant: false, credentials };
-        let (stream, last_query, sent_bytes) = (None, 0, 0);
-        Ok(Self { signer, hello, target, stream, last_query, sent_bytes, endpoint, runtime })
-    }
-
-    /// The bytes of all the frames that it has sent.
-    pub fn sent_bytes(&self) -> usize {
-        self.sent_bytes
+        Ok(Self { signer, hello, target, stream: None, last_query: 0, endpoint, runtime })
     }
 
     /// Offers a pack, and goes on offering it for as long as the peer only lacks a turn.
@@ -92,21 +85,22 @@ impl HostileClient {
         bail!("the peer never had a turn")
     }
 
-    /// Offers packs in order until one is refused. Returns how many were read, and the last answer.
-    pub fn offer_all(&mut self, packs: &[Vec<u8>]) -> Result<(usize, Answer)> {
-        for (read, pack) in packs.iter().enumerate() {
+    /// Offers packs in order until one is refused. Returns the last answer.
+    pub fn offer_all(&mut self, packs: &[Vec<u8>]) -> Result<Answer> {
+        for pack in packs {
             let answer = self.offer(pack)?;
             if answer != Answer::Read {
-                return Ok((read, answer));
+                return Ok(answer);
             }
         }
-        Ok((packs.len(), Answer::Read))
+        Ok(Answer::Read)
     }
 
     /// Whether the peer admits to holding each of these operations.
     pub fn probe(&mut self, names: &[Name]) -> Result<Vec<bool>> {
         let Reply { bits, .. } = self.ask(Vec::new(), names.into())?.context("it hung up")?;
-        let is_set = |index: usize| bits.get(index / 8).is_some_and(|it| it >> (index % 8) & 1 == 1);
+        let is_set =
+            |index: usize| bits.get(index / 8).is_some_and(|it| it >> (index % 8) & 1 == 1);
         Ok((0..names.len()).map(is_set).collect())
     }
 
@@ -125,7 +119,6 @@ impl HostileClient {
             }
         };
         let frames = Vec::from_iter(messages.iter().map(Message::encode));
-        self.sent_bytes += frames.iter().map(Vec::len).sum::<usize>();
         let exchange = async { timeout(PATIENCE, stream.exchange(frames, self.last_query)).await };
         let reply = self.runtime.block_on(exchange).context("the peer never answered")?;
         // After declining a pack, a peer ignores the others of that epoch.

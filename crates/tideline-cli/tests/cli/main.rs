@@ -7,8 +7,10 @@ mod crashes;
 mod damage;
 mod evidence;
 mod files;
+mod hostile;
 mod log;
 mod names;
+mod never_stopped;
 mod old_formats;
 mod permissions;
 mod review;
@@ -18,7 +20,12 @@ mod sharing;
 mod terminal;
 mod trustees;
 
-use anyhow::Result;
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
 use tideline_api::bundle::{Bundle, Extent};
 use tideline_core::{Dossier, OpId, Signer};
 use tideline_harness::{Laptop, Sandbox};
@@ -57,24 +64,65 @@ fn write_a_fork(author: &Laptop, old: &Laptop, holder: &Laptop, nth: usize) -> R
     holder.receive("d", author)
 }
 
+/// All that `laptop` holds of `d`.
+fn copy_of(sandbox: &Sandbox, laptop: &Laptop) -> Result<Dossier> {
+    let file = sandbox.path().join("copy");
+    laptop.run("bundle write d copy")?;
+    let bytes = std::fs::read(&file)?;
+    std::fs::remove_file(file)?;
+    let bundle = Bundle::decode(&bytes)?;
+    let mut dossier = Dossier::new(bundle.dossier);
+    bundle.packs.iter().try_for_each(|pack| dossier.receive(pack).map(drop))?;
+    Ok(dossier)
+}
+
 /// Has `laptop` take in operations of its own key that its program would refuse to sign.
 fn write_unchecked<T>(
     sandbox: &Sandbox,
     laptop: &Laptop,
     write: impl FnOnce(&mut Dossier, &Signer) -> Result<T>,
 ) -> Result<T> {
-    let file = sandbox.path().join("unchecked");
-    laptop.run("bundle write d unchecked")?;
-    let bytes = std::fs::read(&file)?;
-    let bundle = Bundle::decode(&bytes)?;
-    let mut dossier = Dossier::new(bundle.dossier);
-    bundle.packs.iter().try_for_each(|pack| dossier.receive(pack).map(drop))?;
+    let mut dossier = copy_of(sandbox, laptop)?;
     let mut have = dossier.graph().whole();
     let written = write(&mut dossier, &Signer::from_seed(Home::open(laptop.home())?.seed()?))?;
     let packs = dossier.graph().packs(&mut have, &dossier.graph().whole())?;
     let packs = packs.iter().map(Vec::as_slice).collect();
-    std::fs::write(&file, Bundle { extent: Extent::Part, packs, ..bundle }.encode())?;
+    let bundle = Bundle { dossier: dossier.id(), extent: Extent::Part, packs };
+    std::fs::write(sandbox.path().join("unchecked"), bundle.encode())?;
     laptop.run("bundle read unchecked").map(|_| written)
+}
+
+/// One of the numbers in `laptop`'s status of `d`.
+fn count(laptop: &Laptop, field: &str) -> Result<u64> {
+    laptop.json("status d")?[field].as_u64().with_context(|| format!("no count of {field}"))
+}
+
+/// Waits until `laptop` has the same text and permissions as `other`, with nobody asking for a sync.
+/// It gives up after a minute, so that a failure ends.
+fn await_agreement(laptop: &Laptop, other: &Laptop) -> Result<()> {
+    let began = Instant::now();
+    while laptop.field("status d", "digest")? != other.field("status d", "digest")? {
+        ensure!(began.elapsed().as_secs() < 60, "{} and {} never agreed", laptop.name, other.name);
+        sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+/// Starts both peers as a user would, unless `host` is running already, and introduces them.
+fn connect(guest: &mut Laptop, host: &mut Laptop) -> Result<()> {
+    if host.process().is_err() {
+        host.up_with(|roaming| roaming)?;
+    }
+    guest.up_with(|roaming| roaming)?;
+    guest.run(&format!("sync d --with {}", host.address()?)).map(drop)
+}
+
+/// Imports a document of so many bytes.
+fn import(sandbox: &Sandbox, laptop: &Laptop, name: &str, bytes: usize) -> Result<()> {
+    let folder = sandbox.path().join(name);
+    std::fs::create_dir(&folder)?;
+    std::fs::write(folder.join(format!("{name}.md")), "The tide. ".repeat(bytes / 10))?;
+    laptop.run(&format!("import d {}", folder.display())).map(drop)
 }
 
 /// Runs a command that must fail with a cause and a hint, and returns those.

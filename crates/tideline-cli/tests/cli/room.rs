@@ -14,20 +14,12 @@ use serde_json::Value;
 use tideline_api::Room;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, founder, import, refusal};
 
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     _ = fs::remove_dir_all(to);
     ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
     Ok(())
-}
-
-/// Imports a document of so many bytes.
-fn import(sandbox: &Sandbox, laptop: &Laptop, name: &str, bytes: usize) -> Result<()> {
-    let folder = sandbox.path().join(name);
-    fs::create_dir(&folder)?;
-    fs::write(folder.join(format!("{name}.md")), "The tide. ".repeat(bytes / 10))?;
-    laptop.run(&format!("import d {}", folder.display())).map(drop)
 }
 
 fn concerns(laptop: &Laptop) -> Result<String> {

@@ -13,7 +13,7 @@ use tideline_disk_faults::{Disk, copy_home};
 use tideline_harness::{Laptop, Sandbox};
 use tideline_store::Home;
 
-use crate::{colleague, founder, write_unchecked};
+use crate::{colleague, count, founder, write_unchecked};
 
 const JUNK_BYTES: usize = 8 << 20;
 
@@ -24,10 +24,6 @@ fn litter(sandbox: &Sandbox, mal: &Laptop, holder: &Laptop, junk: Junk) -> Resul
         Ok(dossier.graph().id(first).to_string())
     })?;
     holder.receive("d", mal).map(|()| first)
-}
-
-fn count(laptop: &Laptop, field: &str) -> Result<u64> {
-    Ok(laptop.json("status d")?[field].as_u64().unwrap_or_default())
 }
 
 fn log_bytes(laptop: &Laptop) -> Result<u64> {
