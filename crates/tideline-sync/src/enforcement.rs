@@ -2,7 +2,6 @@
 
 use tideline_core::{
     Key,
-    codec::{Put, Reader},
     rule::{Removal, Roster, Standing},
 };
 
@@ -51,19 +50,13 @@ impl<D: Disk> Replica<D> {
     /// these bytes for [`Replica::recall_notices`]. Otherwise a restart would serve their subject
     /// again, or leave the user unwarned.
     pub fn notices_to_keep(&self) -> Option<Vec<u8>> {
-        (self.is_removal_expected() || self.suspended().next().is_some()).then(|| {
-            let mut kept = Vec::new();
-            kept.put_list(self.outlook.notices(), Notice::encode);
-            kept
-        })
+        (self.is_removal_expected() || self.suspended().next().is_some())
+            .then(|| self.outlook.encode())
     }
 
     /// Holds notices that were kept, if their signatures are good.
     pub fn recall_notices(&mut self, kept: &[u8], now: Millis) {
-        if let Ok(notices) = Reader::new(kept).list(usize::MAX, "notices", Notice::decode)
-            && Notice::verify_all(self.dossier.id(), &notices)
-            && self.outlook.hold(&self.dossier, Some(self.signer.key()), notices)
-        {
+        if self.outlook.recall(&self.dossier, self.signer.key(), kept).is_ok() {
             self.review_access(now);
         }
     }

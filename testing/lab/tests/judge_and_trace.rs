@@ -23,7 +23,11 @@ fn judge_answers_each_sound_history_and_says_what_is_wrong_with_the_others() -> 
     let create = json!({"id": "root", "by": "ann", "do": "create"});
     let edit = |after| json!({"id": "e", "by": "dee", "do": "edit", "after": [after]});
     let dangling = json!({"ops": [create, edit("nowhere")]});
-    let sound = json!({"name": "a stranger", "ops": [create, edit("root")], "expect": "ignored"});
+    let grant = json!({"id": "g", "by": "ann", "do": "grant", "who": "cy", "role": "editor", "prev": "root"});
+    let late = json!({"id": "late", "by": "cy", "do": "edit", "after": ["g"]});
+    let out = json!({"id": "out", "by": "ann", "do": "revoke", "who": "cy", "prev": "g"});
+    let ops = [&create, &edit("root"), &grant, &late, &out];
+    let sound = json!({"name": "a stranger", "ops": ops, "expect": "ignored"});
     let (succeeded, mut results, errors) = run("judge", &format!("{dangling}\n\n{sound}\n{{\n"))?;
 
     assert!(!succeeded);
@@ -32,9 +36,9 @@ fn judge_answers_each_sound_history_and_says_what_is_wrong_with_the_others() -> 
         "{errors}"
     );
     assert!(errors.contains("line 4: not in the scenario form"), "{errors}");
-    assert_eq!(results[0]["ids"].take()["root"].as_str().map(str::len), Some(64));
-    let expected = json!({"name": "a stranger", "ids": null, "refused": ["e"], "excluded": [],
-        "members": {"ann": "admin"}, "removed": {}, "charter": "root", "orders_agree": true});
+    assert_eq!(results[0]["ids"].take()["late"].as_str().map(str::len), Some(64));
+    let expected = json!({"name": "a stranger", "ids": null, "refused": ["e"], "excluded": ["late"],
+        "members": {"ann": "admin"}, "removed": {"cy": "final"}, "charter": "root", "orders_agree": true});
     assert_eq!(results, [expected]);
     Ok(())
 }

@@ -49,6 +49,8 @@ pub struct Exchange {
     pub answers: Option<Vec<Message>>,
     /// When the replica would next act unasked.
     timeout: Option<Millis>,
+    /// His own notices that are held. He cannot see this, but later answers could depend on it.
+    held: Vec<Notice>,
 }
 
 impl Worlds {
@@ -136,6 +138,15 @@ fn type_keys(author: &mut Author, mut after: u32, count: usize) -> Result<(), Re
     Ok(())
 }
 
+/// Writes a charter with one trustee, and then a second, for which that trustee votes under the first.
+fn vote_under_own_charter(author: &mut Author, trustee: Key) -> Result<(), Refusal> {
+    let charter =
+        |follows| Deed::Charter { follows, trustees: vec![trustee], quorum: 1, upholds: vec![] };
+    let first = author.deed(&charter(Op(0)))?;
+    let second = author.deed(&charter(first))?;
+    author.deed(&Deed::Endorse(second)).map(drop)
+}
+
 fn exchange(laptop: &mut Laptop, frame: &[u8], now: Millis) -> Exchange {
     let (replica, out) = (&mut laptop.replica, key(OUT));
     let checked = Incoming::check(replica.dossier().id(), frame);
@@ -145,7 +156,8 @@ fn exchange(laptop: &mut Laptop, frame: &[u8], now: Millis) -> Exchange {
         replica.poll_lane(out, now).or_else(|| replica.poll_message(out, now))
     });
     let answers = is_open.then(|| answers.collect());
-    Exchange { frame: frame.into(), answers, timeout: replica.poll_timeout(now) }
+    let held = replica.notices().iter().filter(|it| it.permission.author == out).cloned().collect();
+    Exchange { frame: frame.into(), answers, timeout: replica.poll_timeout(now), held }
 }
 
 /// The removed admin. He keeps to the phases nearly always, so that the stream lasts.
@@ -243,6 +255,7 @@ impl<'a> Prober<'a> {
                 let (trustees, upholds) = (vec![out.key()], vec![removal]);
                 author.deed(&Deed::Charter { follows, trustees, quorum: 1, upholds })?;
             }
+            5 => vote_under_own_charter(&mut author, out.key())?,
             0 => drop(author.deed(&Deed::Revoke(out.key(), Vec::new()))?),
             1 => drop(author.deed(&Deed::Grant(out.key(), Role::Admin))?),
             2 => drop(author.deed(&Deed::Revoke(key(ANN), Vec::new()))?),

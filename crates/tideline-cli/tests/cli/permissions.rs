@@ -105,8 +105,9 @@ fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
     ben.run("confirm d Ann --yes")?;
     assert_eq!(ben.json("members d")?["removed"][&ann.key], "contestable");
     cat.receive("d", &ben)?;
-    cat.run("confirm d Ann --yes")?;
+    let confirmed = cat.run("confirm d Ann --yes")?;
     // Until Ben has seen the charter adopted, he and Ann could adopt another.
+    assert!(confirmed.trim_end().ends_with("They are removed (contestable)."), "{confirmed}");
     assert_eq!(cat.json("members d")?["removed"][&ann.key], "contestable");
     ben.receive("d", &cat)?;
     assert_eq!(ben.json("members d")?["removed"][&ann.key], "final");

@@ -2,11 +2,12 @@
 
 mod credentials;
 mod deciding;
+mod line_needed;
 mod readable;
 
 pub(crate) use credentials::{chain_leads_to, introducer};
 pub use credentials::{credentials, is_genuine_chain};
-pub(crate) use deciding::deciding;
+pub(crate) use deciding::{could_clear_someone, deciding};
 pub(crate) use readable::ReadablePast;
 
 /// How a peer is treated.

@@ -8,6 +8,7 @@ mod briefing;
 mod outlook;
 mod permissions;
 mod signed;
+mod vouching;
 
 pub(crate) use briefing::Briefing;
 pub(crate) use outlook::Outlook;

@@ -1,18 +1,22 @@
 //! The notices that a replica holds, and what they mean.
 //!
-//! A notice is **vouched for** if it, or a notice that has it in its past, is signed by a current
-//! admin or by someone whom a vouched notice makes one. Those are *enforced*: the rule is applied to
-//! them, and its roster says who is served. So an editor or a removed admin can cut nobody off, and
-//! of two admins' notices against each other, the senior's stands. The rest can only warn the user.
+//! Those that are [vouched for](super::vouching) are *enforced*: the rule is applied to them, and its
+//! roster says who is served. So of two admins' notices against each other, the senior's stands. The
+//! rest can only warn the user.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Action, Dossier, Key, Role,
-    rule::{Entry, Ledger, Rank, Roster},
+    Dossier, Key, Malformed, Role,
+    codec::{Put, Reader},
+    rule::{Ledger, Rank, Roster},
 };
 
-use super::{permissions::Permissions, signed::Notice};
+use super::{
+    permissions::Permissions,
+    signed::Notice,
+    vouching::{decide_with, vouchers},
+};
 use crate::limits;
 
 /// Whose share of the room a notice takes. The lower goes first among equal shares.
@@ -24,12 +28,21 @@ enum Share {
     Sender(Option<Key>),
 }
 
+/// How a notice comes to be held.
+#[derive(Clone, Copy, Debug)]
+struct Provenance {
+    /// The sponsor of its first sender.
+    sender: Option<Key>,
+    /// Whether it was vouched for when the notices were last decided.
+    was_vouched: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Outlook {
     /// Ancestors first.
     notices: Vec<Notice>,
-    /// For each of those, the sponsor of its first sender.
-    senders: Vec<Option<Key>>,
+    /// One for each of those.
+    provenances: Vec<Provenance>,
     /// There is none while no notice is held.
     decision: Option<Decision>,
 }
@@ -89,8 +102,30 @@ impl Outlook {
         }
         let is_news = !arrived.is_empty();
         self.notices.append(&mut arrived);
-        self.senders.resize(self.notices.len(), sender);
+        self.provenances.resize(self.notices.len(), Provenance { sender, was_vouched: false });
         is_news
+    }
+
+    /// What [`Outlook::recall`] needs after a restart.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_list(&self.notices, Notice::encode);
+        self.provenances.iter().for_each(|it| out.put_byte(it.was_vouched.into()));
+        out
+    }
+
+    /// Takes what [`Outlook::encode`] wrote on this laptop, which then needs a review.
+    pub fn recall(&mut self, dossier: &Dossier, me: Key, kept: &[u8]) -> Result<(), Malformed> {
+        let from = &mut Reader::new(kept);
+        let notices = from.list(usize::MAX, "notices", Notice::decode)?;
+        let provenance = |_| Ok(Provenance { sender: Some(me), was_vouched: from.flag()? });
+        let provenances = notices.iter().map(provenance).collect::<Result<Vec<_>, Malformed>>()?;
+        if !Notice::verify_all(dossier.id(), &notices) {
+            return Err(Malformed::Invalid("a notice must have a good signature"));
+        }
+        self.notices.extend(notices);
+        self.provenances.extend(provenances);
+        Ok(())
     }
 
     /// Forgets the notices that have been applied, never can be, or find no room; and decides the rest.
@@ -104,9 +139,13 @@ impl Outlook {
                 let length = ledger.len();
                 ledger.insert(notice.permission.clone()).is_ok() && ledger.len() > length
             });
-            let vouchers = vouchers(dossier, &ledger);
+            let were_vouched = Vec::from_iter(self.provenances.iter().map(|it| it.was_vouched));
+            let vouchers = vouchers(dossier, &ledger, &were_vouched);
             let crowded_out = self.crowded_out(&vouchers);
             if crowded_out.is_empty() {
+                for (provenance, voucher) in self.provenances.iter_mut().zip(&vouchers) {
+                    provenance.was_vouched = voucher.is_some();
+                }
                 self.decision = (!self.notices.is_empty()).then(|| Decision::of(ledger, &vouchers));
                 return;
             }
@@ -115,9 +154,9 @@ impl Outlook {
     }
 
     fn retain(&mut self, mut stays: impl FnMut(usize, &Notice) -> bool) {
-        let held = self.notices.drain(..).zip(self.senders.drain(..)).enumerate();
+        let held = self.notices.drain(..).zip(self.provenances.drain(..)).enumerate();
         let kept = held.filter(|(index, (notice, _))| stays(*index, notice)).map(|(_, held)| held);
-        (self.notices, self.senders) = kept.collect::<(Vec<_>, Vec<_>)>();
+        (self.notices, self.provenances) = kept.collect::<(Vec<_>, Vec<_>)>();
     }
 
     /// The notices that find no room. Room is dealt out in helpings, one to each share in turn, so
@@ -126,7 +165,8 @@ impl Outlook {
         let mut used = BTreeMap::<Share, usize>::new();
         let (mut queue, mut crowded_out) = (Vec::new(), BTreeSet::new());
         for (index, notice) in self.notices.iter().enumerate() {
-            let share = vouchers[index].map_or(Share::Sender(self.senders[index]), Share::Admin);
+            let sender = self.provenances[index].sender;
+            let share = vouchers[index].map_or(Share::Sender(sender), Share::Admin);
             let (used, size) = (used.entry(share).or_default(), notice.size_bytes());
             if vouchers[index].is_none() && *used >= limits::UNVOUCHED_NOTICES_BYTES {
                 crowded_out.insert(index);
@@ -149,45 +189,11 @@ impl Outlook {
 
 impl Decision {
     fn of(ledger: Ledger, vouchers: &[Option<Rank>]) -> Self {
-        let applied = ledger.len() - vouchers.len();
-        let is_enforced = |entry: Entry| {
-            (entry.0 as usize).checked_sub(applied).is_none_or(|index| vouchers[index].is_some())
-        };
-        let enforced = Roster::decide_among(&ledger, &is_enforced);
+        let enforced = decide_with(&ledger, &Vec::from_iter(vouchers.iter().map(Option::is_some)));
         let is_all = vouchers.iter().all(Option::is_some);
         let expected = if is_all { enforced.clone() } else { Roster::decide(&ledger) };
         Self { ledger, enforced, expected }
     }
-}
-
-/// For each entry of `ledger` that is not applied, the rank of a current admin who vouches for it.
-fn vouchers(dossier: &Dossier, ledger: &Ledger) -> Vec<Option<Rank>> {
-    let (applied, roster) = (dossier.graph().ledger(), dossier.roster());
-    let current_rank = |who| {
-        let seats = applied.seats_of(who).iter();
-        let open = seats.filter(|seat| seat.role == Role::Admin && roster.is_open(applied, seat));
-        open.map(|seat| seat.rank).min()
-    };
-    let entries = Vec::from_iter(ledger.entries().skip(applied.len()));
-    let mut appointed = BTreeMap::new();
-    let mut vouchers = Vec::new();
-    for permission in entries.iter().map(|&entry| ledger.get(entry)) {
-        let author = permission.author;
-        let voucher = current_rank(author).or(appointed.get(&author).copied());
-        if let (Some(rank), Action::Grant { who, role: Role::Admin }) =
-            (voucher, &permission.action)
-        {
-            appointed.entry(*who).or_insert(rank);
-        }
-        vouchers.push(voucher);
-    }
-    for (index, &entry) in entries.iter().enumerate().rev() {
-        let links = ledger.get(entry).links().filter_map(|&id| ledger.find(id));
-        for link in links.filter_map(|link| (link.0 as usize).checked_sub(applied.len())) {
-            vouchers[link] = vouchers[link].or(vouchers[index]);
-        }
-    }
-    vouchers
 }
 
 #[cfg(test)]

@@ -97,7 +97,9 @@ impl Session {
             conversation: Conversation::new(phase),
             treatment: match access {
                 Access::Member => Treatment::Member(Member::new(peer, round_trip, now).into()),
-                Access::Outsider => Treatment::Outsider(Outsider::new(peer, Cut::default()).into()),
+                Access::Outsider => {
+                    Treatment::Outsider(Outsider::new(peer, None, Cut::default()).into())
+                }
             },
             round_trip,
             last_heard: now,
@@ -126,6 +128,9 @@ impl Session {
         let agrees =
             ours.as_ref().is_none_or(|it| it.digest.is_some() && it.digest == theirs.digest);
         self.conversation.on_hello();
+        if let Treatment::Outsider(outsider) = &mut self.treatment {
+            outsider.on_hello(self.introducer);
+        }
         if let Some(ours) = ours {
             self.conversation.say(Message::Hello(ours));
         }
@@ -162,13 +167,8 @@ impl Session {
     fn send_tips(&mut self, local: Local, epoch: u32, careful: bool, request: Request) {
         let pull = request == Request::Everything;
         let mut tips = Tips { epoch, careful, pull, ..Tips::default() };
-        match &mut self.treatment {
-            Treatment::Member(member) => {
-                member.complete_tips(&mut self.conversation, local, &mut tips)
-            }
-            Treatment::Outsider(_) => {
-                tips.no_room_for.extend(local.no_room_for.iter().filter(|&&it| it == self.peer));
-            }
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.complete_tips(&mut self.conversation, local, &mut tips);
         }
         self.conversation.send_tips(tips);
         self.statistics.rounds += 1;
@@ -337,7 +337,7 @@ impl Session {
                 self.orphans.take();
                 self.reservations = Reservations::default();
                 let shown = member.holdings().confirmed.clone();
-                Treatment::Outsider(Outsider::new(self.peer, shown).into())
+                Treatment::Outsider(Outsider::new(self.peer, self.introducer, shown).into())
             }
             Treatment::Outsider(_) => {
                 Treatment::Member(Member::new(self.peer, self.round_trip, local.now).into())

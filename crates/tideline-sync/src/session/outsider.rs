@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use tideline_core::{
     Key, Op, OpId, Pack,
     graph::{Cut, Graph, Name},
+    rule::{Entry, Removal, Standing},
 };
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
 };
 use crate::{
     Message, Notice, Query, Tips,
-    access::{ReadablePast, deciding},
+    access::{ReadablePast, could_clear_someone, deciding},
     fair_share::served_bytes,
     notice::Briefing,
 };
@@ -28,6 +29,8 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct Outsider {
     peer: Key,
+    /// Who answers for them, going by their credentials.
+    introducer: Option<Key>,
     readable: ReadablePast,
     /// What they have shown that they hold, by handing it over or while they were a member.
     shown: Cut,
@@ -52,9 +55,10 @@ struct Entitlement {
 
 /// The view.
 impl Outsider {
-    pub fn new(peer: Key, shown: Cut) -> Self {
+    pub fn new(peer: Key, introducer: Option<Key>, shown: Cut) -> Self {
         Self {
             peer,
+            introducer,
             readable: ReadablePast::default(),
             shown,
             noticed: BTreeSet::new(),
@@ -67,6 +71,11 @@ impl Outsider {
 
     pub fn holdings(&self) -> &Holdings {
         &self.holdings
+    }
+
+    pub fn on_hello(&mut self, introducer: Option<Key>) {
+        self.introducer = introducer;
+        self.permissions_changed();
     }
 
     pub fn permissions_changed(&mut self) {
@@ -86,7 +95,7 @@ impl Outsider {
         let Local { graph, permissions, .. } = local;
         self.entitlement.get_or_insert_with(|| {
             self.readable.update(permissions, self.peer);
-            let entries = deciding(permissions, &local.essentials.cut, [local.me, self.peer]);
+            let entries = standing_of_both(local, self.peer, self.introducer);
             let (mut notices, mut operations) = (Vec::new(), self.readable.provable().clone());
             for entry in permissions.with_past(entries, |_| false) {
                 notices.push(permissions.ledger.id(entry));
@@ -215,6 +224,23 @@ impl Outsider {
         self.noticed.extend(notices.iter().map(|notice| notice.permission.id(ledger.dossier())));
         Some(Message::Notices(notices))
     }
+}
+
+/// What decides the standing of `peer`, and as much of ours as they need.
+///
+/// Someone who may turn out to be a member must be able to see that we are one. The finally removed
+/// and their puppets are not shown how we were let in or promoted, since that would bring all the
+/// permission operations before it. They are only shown that we are not removed.
+fn standing_of_both(local: Local, peer: Key, introducer: Option<Key>) -> Vec<Entry> {
+    let Local { permissions, essentials, .. } = local;
+    let may_be_member = match permissions.roster.standing(peer) {
+        Some(standing) => standing != Standing::Removed(Removal::Final),
+        None => introducer.is_some_and(|it| permissions.roster.role(it).is_some()),
+    };
+    let mut entries = deciding(permissions, &essentials.cut, local.me);
+    entries.retain(|&entry| may_be_member || could_clear_someone(permissions, entry));
+    entries.extend(deciding(permissions, &essentials.cut, peer));
+    entries
 }
 
 /// The next pack towards `sendable`. If the rest does not fit in one, it ends with a

@@ -264,6 +264,8 @@ fn presence_reaches_members_only() -> Result<()> {
     office.fleet.run(1000)?;
     let presence = Event::Presence(key("ann"), b"here".into());
     assert_eq!(office.fleet.events, [(key("bob"), presence)]);
+    assert!(office.progress("ann", "cy").is_caught_up, "Cy was in no position to hear it");
+    assert_eq!(office.peer("cy").dossier().roster().role(key("cy")), None);
     Ok(())
 }
 

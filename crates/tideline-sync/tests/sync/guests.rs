@@ -77,12 +77,17 @@ fn puppets_notices_do_not_crowd_out_one_that_vouches_for_a_member() -> Result<()
     let bob = &mut office.fleet.laptop(key("bob"))?.replica;
     greet(bob, key("cy"), &cys)?;
     hear(bob, key("cy"), &notices(&cys))?;
+    // Together they send more than a replica holds.
     for (nth, &who) in puppets.iter().enumerate() {
-        let Message::Notices(all) = notices(&outs) else { unreachable!() };
+        let (mut theirs, signer) = (outs.clone(), signer_named(&nth.to_string()));
+        let mut author = theirs.author(&signer, 0);
+        (0..700).try_for_each(|_| author.deed(&Deed::Grant(who, Role::Admin)).map(drop))?;
+        author.seal()?.commit();
         greet(bob, who, &outs)?;
-        hear(bob, who, &Message::Notices(all[..all.len() - puppets.len() + nth + 1].into()))?;
+        hear(bob, who, &notices(&theirs))?;
         bob.detach(who, 0);
     }
+    assert!((100..700).contains(&bob.notices().len()), "{} are held", bob.notices().len());
     assert_eq!(bob.outlook().role(key("cy")), Some(Role::Editor));
     Ok(())
 }

@@ -140,6 +140,41 @@ fn of_two_admins_notices_against_each_other_the_seniors_is_enforced() -> Result<
 }
 
 #[test]
+fn an_admin_who_is_cut_off_by_a_notice_is_not_served_again_for_removing_its_author() -> Result<()> {
+    let mut office = around_dee()?;
+    // Ann's laptop is closed before the content of her revocation has left it.
+    let copy = office.copy("ann");
+    send_notices(&mut office, "ann", copy, &revocation("cy"), "dee")?;
+    office.fleet.isolate(key("ann"));
+    office.write("dee", "secret")?;
+    office.remove("cy", "ann")?;
+    office.fleet.run(5000)?;
+    assert_eq!(office.peer("dee").dossier().roster().role(key("ann")), None, "it was not taken");
+    assert_eq!(office.text("cy"), "");
+    assert!(
+        ["dee", "fay"].iter().all(|on| serves(&office, on, "ann") && !serves(&office, on, "cy"))
+    );
+
+    let kept = office.peer("dee").replica.notices_to_keep().context("nothing is kept")?;
+    office.start("dee", office.peer("dee").home());
+    office.fleet.laptop(key("dee"))?.replica.recall_notices(&kept, 0);
+    assert!(serves(&office, "dee", "ann") && !serves(&office, "dee", "cy"));
+    Ok(())
+}
+
+#[test]
+fn a_seniors_withheld_revocation_lapses_when_a_junior_whom_it_spares_removes_them() -> Result<()> {
+    let mut office = around_dee()?;
+    let copy = office.copy("bob");
+    send_notices(&mut office, "bob", copy, &revocation("eve"), "dee")?;
+    assert!(!serves(&office, "dee", "eve"));
+    office.remove("cy", "bob")?;
+    office.fleet.run(1000)?;
+    assert!(serves(&office, "dee", "eve"));
+    Ok(())
+}
+
+#[test]
 fn whoever_is_cut_off_by_a_withheld_revocation_is_let_back_by_a_grant_or_its_authors_removal()
 -> Result<()> {
     for removes_author in [false, true] {

@@ -1,10 +1,16 @@
 //! What a removed peer hears does not depend on what it may not read.
 
 use anyhow::{Context, Result};
+use tideline_core::{
+    Deed, Op, Role,
+    rule::{Removal, Standing},
+};
 use tideline_sim::worlds::Worlds;
 use tideline_sync::{Event, Message};
 
 use crate::office::{Office, key};
+
+const FINAL: Option<Standing> = Some(Standing::Removed(Removal::Final));
 
 /// How many of the answers in some attempts are of a kind.
 fn count_answers(worlds: &Worlds, seeds: u64, is_counted: fn(&Message) -> bool) -> Result<usize> {
@@ -63,5 +69,107 @@ fn the_host_is_told_to_drop_what_is_queued_for_someone_who_is_removed() -> Resul
     assert!(std::iter::from_fn(|| ann.poll_event()).any(|it| it == Event::CutOff(key("bob"))));
     let sent = Vec::from_iter(std::iter::from_fn(|| ann.poll_message(key("bob"), 1000)));
     assert!(matches!(&sent[..], [Message::Tips(tips)] if tips.names.is_none()), "{sent:?}");
+    Ok(())
+}
+
+/// Syncs an outsider with a member, and says whether any notice that it was sent names Jane.
+fn hears_of_jane(office: &mut Office, outsider: &str, member: &str) -> Result<bool> {
+    let record = office.record();
+    office.sync(outsider, member)?;
+    let names_jane = |(to, message): &(_, Message)| {
+        let Message::Notices(notices) = message else { return false };
+        *to == key(outsider) && notices.iter().any(|it| it.permission.who() == Some(key("jane")))
+    };
+    Ok(record.borrow().iter().any(names_jane))
+}
+
+/// Ann, who is the one trustee in force, writes and adopts a charter that leaves her so.
+fn renew_charter(office: &mut Office, follows: Op) -> Result<Op> {
+    office.fleet.laptop(key("ann"))?.sign(0, |author| {
+        let (trustees, upholds) = (vec![key("ann")], Vec::new());
+        let charter = author.deed(&Deed::Charter { follows, trustees, quorum: 1, upholds })?;
+        author.deed(&Deed::Endorse(charter)).map(|_| charter)
+    })
+}
+
+#[test]
+fn charters_of_ones_own_do_not_bring_news_of_later_members() -> Result<()> {
+    let mut office = Office::with(&[("out", Role::Admin)])?;
+    let before = office.copy("ann").graph().end();
+    office.remove("ann", "out")?;
+    office.grant("ann", "jane", Role::Reader)?;
+    renew_charter(&mut office, Op(0))?;
+    // He is a trustee of his first charter, so his endorsement of the second is a vote under it.
+    office.fleet.laptop(key("out"))?.sign(0, |author| {
+        let (trustees, upholds) = (vec![key("out")], Vec::new());
+        let charter = |follows| {
+            let (trustees, upholds) = (trustees.clone(), upholds.clone());
+            Deed::Charter { follows, trustees, quorum: 1, upholds }
+        };
+        let first = author.deed(&charter(Op(0)))?;
+        let second = author.deed(&charter(first))?;
+        author.deed(&Deed::Endorse(second))
+    })?;
+    assert!(!hears_of_jane(&mut office, "out", "ann")?);
+    assert_eq!(office.copy("ann").graph().end().0, before.0 + 7, "his charters were not taken");
+    Ok(())
+}
+
+#[test]
+fn a_trustee_who_was_voted_out_does_not_hear_of_every_later_charter() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin), ("out", Role::Admin)])?;
+    let trustees = ["ann", "bob", "out"].map(key);
+    office.act("ann", |view, by| view.plan_charter(by, &trustees, None, &[]))?;
+    ["bob", "out"].iter().try_for_each(|name| office.sync(name, "ann").map(drop))?;
+    office.remove("ann", "out")?;
+    office.act("ann", |view, by| view.plan_charter(by, &[by], None, &[]))?;
+    let charter = Op(office.copy("ann").graph().end().0 - 2);
+    office.sync("bob", "ann")?;
+    office.fleet.laptop(key("bob"))?.sign(0, |author| author.deed(&Deed::Endorse(charter)))?;
+    office.sync("bob", "ann")?;
+    office.fleet.laptop(key("ann"))?.endorse_adoption(0);
+    assert_eq!(office.standing("ann", "out"), FINAL);
+
+    office.grant("ann", "jane", Role::Reader)?;
+    renew_charter(&mut office, charter)?;
+    assert!(!hears_of_jane(&mut office, "out", "ann")?);
+    assert_eq!(office.standing("out", "out"), FINAL);
+    Ok(())
+}
+
+#[test]
+fn a_member_who_was_promoted_or_added_since_does_not_tell_who_else_was() -> Result<()> {
+    for (outsider, member) in [("out", "bob"), ("out", "cy"), ("puppet", "bob"), ("puppet", "cy")] {
+        let mut office = Office::with(&[("bob", Role::Editor), ("out", Role::Admin)])?;
+        office.write("ann", "before")?;
+        office.remove("ann", "out")?;
+        office.grant("out", "puppet", Role::Admin)?;
+        office.start("puppet", office.peer("out").home());
+        office.grant("ann", "jane", Role::Reader)?;
+        office.grant("ann", member, Role::Admin)?;
+        office.start(member, office.peer("ann").home());
+        assert!(!hears_of_jane(&mut office, outsider, member)?, "{outsider} asked {member}");
+        assert_eq!(office.standing(outsider, "out"), FINAL, "{outsider} asked {member}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_spent_allowance_does_not_show_when_permissions_change() -> Result<()> {
+    let tips_to_out = |is_busy: bool| -> Result<Vec<Message>> {
+        let mut office = Office::with(&[("out", Role::Admin)])?;
+        office.remove("ann", "out")?;
+        (0..4000).try_for_each(|nth| office.grant("out", &nth.to_string(), Role::Reader))?;
+        office.sync("out", "ann")?;
+        assert!(office.copy("ann").graph().end().0 < 4000, "there was room for all");
+        if is_busy {
+            office.grant("ann", "jane", Role::Reader)?;
+        }
+        let record = office.record();
+        office.sync("out", "ann")?;
+        let heard = record.take().into_iter().filter(|(to, _)| *to == key("out"));
+        Ok(heard.map(|(_, message)| message).filter(|it| matches!(it, Message::Tips(_))).collect())
+    };
+    assert_eq!(tips_to_out(false)?, tips_to_out(true)?);
     Ok(())
 }

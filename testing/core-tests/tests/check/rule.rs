@@ -175,16 +175,19 @@ fn a_revocation_reaches_further_back_once_it_is_carried() -> Result<()> {
 #[test]
 fn a_trustee_in_force_is_not_finally_removed_even_by_a_quorum() -> Result<()> {
     let founders = ["ann", "bob", "cy"];
-    let history = serde_json::from_value(json!({"ops": [
+    let mut history: History = serde_json::from_value(json!({"ops": [
         {"id": "root", "by": "ann", "do": "create", "admins": founders, "trustees": founders},
         {"id": "out", "by": "ann", "do": "revoke", "who": "cy", "prev": "root"},
         {"id": "aye", "by": "ann", "do": "endorse", "motion": "out", "prev": "out"},
         {"id": "carried", "by": "bob", "do": "endorse", "motion": "out"},
+        {"id": "back", "by": "ann", "do": "grant", "who": "cy", "role": "reader", "prev": "aye"},
+        {"id": "out again", "by": "ann", "do": "revoke", "who": "cy", "prev": "back"},
     ]}))?;
-    assert_eq!(
-        judge_as_the_model_does(&history, 2, 0)?.outcome.removed["cy"],
-        Removal::Contestable
-    );
+    for length in [6, 4] {
+        history.operations.truncate(length);
+        let outcome = judge_as_the_model_does(&history, 2, 0)?.outcome;
+        assert_eq!(outcome.removed["cy"], Removal::Contestable);
+    }
     Ok(())
 }
 
@@ -214,6 +217,7 @@ fn an_attack_after_a_confirmed_removal_changes_nothing() -> Result<()> {
         let after = judge_as_the_model_does(&attacked, 1, seed)?.outcome;
         assert_eq!(before.removed[&honest.removed], Removal::Final);
         assert_eq!((&after.members, &after.removed), (&before.members, &before.removed));
+        assert_eq!(after.charter, before.charter);
         let (old, new) = attacked.operations.split_at(honest.history.operations.len());
         assert!(old.iter().all(|operation| !after.excluded.contains(&operation.id)));
         let mut judged =

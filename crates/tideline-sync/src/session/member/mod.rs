@@ -345,7 +345,8 @@ impl Member {
     fn plea(&mut self, local: Local) -> Option<Message> {
         let Epoch { holdings, plea, .. } = &mut self.epoch;
         let plea = plea.as_mut().filter(|_| !holdings.is_waiting())?;
-        let entries = || deciding(local.permissions, &local.essentials.cut, [local.me, self.peer]);
+        let deciding = |who| deciding(local.permissions, &local.essentials.cut, who);
+        let entries = || [local.me, self.peer].map(deciding).concat();
         plea.next(local.permissions, entries, &holdings.confirmed).map(Message::Notices)
     }
 
