@@ -5,7 +5,10 @@ use std::{net::SocketAddr, sync::Arc};
 use iroh::{
     EndpointAddr, PublicKey, RelayMode, RelayUrl, SecretKey, TransportAddr,
     dns::DnsResolver,
-    endpoint::{Builder, ConnectError, ConnectingError, ConnectionError, NetReportConfig, presets},
+    endpoint::{
+        Builder, ConnectError, ConnectOptions, ConnectingError, ConnectionError, NetReportConfig,
+        presets,
+    },
 };
 use iroh_mdns_address_lookup::MdnsAddressLookup;
 use tokio::{
@@ -15,7 +18,9 @@ use tokio::{
 };
 
 use crate::{
-    BindError, Connection, DialError, Key, Neighbours, discovery, limits, lobby,
+    BindError, Connection, DialError, Key, Neighbours,
+    addressee::{self, Addressee},
+    discovery, limits, lobby,
     pinned::{self, PinnedSocket},
 };
 
@@ -86,7 +91,8 @@ impl Endpoint {
         let narrow = quic
             .create_server_config_builder(vec![PROTOCOL.to_vec()])
             .set_transport_config(limits::transport_config(limits::NARROW_WINDOW_BYTES));
-        lobby.spawn(lobby::run(quic.clone(), Arc::new(narrow.build()), arrived));
+        let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
+        lobby.spawn(lobby::run(own, Arc::new(narrow.build()), arrived));
         let shared = Shared {
             discovery: config.discovers().then(|| discovery::start(&quic)).flatten(),
             quic,
@@ -122,11 +128,30 @@ impl Endpoint {
     /// Connects to the holder of `key`, in one round trip. It tries all of `addresses` at once,
     /// and the relay and the local network too if those are on.
     pub async fn dial(&self, key: Key, addresses: &[SocketAddr]) -> Result<Connection, DialError> {
+        self.dial_naming(key, addresses, &[]).await
+    }
+
+    /// As [`Endpoint::dial`], but only an endpoint that knows itself to be at one of `addresses`
+    /// answers. One that is reached through a forwarded port knows that only if it advertises it.
+    pub async fn dial_exactly(
+        &self,
+        key: Key,
+        addresses: &[SocketAddr],
+    ) -> Result<Connection, DialError> {
+        self.dial_naming(key, addresses, addresses).await
+    }
+
+    async fn dial_naming(
+        &self,
+        key: Key,
+        addresses: &[SocketAddr],
+        named: &[SocketAddr],
+    ) -> Result<Connection, DialError> {
         let key = PublicKey::from_bytes(&key).map_err(|_| DialError::InvalidKey)?;
         let direct = addresses.iter().map(|&address| self.route_to(address));
         let relayed = self.shared.relay.clone().map(TransportAddr::Relay);
         let remote = EndpointAddr::from_parts(key, direct.chain(relayed));
-        let handshake = timeout(limits::DIAL_TIMEOUT, self.shake_hands(remote));
+        let handshake = timeout(limits::DIAL_TIMEOUT, self.shake_hands(remote, named));
         let quic = handshake.await.map_err(|_| DialError::NoAnswer)??;
         let connection = Connection::new(quic, Arc::default());
         connection.admit();
@@ -156,9 +181,15 @@ impl Endpoint {
     async fn shake_hands(
         &self,
         remote: EndpointAddr,
+        named: &[SocketAddr],
     ) -> Result<iroh::endpoint::Connection, DialError> {
         loop {
-            match self.shared.quic.connect(remote.clone(), PROTOCOL).await {
+            let options = ConnectOptions::new().with_additional_alpns(addressee::encode(named));
+            let attempt = async {
+                let begun = self.shared.quic.connect_with_opts(remote.clone(), PROTOCOL, options);
+                Ok::<_, ConnectError>(begun.await?.await?)
+            };
+            match attempt.await {
                 Err(error) if is_silence(&error) => {}
                 outcome => return outcome.map_err(|error| DialError::Failed(error.into())),
             }

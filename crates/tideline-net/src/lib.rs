@@ -33,8 +33,10 @@
 //!    and get small windows, so that all of them together can pin only a few tens of MiB.
 //! 3. A peer that dies, or restarts, is noticed within seven seconds. A restarted peer may dial
 //!    sooner than that: the newer of two connections from one key is the one to believe. To dial
-//!    it at a new address, first close the old connection, whose route would be reused.
+//!    it at a new address, first close the old connection, whose route would be reused. If
+//!    something with its key may still answer at the old address, use [`Endpoint::dial_exactly`].
 
+mod addressee;
 mod congestion;
 mod connection;
 mod discovery;

@@ -18,19 +18,23 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Connection, connection::socket_address, limits};
+use crate::{Connection, addressee::Addressee, connection::socket_address, limits};
 
 /// Shakes hands with everyone who dials, side by side, until the endpoint closes. `narrow` is the
 /// endpoint's own configuration but for a narrow first window.
 pub(crate) async fn run(
-    endpoint: iroh::Endpoint,
+    own: Addressee,
     narrow: Arc<ServerConfig>,
     arrivals: mpsc::Sender<Connection>,
 ) {
     let mut lobby = Lobby::default();
     let wide_windows = Arc::new(Semaphore::new(limits::WIDE_WINDOWS));
     let mut visits = JoinSet::new();
-    while let Some(incoming) = endpoint.accept().await {
+    while let Some(incoming) = own.quic.accept().await {
+        if !own.is_meant_by(&incoming) {
+            incoming.ignore();
+            continue;
+        }
         while let Some(ended) = visits.try_join_next() {
             ended.ok().flatten().into_iter().for_each(|stranger| lobby.remember(stranger));
         }

@@ -53,6 +53,11 @@ pub const SYNC_ATTEMPTS: u32 = 13;
 /// How much longer it waits before each.
 pub const SYNC_RETRY: Duration = Duration::from_millis(20);
 
+/// How long a sync waits at the address that it was given, once its peer has answered elsewhere.
+pub const EXACT_DIAL: Duration = Duration::from_secs(2);
+/// How often a dial that has had no answer looks for a new address.
+pub const ADDRESS_REVIEW: Duration = Duration::from_millis(100);
+
 /// How many partners a peer chooses for a dossier with this many members. About as many again
 /// choose it. The more members, the likelier that one of them draws only partners that withhold.
 pub const fn partners(members: usize) -> usize {

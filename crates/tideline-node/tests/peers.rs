@@ -349,3 +349,47 @@ async fn a_sync_whose_dials_go_astray_goes_ahead_when_the_other_peer_calls() {
     let (dialling, calling) = tokio::join!(ann.sync_with(id, &dee), dee.sync_with(id, ann));
     assert!(dialling.is_ok() && calling.is_ok(), "{dialling:?}, {calling:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sync_reaches_the_copy_of_a_home_at_the_address_that_it_was_given() {
+    let (homes, id, laptops) = newsroom(2, false).await;
+    let [ann, dee] = &laptops[..] else { unreachable!() };
+    let home = homes.path().join("twin");
+    Home::open(&home).unwrap().seed_or(dee.peer.home().seed().unwrap()).unwrap();
+    let twin = Laptop::start(home, false).await;
+    ann.peer.disconnect_all();
+    twin.sync_with(id, ann).await.unwrap();
+    for (round, (copy, text)) in [(dee, " dx"), (&twin, " tx")].repeat(8).into_iter().enumerate() {
+        copy.append(id, text).await;
+        ann.sync_with(id, copy).await.unwrap();
+        assert_eq!(ann.text(id).await.matches('x').count(), round + 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dial_that_has_no_answer_turns_to_an_address_that_is_learned_meanwhile() {
+    let (_homes, id, laptops) = newsroom(2, false).await;
+    let mut restarted = Vec::new();
+    for laptop in laptops {
+        restarted.push(Laptop::start(laptop.stop().await, false).await);
+    }
+    let [ann, dee] = &restarted[..] else { unreachable!() };
+    let silent = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    dee.peer.introduce(ann.peer.key(), &[silent.local_addr().unwrap()]);
+    let introduce = async {
+        silent.recv(&mut [0; 2048]).await.unwrap();
+        dee.peer.introduce(ann.peer.key(), &ann.peer.addresses());
+    };
+    let (synced, ()) = tokio::join!(dee.peer.sync(id, ann.peer.key(), &[], |_| {}), introduce);
+    synced.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sync_to_an_address_that_is_out_of_date_goes_ahead_where_the_peer_answers() {
+    let (_homes, id, laptops) = newsroom(2, false).await;
+    let [ann, dee] = &laptops[..] else { unreachable!() };
+    dee.append(id, " found").await;
+    let silent = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    ann.peer.sync(id, dee.peer.key(), &[silent.local_addr().unwrap()], |_| {}).await.unwrap();
+    assert_eq!(ann.text(id).await, "start found");
+}

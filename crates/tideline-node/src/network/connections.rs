@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Instant};
 
 use tideline_core::Key;
 use tideline_net::{Config, Connection, Endpoint, Traffic};
+use tokio::time::sleep;
 
 use super::{partners, stream};
 use crate::{Error, Peer, limits, peer::unix_seconds};
@@ -45,6 +46,14 @@ pub(crate) struct Contact {
 pub(crate) struct Link {
     pub connection: Connection,
     pub since: Instant,
+}
+
+impl Link {
+    /// Whether some addresses are given, and it is known to lead to none of them.
+    pub fn leads_elsewhere(&self, addresses: &[SocketAddr]) -> bool {
+        let address = self.connection.remote_address();
+        !addresses.is_empty() && address.is_some_and(|address| !addresses.contains(&address))
+    }
 }
 
 impl Contact {
@@ -152,19 +161,46 @@ impl Peer {
     /// The connection to a peer, dialled if there is none.
     pub(crate) async fn connect(&self, key: Key) -> Result<Link, Error> {
         let endpoint = self.0.endpoint.get().ok_or(Error::Offline)?;
-        let addresses = {
-            let mut state = self.state();
-            let contact = state.contacts.entry(key).or_default();
-            if let Some(link) = contact.connections.last() {
-                return Ok(link.clone());
+        // It begins again only once, or a stream of new addresses could keep it from ending.
+        let mut may_begin_again = true;
+        let connection = loop {
+            if let Some(link) = self.link_to(key) {
+                return Ok(link);
             }
-            state.book.of(key)
+            let addresses = self.state().book.of(key);
+            tokio::select! {
+                biased;
+                dialled = endpoint.dial(key.0, &addresses) => break dialled?,
+                () = self.hears_of_another_address(key, &addresses), if may_begin_again => {
+                    may_begin_again = false;
+                }
+            }
         };
-        let link =
-            Link { connection: endpoint.dial(key.0, &addresses).await?, since: Instant::now() };
+        Ok(self.keep(connection))
+    }
+
+    /// Adopts and serves a connection that was dialled from here.
+    pub(crate) fn keep(&self, connection: Connection) -> Link {
+        let link = Link { connection, since: Instant::now() };
         self.adopt(&link);
         tokio::spawn(self.clone().serve(link.clone()));
-        Ok(link)
+        link
+    }
+
+    /// The newest connection to a peer.
+    pub(crate) fn link_to(&self, key: Key) -> Option<Link> {
+        self.state().contacts.get(&key)?.connections.last().cloned()
+    }
+
+    /// Resolves when a peer that is not connected is said to be somewhere besides `tried`.
+    async fn hears_of_another_address(&self, key: Key, tried: &[SocketAddr]) {
+        loop {
+            sleep(limits::ADDRESS_REVIEW).await;
+            let known = self.state().book.of(key);
+            if known.iter().any(|address| !tried.contains(address)) && self.link_to(key).is_none() {
+                return;
+            }
+        }
     }
 
     /// Keeps a connection whose other end is no stranger.

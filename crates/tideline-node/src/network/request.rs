@@ -37,7 +37,7 @@ impl Peer {
         let observe: Observer = Arc::new(observe);
         let mut outcome = Err(Error::Interrupted);
         for attempt in 0..limits::SYNC_ATTEMPTS {
-            outcome = self.sync_once(id, key, observe.clone()).await;
+            outcome = self.sync_once(id, key, addresses, observe.clone()).await;
             if !matches!(outcome, Err(Error::Interrupted)) {
                 break;
             }
@@ -125,11 +125,9 @@ impl Peer {
     fn redirect(&self, key: Key, addresses: &[SocketAddr]) {
         let mut state = self.state();
         state.book.hint(key, addresses);
-        let leads_elsewhere =
-            |address: SocketAddr| !addresses.is_empty() && !addresses.contains(&address);
         let mut has_moved = false;
         state.contacts.entry(key).or_default().close("redialling", |link| {
-            let is_stale = link.connection.remote_address().is_some_and(leads_elsewhere);
+            let is_stale = link.leads_elsewhere(addresses);
             has_moved |= is_stale;
             is_stale
         });
@@ -143,8 +141,14 @@ impl Peer {
         }
     }
 
-    async fn sync_once(&self, id: OpId, key: Key, observe: Observer) -> Result<Progress, Error> {
-        let link = self.meet(key).await?;
+    async fn sync_once(
+        &self,
+        id: OpId,
+        key: Key,
+        addresses: &[SocketAddr],
+        observe: Observer,
+    ) -> Result<Progress, Error> {
+        let link = self.meet_at(key, addresses).await?;
         let existing = self.stream_ending(id, key);
         let has_stream = existing.is_some();
         // A session left over from an earlier stream must not be mistaken for the new one.
@@ -178,6 +182,26 @@ impl Peer {
         Ok(progress)
     }
 
+    /// A connection to a peer, at one of `addresses` if it answers there. An ordinary dial may be
+    /// answered first by another copy of the peer's home, which is still running somewhere else.
+    async fn meet_at(&self, key: Key, addresses: &[SocketAddr]) -> Result<Link, Error> {
+        let link = self.meet(key).await?;
+        if !link.leads_elsewhere(addresses) {
+            return Ok(link);
+        }
+        let found_at = link.connection.remote_address();
+        self.redirect(key, addresses);
+        let endpoint = self.0.endpoint.get().ok_or(Error::Offline)?;
+        match timeout(limits::EXACT_DIAL, endpoint.dial_exactly(key.0, addresses)).await {
+            Ok(Ok(connection)) => Ok(self.keep(connection)),
+            // The addresses are out of date, and the peer is where it was found.
+            _ => {
+                self.state().book.hint(key, found_at.as_slice());
+                self.meet(key).await
+            }
+        }
+    }
+
     /// A connection to a peer, whichever end makes it. If the peer has moved, and calls just as its
     /// old connection is closed, the transport sends every dial to the old address for as long as
     /// that call lasts.
@@ -197,10 +221,6 @@ impl Peer {
             dialled = dial => dialled.unwrap_or(Err(Error::Interrupted)),
             link = call => Ok(link),
         }
-    }
-
-    fn link_to(&self, key: Key) -> Option<Link> {
-        self.state().contacts.get(&key)?.connections.last().cloned()
     }
 
     /// Resolves when the present stream to a peer ends, if there is one.
