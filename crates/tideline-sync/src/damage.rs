@@ -194,6 +194,7 @@ impl<D: Disk> Replica<D> {
         let mut given_up = Vec::from_iter(self.index.stranded.iter().map(|it| it.first_id()));
         given_up.sort_unstable();
         self.loss = Loss::new(Inventory { given_up, ..Inventory::default() }, 0);
+        self.give_up_set_aside();
         self.review_access(now);
     }
 

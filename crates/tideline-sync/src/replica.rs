@@ -341,6 +341,10 @@ impl<D: Disk> Replica<D> {
     /// Applies whatever was held and now has its ancestors.
     pub(crate) fn release_held(&mut self, now: Millis) {
         self.release_stranded(now);
+        // Stranded blocks and work that was set aside can each be in the other's past.
+        while self.release_set_aside(now) {
+            self.release_stranded(now);
+        }
         let mut imported = self.imported.take();
         self.release(&mut imported, Origin::Trusted, now);
         self.imported = imported;

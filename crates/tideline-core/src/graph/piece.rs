@@ -170,10 +170,15 @@ impl<'a> Piece<'a> {
 
     /// Every link that leaves it, of whatever kind.
     pub fn links(&self) -> Vec<Op> {
-        let mut links = Vec::from_iter(self.graph.prev(self.first()));
-        links.extend(self.after());
-        self.for_each_reference(|op| links.push(op));
+        let mut links = Vec::new();
+        self.for_each_link(|op| links.push(op));
         links
+    }
+
+    /// Visits its [links](Piece::links).
+    pub(crate) fn for_each_link(&self, mut visit: impl FnMut(Op)) {
+        self.graph.prev(self.first()).iter().chain(self.after()).copied().for_each(&mut visit);
+        self.for_each_reference(visit);
     }
 
     /// Visits its links besides `prev` and `after`; but of a row of erased keystrokes only the last,

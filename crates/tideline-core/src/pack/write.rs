@@ -9,7 +9,7 @@ use super::{Block, LaneStart, VERSION, Witness, tag, work};
 use crate::{
     Char, Log, Op, Unprovable,
     codec::Put,
-    graph::{BranchId, Effect, FETCH_LINKS, Graph, Piece},
+    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece},
     operation::LinkWriter,
 };
 
@@ -28,10 +28,29 @@ impl Graph {
 
     pub(crate) fn encode_block(&self, ops: Range<Op>, witnesses: &[Witness]) -> Block {
         let pieces = Vec::from_iter(self.pieces(ops.clone()));
-        let pack =
-            self.encode_pack(&pieces, witnesses, &|id| self.branch(id).end_before(ops.start));
+        let needed = self.needed_before(ops.start, &pieces);
+        let pack = self.encode_pack(&pieces, witnesses, &|id| needed.seqs(self, id).end);
         let ids = Vec::from_iter((ops.start.0..ops.end.0).map(|op| self.id(Op(op)).0));
         Block { pack, ids: ids.into_flattened() }
+    }
+
+    /// How far along each branch a block of `pieces`, which begins at `start`, links.
+    ///
+    /// Its lanes begin there, and not where those branches have come to. So it can be loaded whenever
+    /// its own past can, although later work on them has been lost or set aside.
+    fn needed_before(&self, start: Op, pieces: &[Piece]) -> Cut {
+        let mut needed = Cut::default();
+        let mut need = |op| {
+            if op < start {
+                let (branch, seq) = self.position(op);
+                needed.raise(branch, seq + 1);
+            }
+        };
+        for few in pieces.chunks(FETCH_LINKS) {
+            self.fetch_origins(few.iter().filter_map(linked_char));
+            few.iter().for_each(|piece| piece.for_each_link(&mut need));
+        }
+        needed
     }
 
     pub(super) fn encode_pack(

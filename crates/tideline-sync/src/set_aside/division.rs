@@ -110,15 +110,22 @@ fn rebuild(graph: &Graph, kept: &Cut) -> Result<(Dossier, Vec<Block>), Refusal> 
 /// Adds the packs that were set aside to a copy of a dossier, for someone who wants to read it all.
 /// Says whether it then holds all that `manifest` lists.
 pub fn add_to_copy(copy: &mut Dossier, packs: &[Vec<u8>], manifest: &Manifest) -> bool {
-    take_all(packs, |pack| copy.stage(pack).map(Batch::commit).is_ok());
+    take_all(&mut verified(packs), |pack| copy.stage(pack).map(Batch::commit).is_ok());
     manifest.absent(copy.graph()).next().is_none()
 }
 
-/// Gives `take` each of `packs` until it has taken all that it can. It says whether it took one.
-/// After a crash there may be packs of two divisions, which need not be in order of ancestry.
-pub(super) fn take_all(packs: &[Vec<u8>], mut take: impl FnMut(&VerifiedPack) -> bool) {
-    let verify = |pack: &Vec<u8>| Pack::decode(pack).ok()?.verify().ok();
-    let mut waiting = Vec::from_iter(packs.iter().filter_map(verify).filter(|pack| !take(pack)));
+/// Those of `packs` that are sound.
+pub(super) fn verified(packs: &[Vec<u8>]) -> Vec<VerifiedPack> {
+    packs.iter().filter_map(|pack| Pack::decode(pack).ok()?.verify().ok()).collect()
+}
+
+/// Gives `take` each of `waiting` until it has taken all that it can, and leaves the rest. It says
+/// whether it took one. After a crash there may be packs of two divisions, which need not be in order
+/// of ancestry.
+pub(super) fn take_all(
+    waiting: &mut Vec<VerifiedPack>,
+    mut take: impl FnMut(&VerifiedPack) -> bool,
+) {
     let mut before = usize::MAX;
     while waiting.len() < std::mem::replace(&mut before, waiting.len()) {
         waiting.retain(|pack| !take(pack));

@@ -25,10 +25,10 @@ mod manifest;
 use std::{collections::BTreeMap, ops::Range};
 
 use burden::{Burden, heavy_burdens};
-use division::take_all;
 pub use division::{Divided, Division, add_to_copy};
+use division::{take_all, verified};
 pub use manifest::Manifest;
-use tideline_core::{Block, Key, Op, graph::Cut};
+use tideline_core::{Block, Key, Op, VerifiedPack, graph::Cut};
 
 use crate::{Disk, Millis, Position, Replica, SaveError, session::Source};
 
@@ -36,6 +36,9 @@ use crate::{Disk, Millis, Position, Replica, SaveError, session::Source};
 #[derive(Debug, Default)]
 pub(crate) struct SetAside {
     pub manifest: Manifest,
+    /// Packs that were to be brought back, and build on something that the disk has lost. No partner
+    /// who has set the same work aside would send it, so they wait for that.
+    waiting: Vec<VerifiedPack>,
     /// Whether the graph holds operations that the log does not.
     is_graph_ahead: bool,
     /// Where those end, if a division took them out of it.
@@ -76,20 +79,38 @@ impl<D: Disk> Replica<D> {
 
     /// Applies the packs that were set aside. Whatever they should have held and do not is damage.
     pub fn bring_back(&mut self, packs: &[Vec<u8>], now: Millis) {
-        // Blocks on either side of these operations are not neighbours in the graph.
-        self.index.tail.clear();
-        take_all(packs, |pack| {
-            let Ok(batch) = self.dossier.stage(pack) else { return false };
-            let update = crate::replica::commit(batch, self.lists_changes);
-            self.updated(update, Source::Elsewhere, now);
-            true
-        });
+        self.set_aside.waiting = verified(packs);
+        self.release_set_aside(now);
         let graph = self.dossier.graph();
         self.loss.add(self.set_aside.manifest.absent(graph).map(|part| part.tip));
         self.set_aside.manifest.parts.retain(|part| graph.locate(&part.tip).is_some());
         self.set_aside.is_graph_ahead = true;
         self.set_aside.is_rewrite_due = true;
         self.release_held(now);
+    }
+
+    /// Applies those of the packs being brought back that have their ancestors, and says whether
+    /// there were any.
+    pub(crate) fn release_set_aside(&mut self, now: Millis) -> bool {
+        let mut waiting = std::mem::take(&mut self.set_aside.waiting);
+        let count = waiting.len();
+        take_all(&mut waiting, |pack| {
+            let Ok(batch) = self.dossier.stage(pack) else { return false };
+            // Blocks on either side of these operations are not neighbours in the graph.
+            self.index.tail.clear();
+            self.set_aside.is_graph_ahead = true;
+            self.set_aside.is_rewrite_due = true;
+            let update = crate::replica::commit(batch, self.lists_changes);
+            self.updated(update, Source::Elsewhere, now);
+            true
+        });
+        self.set_aside.waiting = waiting;
+        self.set_aside.waiting.len() < count
+    }
+
+    /// Stops trying the packs that were brought back and lack an ancestor.
+    pub(crate) fn give_up_set_aside(&mut self) {
+        self.set_aside.waiting.clear();
     }
 
     /// The work of dividing the dossier afresh, if that may be worth doing. A damaged log is left as

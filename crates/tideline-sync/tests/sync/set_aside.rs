@@ -175,3 +175,80 @@ fn junk_that_comes_again_during_a_division_is_taken_out_by_the_next() -> Result<
     assert!(office.loaded("ann") < 20);
     Ok(())
 }
+
+#[test]
+fn an_edit_in_the_honest_text_of_a_litterer_does_not_depend_on_his_junk() -> Result<()> {
+    let (mut office, first) = littered(Junk::Pastes, HEAVY_BYTES, &["ann"])?;
+    office.remove_mal_since("ann", first)?;
+    assert!(office.fleet.laptop(key("ann"))?.set_junk_aside(STEPS)?);
+    let ann = office.fleet.laptop(key("ann"))?;
+    [(8, 0, ">"), (3, 1, "E"), (0, 0, "<")]
+        .into_iter()
+        .try_for_each(|(at, deleted, text)| ann.splice(at, deleted, text, 0))?;
+    office.grant("ann", "dee", Role::Reader)?;
+    office.remove("ann", "cy")?;
+
+    let mut home = office.peer("ann").home();
+    home.set_aside.packs.clear();
+    office.start("ann", home);
+    assert_eq!(office.text("ann"), "<HonEst. >");
+    assert!(!office.peer("ann").replica.is_damaged());
+    Ok(())
+}
+
+#[test]
+fn a_lost_block_strands_only_the_work_that_builds_on_it() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    for text in ["First. ", "Second."] {
+        office.write("bob", text)?;
+        office.sync("ann", "bob")?;
+    }
+    let second = office.peer("ann").replica.disk().blocks() - 1;
+    office.fleet.laptop(key("ann"))?.splice(1, 1, "I", 0)?;
+
+    let home = office.peer("ann").home();
+    home.disk.damage(second);
+    office.start("ann", home);
+    assert_eq!(office.text("ann"), "FIrst. ");
+    Ok(())
+}
+
+#[test]
+fn damage_ends_when_the_lost_block_is_back_though_junk_that_is_set_aside_builds_on_it() -> Result<()>
+{
+    let (mut office, first) = littered(Junk::Pastes, HEAVY_BYTES, &["ann", "bob"])?;
+    office.remove_mal_since("ann", first)?;
+    office.sync("bob", "ann")?;
+    for name in ["ann", "bob"] {
+        assert!(office.restart_after(name, STEPS)?);
+    }
+    let set_aside = office.peer("ann").replica.operations_set_aside();
+    let home = office.peer("ann").home();
+    home.disk.damage(home.disk.blocks() - 1);
+    office.start("ann", home);
+    assert!(office.peer("ann").replica.is_damaged());
+
+    office.sync("ann", "bob")?;
+    assert_eq!(office.peer("ann").replica.damage(), None);
+    office.restart_after("ann", STEPS)?;
+    assert_eq!(office.peer("ann").replica.operations_set_aside(), set_aside);
+    Ok(())
+}
+
+#[test]
+fn honest_work_that_builds_on_junk_arrives_after_the_junk_is_no_longer_loaded() -> Result<()> {
+    for junk in Junk::ALL {
+        let (mut office, first) = littered(junk, HEAVY_BYTES, &["ann", "cy"])?;
+        office.fleet.laptop(key("cy"))?.splice(200, 0, "Reply. ", 0)?;
+        office.write("cy", "End. ")?;
+        office.remove_mal_since("ann", first)?;
+        assert!(office.restart_after("ann", STEPS)?);
+        office.sync("ann", "cy")?;
+        for _ in 0..2 {
+            assert!(office.text("ann").contains("Reply. "), "{junk:?}");
+            assert!(office.agree(&["ann", "cy"]) && !office.peer("ann").replica.is_damaged());
+            office.restart_after("ann", STEPS)?;
+        }
+    }
+    Ok(())
+}
