@@ -70,6 +70,40 @@ impl Specimen {
         damage.is_some()
     }
 
+    /// Damages eight bytes beyond repair, and checks that only blocks whose own bytes were hit are
+    /// lost, that the report covers them, and that the log works afterwards. Returns whether any was.
+    fn loses_only_what_is_hit(&self, file: usize, offset: usize) -> bool {
+        self.files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        ruin(&self.files[file].0, offset);
+        let context = format!("file {file}, offset {offset}");
+
+        let mut log = open_log(self.root.path());
+        let Loaded { mut samples, damage, positions } = load(&mut log);
+        let hit = [offset, offset + 7].map(|offset| block_at(&self.files[file].1, offset));
+        let mut was_lost = false;
+        for (&position, sample) in self.loaded.positions.iter().zip(&self.loaded.samples) {
+            if !samples.contains(sample) {
+                // What a lost block replaced may still be in the file, and then stands in for it.
+                let is_stood_in_for = position == 79 && positions.contains(&79);
+                let is_reported =
+                    damage.as_ref().is_some_and(|it| it.intact_from > position || is_stood_in_for);
+                assert!(hit.contains(&Some(position)) && is_reported, "lost {position}: {context}");
+                was_lost = true;
+            }
+        }
+        // Only the loss of a replacement or of a removal's mark may bring back older blocks.
+        let is_exact = samples == self.loaded.samples;
+        assert!(is_exact || was_lost || hit.contains(&Some(83)), "extra blocks: {context}");
+
+        samples.push(Sample::new(99, 20_000, 32));
+        let added = samples[samples.len() - 1].block();
+        log.append(&[added]).or_else(|_| log.append(&[added])).unwrap();
+        log.discard_damage().unwrap();
+        drop(log);
+        assert_eq!(load(&mut open_log(self.root.path())).samples, samples, "{context}");
+        was_lost
+    }
+
     fn survives_flips(&self, file: usize, offsets: impl Iterator<Item = usize>) {
         let mut random = ChaCha8Rng::seed_from_u64(0);
         let noticed = offsets
@@ -80,6 +114,14 @@ impl Specimen {
     fn size(&self, file: usize) -> usize {
         self.files[file].1.len()
     }
+}
+
+/// The position of the block whose piece covers `offset`, by the layout in `piece.rs`.
+fn block_at(bytes: &[u8], offset: usize) -> Option<u64> {
+    let start = (0..=offset).rfind(|&start| bytes[start..].starts_with(b"\x89TL1"))?;
+    let number = |at: usize| u32::from_le_bytes(*bytes[start + at..].first_chunk().unwrap());
+    let body = (number(32) + number(36) - number(8) * 16_256).min(16_256);
+    (offset < start + 72 + body as usize).then(|| number(20).into())
 }
 
 /// `within` of each `stride` bytes in `whole`.
@@ -110,6 +152,15 @@ fn a_flipped_byte_anywhere_loses_nothing() {
     let specimen = Specimen::new(true);
     for file in [0, 1] {
         specimen.survives_flips(file, (0..specimen.size(file)).step_by(997));
+    }
+}
+
+#[test]
+fn damage_beyond_repair_anywhere_loses_at_most_the_block_that_it_hit() {
+    let specimen = Specimen::new(true);
+    for file in [0, 1] {
+        let offsets = (0..specimen.size(file) - 8).step_by(997);
+        assert!(offsets.filter(|&at| specimen.loses_only_what_is_hit(file, at)).count() > 0);
     }
 }
 

@@ -117,7 +117,12 @@ fn it_counts_again_if_the_revocation_lapses_wherever_a_crash_came() -> Result<()
             assert!(!office.peer("cy").replica.is_damaged());
         }
         // A crash may leave a second copy, until there is next something to set aside.
-        assert!(office.peer("cy").set_aside.packs.is_empty() || steps < STEPS);
+        let mut home = office.peer("cy").home();
+        assert!(home.set_aside.packs.is_empty() || steps < STEPS);
+        // It is only a copy: the log holds everything.
+        home.set_aside.packs.clear();
+        office.start("cy", home);
+        assert_eq!(office.text("cy"), with_junk, "after {steps} steps");
     }
     Ok(())
 }

@@ -77,9 +77,15 @@ impl Story {
 
     /// All that is not on the disk is lost, and all that was shown must have been on it.
     pub(super) fn crash(&mut self, who: &str) -> Result<()> {
-        let home = self.laptop(who)?.home();
+        let laptop = self.laptop(who)?;
+        let (home, graph) = (laptop.home(), laptop.dossier().graph());
+        let essentials = laptop.dossier().now().essentials().tips(graph);
+        let essentials = Vec::from_iter(essentials.into_iter().map(|tip| graph.name(tip)));
         let lost = self.restart(who, home)?;
         ensure!(lost.is_empty(), "{who} lost {} operations in a crash", lost.len());
+        let graph = self.laptop(who)?.dossier().graph();
+        let is_loaded = essentials.iter().all(|tip| graph.locate(tip).is_some());
+        ensure!(is_loaded, "{who} left work that counts among what is set aside");
         Ok(())
     }
 
