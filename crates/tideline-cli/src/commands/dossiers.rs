@@ -2,7 +2,8 @@
 
 use serde_json::json;
 use tideline_api::{
-    Charter, Charters, Created, Identity, Invitation, NewDossier, Summary, SyncWith, Synced, count,
+    Charter, Charters, Created, Damage, Identity, Invitation, Kind, NewDossier, Summary, SyncWith,
+    Synced, count,
 };
 use tideline_node::Ticket;
 
@@ -86,13 +87,15 @@ impl Context {
 
     pub async fn sync(&self, dossier: &str, with: String) -> Outcome {
         let (path, with) = (within(dossier, "sync"), SyncWith { with });
-        let synced = self.client.with_progress("Syncing", self.client.post(&path, &with)).await?;
-        self.console.report(&synced, |Synced { digest, damage, .. }| {
-            if damage.is_some() {
-                return vec![
-                    "You have all that they could send, but your copy is still damaged.".into(),
-                ];
-            }
+        let synced: Synced =
+            self.client.with_progress("Syncing", self.client.post(&path, &with)).await?;
+        if let Some(Damage { message, hint, .. }) = synced.damage {
+            let cause = format!(
+                "you have all that they could send, but your copy is still damaged. {message}"
+            );
+            return Err(Kind::Conflict.because(cause, hint));
+        }
+        self.console.report(&synced, |Synced { digest, .. }| {
             Vec::from_iter(
                 digest.iter().map(|it| format!("Both are done. Your digest is {it:.16}.")),
             )

@@ -121,7 +121,7 @@ fn a_lost_last_block_is_mended_only_by_a_colleague_who_has_it() -> Result<()> {
     ruin(&ann, 0)?;
 
     bob.up()?;
-    let said = ann.run(&format!("sync d --with {}", bob.address()?))?;
+    let said = refusal(&ann, &format!("sync d --with {}", bob.address()?))?;
     assert!(said.contains("still damaged") && !said.contains("done"), "{said}");
     assert_damaged(&ann)?;
     assert_eq!(kept(&ann, "damaged")?, 1);
@@ -195,7 +195,7 @@ fn a_loss_that_no_inventory_covers_is_never_taken_to_be_mended() -> Result<()> {
     fs::remove_dir_all(ann.home().join("records"))?;
     bob.up()?;
     bob.run("edit d notes --at 0 --insert 'So. '")?;
-    ann.sync("d", &bob)?;
+    assert!(refusal(&ann, &format!("sync d --with {}", bob.address()?))?.contains("still damaged"));
     assert_damaged(&ann)?;
     ann.run("accept-loss d --yes")?;
     assert_sound(&ann)

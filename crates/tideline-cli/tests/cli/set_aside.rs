@@ -5,15 +5,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
 use tideline_attacks::junk::Junk;
 use tideline_disk_faults::{Disk, copy_home};
 use tideline_harness::{Laptop, Sandbox};
 use tideline_store::Home;
 
-use crate::{colleague, count, founder, write_unchecked};
+use crate::{colleague, count, founder, refusal, write_unchecked};
 
 const JUNK_BYTES: usize = 8 << 20;
 
@@ -32,9 +33,13 @@ fn log_bytes(laptop: &Laptop) -> Result<u64> {
 }
 
 fn await_a_small_log(laptop: &Laptop) -> Result<()> {
+    await_log(laptop, |bytes| bytes <= 200_000)
+}
+
+fn await_log(laptop: &Laptop, has_its_size: fn(u64) -> bool) -> Result<()> {
     let began = Instant::now();
-    while log_bytes(laptop)? > 200_000 {
-        ensure!(began.elapsed() < Duration::from_secs(60), "the junk is still in the log");
+    while !has_its_size(log_bytes(laptop)?) {
+        ensure!(began.elapsed() < Duration::from_secs(60), "the log has not been rewritten");
         thread::sleep(Duration::from_millis(2));
     }
     Ok(())
@@ -127,7 +132,7 @@ fn a_power_cut_at_any_moment_of_setting_junk_aside_loses_nothing() -> Result<()>
         let (began, api) = (Instant::now(), ann.process()?.api().clone());
         let edit = serde_json::json!({ "document": "notes", "at": 0, "insert": "x" });
         let typist = thread::spawn(move || {
-            let save = || api.post::<serde_json::Value>("/dossiers/d/edit", &edit).ok();
+            let save = || api.post::<Value>("/dossiers/d/edit", &edit).ok();
             std::iter::from_fn(save).count()
         });
         // The first round times the whole of it, and is cut just after the log is replaced.
@@ -145,6 +150,126 @@ fn a_power_cut_at_any_moment_of_setting_junk_aside_loses_nothing() -> Result<()>
         assert!(verified > Some(junk + typed as u64), "round {round}");
         assert_eq!(verified, Some(count(&ann, "operations")?), "round {round}");
         assert!(count(&ann, "set_aside")? > 0, "round {round}");
+    }
+    Ok(())
+}
+
+fn lose_what_is_set_aside(laptop: &Laptop) -> Result<()> {
+    let home = Home::open(laptop.home())?;
+    Ok(fs::remove_file(home.set_aside_path(&home.dossiers()?[0]))?)
+}
+
+#[test]
+fn edits_saved_after_junk_is_set_aside_survive_its_loss() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    mal.run("edit d notes --at 0 --insert Honest")?;
+    ann.receive("d", &mal)?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.up()?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    await_a_small_log(&ann)?;
+    let middle = ann.run("cat d notes")?.find("est").context("the honest text is gone")?;
+    ann.run(&format!("edit d notes --at {middle} --insert saved"))?;
+    ann.down()?;
+
+    lose_what_is_set_aside(&ann)?;
+    assert!(ann.run("cat d notes")?.contains("Honsavedest"));
+    Ok(())
+}
+
+#[test]
+fn the_loss_of_what_is_set_aside_is_reported_until_it_is_accepted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    colleague(&sandbox, &ann, "Cy", "reader")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    ann.up()?;
+    // After a removal the inventory is up to date, so nothing else will have it saved again.
+    ann.run("revoke d Cy --yes")?;
+    lose_what_is_set_aside(&ann)?;
+    refusal(&ann, "verify d")?;
+    drop(ann.take_process());
+
+    assert!(!ann.json("status d")?["damage"].is_null());
+    ann.run("accept-loss d --yes")?;
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn part_of_a_history_that_builds_on_what_is_set_aside_is_applied() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    cy.receive("d", &ann)?;
+    cy.up()?;
+    let shared: Value = cy.process()?.api().get("/dossiers/d/tips")?;
+    cy.run("edit d notes --at 1000 --insert Reply")?;
+    let request = serde_json::to_vec(&shared)?;
+    let part =
+        cy.process()?.api().post_bytes("/dossiers/d/missing", "application/json", &request)?;
+
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    ann.up()?;
+    ann.process()?.api().post_bytes("/dossiers/d/bundle", "application/octet-stream", &part)?;
+    ann.down()?;
+    assert!(ann.run("cat d notes")?.contains("Reply"));
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_and_a_power_cut_while_junk_comes_back_lose_nothing() -> Result<()> {
+    const ROUNDS: u32 = 8;
+    let sandbox = Sandbox::new()?;
+    let mut random = ChaCha8Rng::seed_from_u64(5);
+    let ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let mut cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let first = litter(&sandbox, &mal, &bob, Junk::Pastes)?;
+    bob.run(&format!("revoke d Mal --since {first} --yes"))?;
+    cy.receive("d", &bob)?;
+    ann.run("revoke d Bob --yes")?;
+    let (text, backup) = (mal.run("cat d notes")?, sandbox.path().join("backup"));
+    copy_home(cy.home(), &backup)?;
+    let disk = Disk::new(cy.home(), &sandbox.path().join("control"))?;
+
+    let mut span = None;
+    for round in 0..=ROUNDS {
+        disk.restore(&backup)?;
+        cy.up_with(|command| disk.attach(command.arg("--manual")))?;
+        cy.receive("d", &ann)?;
+        let (began, api) = (Instant::now(), cy.process()?.api().clone());
+        let edit = serde_json::json!({ "document": "notes", "at": 100_000, "insert": "x" });
+        let typist = thread::spawn(move || {
+            std::iter::from_fn(|| api.post::<Value>("/dossiers/d/edit", &edit).ok()).count()
+        });
+        // The first round times the whole of it.
+        match span {
+            None => {
+                span = await_log(&cy, |bytes| bytes > 1 << 20).map(|()| Some(began.elapsed()))?
+            }
+            Some(span) => {
+                thread::sleep(span.mul_f64(random.random_range(0.0..1.3)));
+                disk.set_full(round % 2 == 0)?;
+                thread::sleep(span.mul_f64(random.random_range(0.0..0.3)));
+            }
+        }
+        drop(cy.take_process());
+        let saved = typist.join().unwrap_or_default();
+        disk.cut_power()?;
+        disk.set_full(false)?;
+
+        let shown = cy.run("cat d notes")?;
+        assert!(shown.matches('x').count() >= saved, "round {round}");
+        assert!(shown.replace('x', "") == text, "round {round}");
+        cy.run("verify d")?;
+        assert_eq!(count(&cy, "set_aside")?, 0, "round {round}");
     }
     Ok(())
 }

@@ -157,7 +157,12 @@ impl OpenDossier {
     pub fn import(&mut self, pack: &[u8]) -> Result<bool, Error> {
         let applied = self.replica.import(pack, self.peer.now());
         self.publish();
-        Ok(applied?)
+        if applied? {
+            return Ok(true);
+        }
+        // Unlike a partner, a bundle cannot be asked for the ancestors that are set aside here.
+        self.bring_back()?;
+        Ok(self.replica.held() == 0)
     }
 
     /// Declares the first copy complete, because a whole bundle has been imported.
@@ -283,7 +288,12 @@ impl OpenDossier {
         self.replica.list_changes(self.events.receiver_count() > 0);
         self.damage_records.follow(&mut self.replica, has_permissions, self.peer.now());
         let is_damaged = self.replica.is_damaged();
-        is_outdated |= std::mem::replace(&mut self.was_damaged, is_damaged) != is_damaged;
+        if std::mem::replace(&mut self.was_damaged, is_damaged) != is_damaged {
+            is_outdated = true;
+            // A loss among what is set aside changes the inventory, though the graph is the same.
+            self.damage_records.outdate_inventory();
+            self.damage_records.save_inventory(&mut self.replica);
+        }
         if is_outdated {
             self.peer.set_summary(self.summary());
         }
