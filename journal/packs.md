@@ -67,5 +67,6 @@ if "beside" were defined by ids and not by one replica's runs. That is not built
 ## What remains
 
 A former member's readable past is packed with the signatures that its revocation pinned. If that past leaves an author's
-branch by a fork whose root has no signature here, and more than a pack's work arrived between the two, it cannot be
-proven, and the rest is withheld. Members are not affected.
+branch by a fork whose root has no signature here, and more than a pack's work arrived between the two, the fork
+is sent first. If the fork itself builds on more than a pack of that work, nothing here proves its root, and the rest is withheld.
+The revoker can still serve it. Members are not affected.

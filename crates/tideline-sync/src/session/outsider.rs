@@ -209,6 +209,7 @@ impl Outsider {
         }
         let before = estimate.held.count(graph);
         let Some(bytes) = next_pack(graph, &mut estimate.held, &sendable, &mut self.segment_start)
+            .or_else(|| pack_reaching_a_fork(graph, &mut estimate.held, &sendable))
         else {
             return conversation.owes_flushed().then(|| (conversation.flush(None), 0));
         };
@@ -269,4 +270,22 @@ fn next_pack(
     let mut part = graph.before(end);
     part.intersect(sendable);
     graph.next_pack(held, &part).ok()?
+}
+
+/// A pack for when `sendable` leaves a branch by a fork, and the operation that it leaves from has no
+/// signature here. Only the fork proves that one, so it goes ahead of whatever arrived between the two.
+/// There is none if the fork itself builds on more than a pack of that.
+fn pack_reaching_a_fork(graph: &Graph, held: &mut Cut, sendable: &Cut) -> Option<Vec<u8>> {
+    let root_and_first = |id| {
+        let branch = graph.branch(id);
+        let first = branch.op_at(branch.seqs.start);
+        let root = sendable.last(graph, branch.parent?)?;
+        let is_unproven = graph.proof(root).is_none() && !held.contains(graph, root);
+        (is_unproven && graph.prev(first) == Some(root)).then_some((root, first))
+    };
+    let (_, first) = sendable.branches().filter_map(root_and_first).min()?;
+    let mut want = held.clone();
+    graph.add_provable_history(&mut want, [first]);
+    want.intersect(sendable);
+    graph.next_pack(held, &want).ok()?
 }

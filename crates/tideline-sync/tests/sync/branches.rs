@@ -83,3 +83,29 @@ fn junk_for_which_there_is_no_room_costs_next_to_nothing_in_later_syncs() -> Res
     );
     Ok(())
 }
+
+#[test]
+fn a_removed_person_is_sent_a_past_that_leaves_a_branch_where_no_signature_is_kept() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "mal"])?;
+    let give_cy = |office: &mut Office, from: &str| -> Result<()> {
+        let (source, cy) = (office.copy(from), office.fleet.laptop(key("cy"))?);
+        let packs = source.graph().packs(&mut Default::default(), &source.graph().whole())?;
+        packs.iter().try_for_each(|pack| Ok(cy.replica.import(pack, 0).map(drop)?))
+    };
+    office.write("bob", "Backed up. ")?;
+    let backup = office.peer("bob").home();
+    office.write("bob", "Only Cy sees this. ")?;
+    give_cy(&mut office, "bob")?;
+    office.type_keys("ann", 'a', 300_000)?;
+    give_cy(&mut office, "ann")?;
+    office.start("bob", backup);
+    office.write("bob", "Restored. ")?;
+    office.sync("ann", "bob")?;
+    office.remove("ann", "mal")?;
+    give_cy(&mut office, "ann")?;
+
+    office.sync("mal", "cy")?;
+    assert!(office.text("mal") == office.text("ann"));
+    assert_eq!(office.standing("mal", "mal"), office.standing("ann", "mal"));
+    Ok(())
+}
