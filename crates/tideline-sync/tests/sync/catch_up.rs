@@ -322,7 +322,8 @@ fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_
         for (step, name) in partners.repeat(6).into_iter().enumerate() {
             office.write(name, "x")?;
             office.fleet.run(250)?;
-            if loses_source && step == 5 {
+            if loses_source && step == 1 {
+                assert!(!office.peer("dee").replica.is_complete(), "the source goes too late");
                 office.fleet.isolate(key("ann"));
             }
         }
