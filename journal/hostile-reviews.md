@@ -49,3 +49,54 @@ author's next edit at once. After the fixes, 5,000 simulated stories passed.
   two. A member can replay each claim that a peer missed, for four seconds of delay apiece. Room is checked only against what
   has arrived, so over slow links between honest peers each of two turns may take most of a room. An editor who brings 10,000
   keystrokes a second can keep a returning laptop waiting until their room is gone, which is 100 s.
+
+## The store, and setting aside
+
+A reader who wrote none of it went through the store, the loader, damage, setting aside, packs and bundles. Each defect below was
+seen by running it, and has a test that failed before.
+
+### What broke
+
+| Defect | Cause | Now |
+|---|---|---|
+| A saved edit was lost with a block, or with set-aside junk, that it did not build on | A block counted back from the *end* of each branch that it linked. So an edit in a litterer's honest text depended on all his junk, and the next load had to bring that back. | A lane begins at the furthest operation that the block links |
+| Damage was still reported after the lost block had come back | Set-aside packs that built on it were tried once, counted as lost, and never sent by colleagues who had set them aside too | They wait, like stranded blocks |
+| A restart forgot that the set-aside file was lost | The inventory was saved only when the graph grew | It is saved whenever damage begins or ends |
+| `sync` exited 0 on a copy that was still damaged | It only said so | It finishes the exchange, and then fails |
+| Part of a history that built on set-aside work was held, and then dropped | Only a partner can be asked for ancestors | An import brings that work back |
+| A removed person got none of 300,000 characters that they may read, and `sync` said that it was done | Their past left a branch by a fork whose root had no signature here | The fork goes first |
+| A sync with one copy of a home was answered by another, or stalled for 30 s | iroh sends a dial to everywhere that the key has lately been, and takes the first answer | A second dial names its address, and other endpoints keep silent |
+| A peer's new address waited 8 s behind a dial to its old one | A dial kept the addresses that it began with | It begins again, once |
+
+The last two were met as slow tests. The first stalled in 12 runs of 30, both before this round's changes and after. The second stalled in
+0 of 30 before and 5 of 30 after, but a test that forces the order fails on both. Each now stalls in 0 of 40.
+
+**A wrong turn.** The first cure for the wrong copy was to hang up and dial again. That mended the slow test, and a test with two real copies then failed
+in over half its runs. The same copy could win 38 races in a row, and a dial sometimes hung for four seconds, probably because the abandoned handshakes
+had made the lobby take the caller for a stranger.
+
+### What held
+
+- Power cuts and a full disk while junk is *brought back* and the log rewritten, with someone typing.
+- Honest work that builds on junk and arrives after a restart, for each kind of junk.
+- Typing at either end of hidden junk, and granting and revoking, do not make it needed again.
+- Eight wrong bytes in a row, all through a log and its WAL, lose only the block that they hit.
+- Padding does not slow honest prose: for 200,000 keystrokes in runs of 1, 8 and 40, frames were in all 2.2, 2.2 and 1.6 times the least allowed.
+
+### Tests that their authors had changed
+
+- **The store's flips** are stricter for one byte. But nothing swept damage *beyond* repair any more, so that sweep is restored.
+- **The simulator's crash check** would have passed counted work that was left among what is set aside. It now requires it to be loaded.
+- **The lapse test** may leave a second copy after a crash. It now shows that the log alone holds everything.
+- **A first copy whose source goes** lost its source only after it was complete, before this round as well. It now goes half way, and the test checks that.
+- **The returning laptop** is as strict: its link was scaled with its pack. At the old rate the pack takes a second, and all three partners send it.
+- The closure tests, the forks made by deleting records, and the lab's full blocks are as strict as what they replaced.
+
+### What remains
+
+- A fork that itself builds on more than a pack of later work still cannot prove its root, and the removed person is then told that the sync is done.
+  A cure needs a proof that spans packs. Whether the fork goes first also depends on which signatures are kept, and so a little on later writing.
+- A copy behind a forwarded port that it does not advertise cannot tell that it is meant, so a sync may still reach its twin. A sync to an address that is out of
+  date takes two seconds longer.
+- Read, and not run: if a repair makes a litterer's removal contestable again, a later division can put his junk back in the log but not in memory, until the next load.
+  A manifest restored from an older backup than its packs hides the newer ones from a lapse. Lost junk that all colleagues have set aside is damage that only `accept-loss` ends.

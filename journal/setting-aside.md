@@ -52,6 +52,8 @@ Snapshots are now made on another thread too. Joining small blocks took at most 
   tests failed on this. A division now reads the earlier packs too, so each operation is stored once.
 - **"Leave out of the new packs whatever the earlier ones have in their past."** That past includes operations that were in the log
   then and are leaving it now. They would have been in neither. This was caught by reading, before it ran.
+- **"Blocks from the larger graph are good in the smaller log."** Not at first. A block named the text that it built on by counting back from the
+  end of that author's branch, which was junk. [A review](hostile-reviews.md#the-store-and-setting-aside) found it.
 - **The first benchmark flattered the result**: its peaceful peer had no snapshot, and the rewrite makes one.
 
 ## Limits
