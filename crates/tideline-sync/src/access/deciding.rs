@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Action, Key, Role, graph::Cut, rule::Entry};
+use tideline_core::{Action, Key, graph::Cut, rule::Entry};
 
-use super::line_needed::LineNeeded;
+use super::{authorship::Authorship, line_needed::LineNeeded};
 use crate::notice::Permissions;
 
 /// The grants and revocations that name `who`, and whatever bears on those in turn: their
@@ -23,8 +23,13 @@ pub(crate) fn deciding(permissions: Permissions, essentials: &Cut, who: Key) -> 
     unexplained.extend(ledger.revocations_of(who));
     let mut line_told = if roster.role(who).is_none() { needed.by_trustee(who) } else { 0 };
     unexplained.extend(&roster.line()[..line_told]);
-    let mut explained = BTreeSet::new();
-    while let Some(entry) = unexplained.pop() {
+    let (mut explained, mut authorship) = (BTreeSet::new(), Authorship::default());
+    loop {
+        let Some(entry) = unexplained.pop() else {
+            let Some(more) = authorship.answer_next(ledger) else { break };
+            unexplained = more;
+            continue;
+        };
         if !explained.insert(entry) {
             continue;
         }
@@ -32,13 +37,7 @@ pub(crate) fn deciding(permissions: Permissions, essentials: &Cut, who: Key) -> 
         let line_needed = needed.by_motion(entry).max(line_told);
         unexplained.extend(&roster.line()[line_told..line_needed]);
         line_told = line_needed;
-        let author = ledger.get(entry).author;
-        let seats = ledger.seats_of(author).iter().filter(|seat| seat.role == Role::Admin);
-        for seat in seats.filter(|seat| ledger.in_past(seat.grant, entry)) {
-            let drops = |&&it: &&Entry| ledger.closes(it, seat) && !ledger.keep_reaches(it, entry);
-            unexplained.push(seat.grant);
-            unexplained.extend(ledger.revocations_of(author).iter().filter(drops));
-        }
+        authorship.ask(entry);
     }
     let has_effect = |&entry: &Entry| {
         roster.is_essential(ledger, entry)

@@ -1,5 +1,6 @@
 //! Who is heard, and who may read what: "Removed peers" in `docs/PROTOCOL.md`.
 
+mod authorship;
 mod credentials;
 mod deciding;
 mod line_needed;

@@ -10,10 +10,19 @@ use crate::notice::Permissions;
 /// it is what they *share*, a revocation of one's own on newer heads widens nothing.
 #[derive(Debug, Default)]
 pub(crate) struct ReadablePast {
-    /// For each seat, those revocations and whether each is applied. The past changes only if they do.
-    causes: BTreeSet<Vec<(OpId, bool)>>,
+    /// By those revocations, and whether each is applied. What they share changes only if they do.
+    parts: BTreeMap<Vec<(OpId, bool)>, SharedPast>,
     past: Cut,
     provable: Cut,
+}
+
+/// The past that some revocations share.
+#[derive(Debug)]
+struct SharedPast {
+    past: Cut,
+    is_proven: bool,
+    /// Whether it is the whole past of the first of them, which is applied.
+    is_past_of_first: bool,
 }
 
 impl ReadablePast {
@@ -29,27 +38,53 @@ impl ReadablePast {
 
     pub fn update(&mut self, permissions: Permissions, who: Key) {
         let Permissions { ledger, roster, .. } = permissions;
-        let seats = ledger.seats_of(who).iter();
-        let closures = BTreeSet::from_iter(seats.map(|seat| roster.behind_closure(ledger, seat)));
-        let cause = |&entry: &Entry| (ledger.id(entry), permissions.op_of(entry).is_some());
-        let causes = closures.iter().map(|closure| closure.iter().map(cause).collect()).collect();
-        if causes == self.causes {
-            return;
+        let mut known = std::mem::take(self).parts;
+        // A revocation whose whole past is provable. No seat that it closes can add to that, and the
+        // latest seats come first because what closes them usually closes all the others.
+        let mut covering = None;
+        for seat in ledger.seats_of(who).iter().rev() {
+            if covering.is_some_and(|revocation| ledger.closes(revocation, seat)) {
+                continue;
+            }
+            let mut revocations = roster.behind_closure(ledger, seat);
+            revocations.sort_unstable();
+            let cause = |&entry: &Entry| (ledger.id(entry), permissions.op_of(entry).is_some());
+            let part = self
+                .parts
+                .entry(revocations.iter().map(cause).collect())
+                .or_insert_with_key(|causes| {
+                    known
+                        .remove(causes)
+                        .unwrap_or_else(|| SharedPast::of(permissions, &revocations))
+                });
+            self.past.merge(&part.past);
+            if part.is_proven {
+                self.provable.merge(&part.past);
+                if part.is_past_of_first && ledger.get(revocations[0]).who() == Some(who) {
+                    covering = Some(revocations[0]);
+                }
+            }
         }
-        *self = Self { causes, ..Self::default() };
-        let mut pasts = BTreeMap::new();
-        for revocations in closures {
-            let mut shared = None::<Cut>;
-            for &revocation in &revocations {
-                let past =
-                    pasts.entry(revocation).or_insert_with(|| past_of(permissions, revocation));
-                shared.get_or_insert_with(|| past.clone()).intersect(past);
+    }
+}
+
+impl SharedPast {
+    /// The revocations must be in order of arrival. One that follows another has all of that one's
+    /// past, so only the earliest are walked.
+    fn of(permissions: Permissions, revocations: &[Entry]) -> Self {
+        let mut earliest = Vec::new();
+        for &revocation in revocations {
+            if !earliest.iter().any(|&it| permissions.ledger.in_past(it, revocation)) {
+                earliest.push(revocation);
             }
-            let shared = shared.unwrap_or_default();
-            if is_proven_by(permissions, &shared, revocations) {
-                self.provable.merge(&shared);
-            }
-            self.past.merge(&shared);
+        }
+        let mut pasts = earliest.iter().map(|&revocation| past_of(permissions, revocation));
+        let mut past = pasts.next().unwrap_or_default();
+        pasts.for_each(|other| past.intersect(&other));
+        Self {
+            is_proven: is_proven_by(permissions, &past, revocations.to_vec()),
+            is_past_of_first: matches!(earliest[..], [only] if permissions.op_of(only).is_some()),
+            past,
         }
     }
 }

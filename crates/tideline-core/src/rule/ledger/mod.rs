@@ -114,7 +114,7 @@ impl Ledger {
     }
 
     /// `entry`, then all that it reaches by `prev`.
-    pub(crate) fn prev_chain(&self, entry: Entry) -> impl Iterator<Item = Entry> {
+    pub fn prev_chain(&self, entry: Entry) -> impl Iterator<Item = Entry> {
         std::iter::successors(Some(entry), |&entry| self.record(entry).links.prev)
     }
 
