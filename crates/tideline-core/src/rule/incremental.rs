@@ -4,7 +4,7 @@
 //! author's seats alone. Nearly always it then changes one person's standing and no other operation's
 //! verdict. Where that is not certain, as in a duel or when the line changes, all is decided afresh.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Entry, Ledger, Roster};
 use crate::Key;
@@ -46,7 +46,8 @@ impl Roster {
     fn take_singly(&mut self, ledger: &Ledger, entry: Entry, affected: &mut Affected) -> bool {
         let motion = ledger.motion(entry).unwrap_or(entry);
         let (authority, stood) = (self.authority(motion), self.stands(motion));
-        self.sweeps.run(ledger, &[entry]);
+        let seats = self.admin_seats.get(&ledger.get(entry).author).into_iter();
+        self.sweeps.run_among(ledger, &[entry], seats.flat_map(BTreeMap::values));
         match self.line.count_vote(ledger, entry) {
             Some(it) if !ledger.is_charter(it) => self.sweeps.carry(it),
             Some(adopted) if self.line.is_changed_by(ledger, adopted) => return false,
@@ -67,6 +68,9 @@ impl Roster {
             };
             if !is_contained {
                 return false;
+            }
+            if let Some(seat) = ledger.seat(who, motion) {
+                self.note_seat(seat);
             }
             self.judge_seats(ledger, who);
         }

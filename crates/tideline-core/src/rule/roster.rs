@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Authority, Entry, Ledger, Seat, UnsafeStep, line::Line, sweep::Sweeps};
+use super::{Authority, Entry, Ledger, Rank, Seat, UnsafeStep, line::Line, sweep::Sweeps};
 use crate::{Key, Role};
 
 /// Whether a removed person can undo their removal.
@@ -38,6 +38,8 @@ pub enum Standing {
 pub struct Roster {
     pub(super) line: Line,
     pub(super) sweeps: Sweeps,
+    /// By holder: the admin seats whose grants passed, which alone can pass anything new.
+    pub(super) admin_seats: BTreeMap<Key, BTreeMap<Rank, Seat>>,
     people: BTreeMap<Key, Standing>,
     /// The trustees of the charter in force, and their quorum.
     trustees: Vec<Key>,
@@ -77,16 +79,33 @@ impl Roster {
         let (trustees, quorum) =
             (ledger.trustees_of(in_force).to_vec(), ledger.quorum_of(in_force));
         let mut roster = Self { line, sweeps, trustees, quorum, ..Self::default() };
-        ledger.named().for_each(|who| roster.judge_seats(ledger, who));
+        for who in ledger.named() {
+            ledger.seats_of(who).iter().for_each(|seat| roster.note_seat(seat));
+            roster.judge_seats(ledger, who);
+        }
         roster.judge_trustees(ledger, present, assumed);
         roster
+    }
+
+    /// Lists a seat among the admin seats whose grants passed, if it is one.
+    pub(super) fn note_seat(&mut self, seat: &Seat) {
+        if seat.role == Role::Admin && self.passed(seat.grant) {
+            self.admin_seats.entry(seat.holder).or_default().insert(seat.rank, *seat);
+        }
     }
 
     /// Finds where `who` stands by their seats alone. A trustee needs [`Roster::judge_trustees`] too.
     pub(super) fn judge_seats(&mut self, ledger: &Ledger, who: Key) {
         let (seats, revocations) = (ledger.seats_of(who), ledger.revocations_of(who));
         let open = seats.iter().filter(|seat| self.is_open_despite(ledger, seat, revocations));
-        let standing = if let Some(role) = open.map(|seat| seat.role).max() {
+        let mut highest = None;
+        for seat in open {
+            highest = highest.max(Some(seat.role));
+            if seat.role == Role::Admin {
+                break;
+            }
+        }
+        let standing = if let Some(role) = highest {
             Standing::Member(role)
         } else if seats.iter().any(|seat| self.can_revoke(ledger, seat)) {
             Standing::Removed(Removal::Contestable)

@@ -1,6 +1,6 @@
 //! The two sweeps, over permission operations. Read this beside "Deciding" in `docs/RULE.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Entry, Ledger, Rank, Seat};
 use crate::{Key, Role};
@@ -63,21 +63,39 @@ impl Sweeps {
 
     /// Runs both sweeps over `entries`, taking every other verdict as it is.
     pub fn run(&mut self, ledger: &Ledger, entries: &[Entry]) {
-        self.first_sweep(ledger, entries);
-        self.second_sweep(ledger, entries);
+        self.run_among(ledger, entries, admin_seats(ledger, entries).into_iter());
+    }
+
+    /// The same, given the authors' admin seats from senior to junior. Those whose grants cannot pass
+    /// may be left out.
+    pub fn run_among<'a>(
+        &mut self,
+        ledger: &Ledger,
+        entries: &[Entry],
+        seats: impl Iterator<Item = &'a Seat> + Clone,
+    ) {
+        self.first_sweep(ledger, entries, seats.clone());
+        self.second_sweep(ledger, entries, seats);
     }
 
     /// Finds what passes, and so which revocations stand. Only a senior's revocation binds a seat
     /// here, so all that bind it have passed before its turn comes.
-    fn first_sweep(&mut self, ledger: &Ledger, entries: &[Entry]) {
+    fn first_sweep<'a>(
+        &mut self,
+        ledger: &Ledger,
+        entries: &[Entry],
+        seats: impl Iterator<Item = &'a Seat>,
+    ) {
         let endorsed_revocation =
             |entry| ledger.motion(entry).filter(|&it| ledger.is_revocation(it));
         let endorsed =
             entries.iter().filter_map(|&entry| Some((entry, endorsed_revocation(entry)?)));
         let mut waiting =
             waiting(ledger, entries.iter().map(|&entry| (entry, entry)).chain(endorsed));
-        for seat in admin_seats(ledger, &waiting) {
-            if !self.passed(seat.grant) {
+        for seat in seats {
+            if waiting.is_empty() {
+                break;
+            } else if !self.passed(seat.grant) {
                 continue;
             }
             let binds = |it| self.closes(ledger, it, seat) && self.outranks(it, seat);
@@ -90,12 +108,19 @@ impl Sweeps {
     }
 
     /// Finds which grants stand. Now every standing revocation binds, whatever its rank.
-    fn second_sweep(&mut self, ledger: &Ledger, entries: &[Entry]) {
+    fn second_sweep<'a>(
+        &mut self,
+        ledger: &Ledger,
+        entries: &[Entry],
+        seats: impl Iterator<Item = &'a Seat>,
+    ) {
         // What a seat covers, it has passed.
         let grants = entries.iter().filter(|&&entry| self.passed(entry) && !self.stands(entry));
         let mut waiting = waiting(ledger, grants.map(|&grant| (grant, grant)));
-        for seat in admin_seats(ledger, &waiting) {
-            if !self.stands(seat.grant) {
+        for seat in seats {
+            if waiting.is_empty() {
+                break;
+            } else if !self.stands(seat.grant) {
                 continue;
             }
             for grant in self.admit(ledger, seat, |it| self.closes(ledger, it, seat), &mut waiting)
@@ -125,8 +150,12 @@ impl Sweeps {
             candidate.stopped_by = revocations.clone().find(stops);
             candidate.stopped_by.is_none()
         };
-        let candidates = waiting.entry(seat.holder).or_default();
-        candidates.extract_if(.., is_admitted).map(|candidate| candidate.motion).collect()
+        let Some(candidates) = waiting.get_mut(&seat.holder) else { return Vec::new() };
+        let admitted = candidates.extract_if(.., is_admitted).map(|it| it.motion).collect();
+        if candidates.is_empty() {
+            waiting.remove(&seat.holder);
+        }
+        admitted
     }
 
     /// How many entries have been decided.
@@ -183,9 +212,10 @@ fn waiting(ledger: &Ledger, pairs: impl Iterator<Item = (Entry, Entry)>) -> Wait
     waiting
 }
 
-/// The admin seats of those who have candidates, from senior to junior.
-fn admin_seats<'a>(ledger: &'a Ledger, waiting: &Waiting) -> Vec<&'a Seat> {
-    let seats = waiting.keys().flat_map(|&author| ledger.seats_of(author));
+/// The admin seats of the authors of `entries`, from senior to junior.
+fn admin_seats<'a>(ledger: &'a Ledger, entries: &[Entry]) -> Vec<&'a Seat> {
+    let authors = BTreeSet::from_iter(entries.iter().map(|&entry| ledger.get(entry).author));
+    let seats = authors.into_iter().flat_map(|author| ledger.seats_of(author));
     let mut seats = Vec::from_iter(seats.filter(|seat| seat.role == Role::Admin));
     seats.sort_by_key(|seat| seat.rank);
     seats
