@@ -45,6 +45,8 @@ Bytes are those of `Piece::size`, which is what room is charged in. Findings als
 | Voting someone out | Those, and as many revocations | 2.0 | Leaving out once the seats that never passed |
 | `log`, collisions | Settlements with many sides | 1.5 | Charging for each side |
 | Serving a removed peer | Any long history | 1.8 | Not counting segments from the start for each pack |
+| Serving someone revoked | 4,000 revocations and as many endorsements | 2.0: 203 million steps, now 1.1 million | Walking only the earliest revocations' past, and asking about an author's right once for each branch |
+| Deciding, loading | An admin's 2,000 grants to themselves, one in each pack | 1.9: 5.6 million steps, now 0.8 million | Keeping the seats that passed in order of rank, and stopping at the first that serves |
 | Deciding | One range deleted many times | Linear, but 126 map updates for each | Counting a word at a time |
 
 ## Does it find what is known?
@@ -65,14 +67,13 @@ Six of them were also searched for from nothing, for five minutes each, which on
 ## The worst that remains
 
 These are from searches of a few minutes, so there will be more. For an editor, only the product of branches
-and packs was found to be worse than linear. Admins have no room, so nothing but their removal bounds the first two rows.
+and packs was found to be worse than linear.
 
 | Stage | Program | Cost |
 |---|---|---|
-| Serving | An admin in office signs thousands of revocations and endorsements | **Quadratic, on the dossier's thread**: 3.4 s for 4,000 of each. `deciding` and `ReadablePast::update`, in the protocol, take the time. |
-| Deciding, loading | An admin's grants to themselves, each in a pack of its own | **Quadratic**: 0.6 s for 4,000. From a removed admin, 0.4 s for 8,000. See also [the ledger](ledger.md). |
+| Serving someone revoked | Revocations of them on many branches | By reading, not measured: one walk of the history for each branch, once in each session |
 | Staging | A pack and a signature for every keystroke | Linear, but the most for each byte: about 600 ns |
-| Deciding | A removed admin's grants and revocations of themselves | Exponent 1.3, and 0.9 s for 24 MB. The corpus lists it as known. |
+| Deciding | A removed admin's grants and revocations of themselves | Exponent 1.3, and 0.9 s for 24 MB, since each large pack decides [the ledger](ledger.md) afresh. At the corpus's scale it is 1.1. |
 | Taking and serving packs | Many branches, then many small packs | Each pack visits every branch: exponent 1.8, and 0.1 s to serve 1,000 puppets. Only the limit on branches bounds it. |
 | `/excluded` | A million excluded keystrokes, each in its own place | Linear, and 6 s |
 | Comparing versions | Large pastes | Linear, and about 180 ns for each byte |

@@ -11,9 +11,6 @@ use crate::Program;
 pub struct Entry {
     /// What it does.
     pub name: String,
-    /// The stages that are known to grow too steeply under it: see `journal/cost-fuzzer.md`.
-    #[serde(default)]
-    pub known_steep: Vec<String>,
     /// The program.
     #[serde(flatten)]
     pub program: Program,

@@ -85,7 +85,9 @@ impl Victim {
     async fn restart(self, homes: &Path) -> Result<Self> {
         self.peer.shut_down().await;
         drop(self.peer);
-        Ok(Self { peer: open_peer(Person::Victim, homes).await?, ..self })
+        let restarted = Self { peer: open_peer(Person::Victim, homes).await?, ..self };
+        restarted.settle().await?;
+        Ok(restarted)
     }
 
     async fn serve(&mut self, whom: &str, other: Peer) -> Result<()> {

@@ -14,24 +14,25 @@ const MOST_STEPS_PER_BYTE: f64 = 20.0;
 const MOST_STEPS_HOLDING_UP_SAVES: u64 = 40_000;
 
 fn complaint(finding: &Finding) -> Option<String> {
-    let Finding { stage, exponent, steps, steps_per_byte, .. } = finding;
+    let Finding { stage, steps, .. } = finding;
+    let is_too_long = finding.must_be_brief() && *steps > MOST_STEPS_HOLDING_UP_SAVES;
+    complaint_about_growth(finding).or(is_too_long.then(|| format!("{stage} takes {steps} steps")))
+}
+
+fn complaint_about_growth(finding: &Finding) -> Option<String> {
+    let Finding { stage, exponent, steps_per_byte, .. } = finding;
     if *exponent > STEEPEST_EXPONENT {
         Some(format!("{stage} grows with the power {exponent:.2} of the history"))
-    } else if *steps_per_byte > MOST_STEPS_PER_BYTE {
-        Some(format!("{stage} takes {steps_per_byte:.0} steps for each byte"))
     } else {
-        (finding.must_be_brief() && *steps > MOST_STEPS_HOLDING_UP_SAVES)
-            .then(|| format!("{stage} takes {steps} steps"))
+        (*steps_per_byte > MOST_STEPS_PER_BYTE)
+            .then(|| format!("{stage} takes {steps_per_byte:.0} steps for each byte"))
     }
 }
 
-fn complaints(corpus::Entry { name, known_steep, program }: &corpus::Entry) -> Vec<String> {
+fn complaints(corpus::Entry { name, program }: &corpus::Entry) -> Vec<String> {
     let trial = Trial::run(program, SCALE, Reach::Local).and_then(|it| it.context("too large"));
     let found = match trial {
-        Ok(trial) => {
-            let judged = trial.findings().filter(|finding| !known_steep.contains(&finding.stage));
-            judged.filter_map(|finding| complaint(&finding)).collect()
-        }
+        Ok(trial) => trial.findings().filter_map(|finding| complaint(&finding)).collect(),
         Err(error) => vec![format!("{error:#}")],
     };
     found.into_iter().map(|complaint| format!("{name}: {complaint}")).collect()
@@ -55,9 +56,7 @@ fn cost_follows_bytes_and_no_view_holds_up_a_save() -> Result<()> {
 /// Packets vary these steps a little, but far less than the walk for each pack that this once found.
 #[test]
 fn serving_a_history_of_many_packs_follows_its_bytes() -> Result<()> {
-    let mut entries = corpus::entries()?.into_iter();
-    let entry = entries.find(|entry| entry.name == "scattered keystrokes").context("no entry")?;
-    let trial = Trial::run(&entry.program, 16 * SCALE, Reach::Network)?.context("too large")?;
+    let trial = served("scattered keystrokes", 16 * SCALE)?;
     let serving = Vec::from_iter(trial.findings().filter(|it| it.stage.starts_with("serve")));
     assert_eq!(serving.len(), 4);
     for Finding { stage, exponent, steps_per_byte, .. } in serving {
@@ -65,4 +64,18 @@ fn serving_a_history_of_many_packs_follows_its_bytes() -> Result<()> {
         assert!(exponent < STEEPEST_EXPONENT, "{stage} grows with the power {exponent:.2}");
     }
     Ok(())
+}
+
+/// The deputy is among those revoked, so what they may hear must be worked out from all of it.
+#[test]
+fn serving_someone_who_was_revoked_thousands_of_times_follows_the_bytes() -> Result<()> {
+    let trial = served("an admin's revocations and endorsements", SCALE)?;
+    let stage = trial.findings().find(|it| it.stage == "serve a member, holding up saves");
+    assert_eq!(complaint_about_growth(&stage.context("nobody was served")?), None);
+    Ok(())
+}
+
+fn served(name: &str, scale: usize) -> Result<Trial> {
+    let entry = corpus::entries()?.into_iter().find(|entry| entry.name == name);
+    Trial::run(&entry.context("no entry")?.program, scale, Reach::Network)?.context("too large")
 }
