@@ -85,6 +85,9 @@ pub(crate) const PERMISSION_ALLOWANCE_BYTES: u64 = 3 * MIB;
 pub(crate) const LEAST_TRICKLES_BYTES: u64 = 4 * MIB;
 /// On how many branches a peer may take its part. Each becomes a fork if the others' parts differ.
 pub(crate) const TRICKLE_BRANCHES: usize = 4;
+/// What a peer may take of an admin's permission operations besides. It holds a hundred grants, or a
+/// revocation among 500 authors; and if each of 300 peers takes a different part, they fit one room.
+pub(crate) const URGENT_TRICKLE_BYTES: u64 = 144 << 10;
 /// That period.
 pub(crate) const TRICKLE_PERIOD: Millis = 4000;
 /// How many peers may take more at once. With one, a member who withheld would stop an import.

@@ -16,14 +16,26 @@ use crate::{Millis, bucket::Bucket, limits};
 /// What a pack brings that no member has vouched for by relaying it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FirstHand {
+    /// The size of all but the urgent operations.
     pub bytes: u64,
+    /// The size of an admin's own permission operations. They have a trickle of their own, so that
+    /// a revocation does not wait because its author has been writing.
+    pub urgent_bytes: u64,
     /// The branches that it extends or begins.
     pub branches: BTreeSet<BranchId>,
 }
 
 impl FirstHand {
     fn with(&self, more: &Self) -> Self {
-        Self { bytes: self.bytes + more.bytes, branches: &self.branches | &more.branches }
+        Self {
+            bytes: self.bytes + more.bytes,
+            urgent_bytes: self.urgent_bytes + more.urgent_bytes,
+            branches: &self.branches | &more.branches,
+        }
+    }
+
+    fn all_bytes(&self) -> u64 {
+        self.bytes + self.urgent_bytes
     }
 }
 
@@ -126,14 +138,14 @@ impl Intake {
         }
         let Some(turn) = self.turns.get_mut(&here.me) else { return Admission::NoTurn };
         let taken = turn.taken.with(work);
-        let time_to_take = taken.bytes * 1000 / limits::TURN_PACE.per_second;
+        let time_to_take = taken.all_bytes() * 1000 / limits::TURN_PACE.per_second;
         let due = turn.since + time_to_take.max(time_to_hear_of_rivals(&taken, here));
         let due = due.max(turn.pace.empty_until(limits::TURN_PACE, now).unwrap_or(0));
         if now < due {
             return Admission::At(due);
         }
         turn.taken = taken;
-        turn.pace.spend(limits::TURN_PACE, work.bytes, now);
+        turn.pace.spend(limits::TURN_PACE, work.all_bytes(), now);
         Admission::Now
     }
 
@@ -154,6 +166,7 @@ impl Trickle {
         }
         let lingering = self.earlier_bytes * (self.ends_at - now) / limits::TRICKLE_PERIOD;
         lingering + self.taken.bytes + work.bytes <= trickle_bytes(here)
+            && self.taken.urgent_bytes + work.urgent_bytes <= limits::URGENT_TRICKLE_BYTES
             && self.taken.branches.union(&work.branches).count() <= limits::TRICKLE_BRANCHES
     }
 }
@@ -166,7 +179,7 @@ fn trickle_bytes(here: Surroundings) -> u64 {
 /// With each hop a claim reaches at least four times as many peers, which leaves a quarter as many
 /// who think that the turn is theirs. So four times the bytes, or the branches, call for one hop more.
 fn time_to_hear_of_rivals(work: &FirstHand, here: Surroundings) -> Millis {
-    let by_bytes = work.bytes.div_ceil(trickle_bytes(here).max(1));
+    let by_bytes = work.all_bytes().div_ceil(trickle_bytes(here).max(1));
     let by_branches = work.branches.len().div_ceil(limits::TRICKLE_BRANCHES) as u64;
     let trickles = by_bytes.max(by_branches).clamp(1, here.members.max(1) as u64);
     let hops = trickles.next_power_of_two().ilog2().div_ceil(2).max(1);

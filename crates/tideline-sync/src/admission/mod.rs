@@ -80,7 +80,11 @@ impl Offer<'_> {
             }
             let is_urgent = branch.log == Log::Permissions
                 && totals.writing_role(branch.author, branch.log).is_some();
-            first_hand.bytes += if is_urgent { 0 } else { bytes };
+            if is_urgent {
+                first_hand.urgent_bytes += bytes;
+            } else {
+                first_hand.bytes += bytes;
+            }
             first_hand.branches.insert(id);
         }
         Ok(first_hand)

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tideline_attacks::Attack;
-use tideline_core::{Anchor, Edit, Links, Log, Role};
+use tideline_core::{Anchor, Deed, Draft, Edit, Links, Log, Role};
 use tideline_core_tests::signer_named;
 use tideline_sim::{Link, fleet::Fleet};
 use tideline_sync::{Handled, Incoming, Message, Opening, Reservation};
@@ -130,17 +130,32 @@ fn surrounded(readers: usize) -> Result<(Office, Vec<String>)> {
 /// Offers everyone a hundred tiny forks of their own, behind the reservation numbered 7. Says how
 /// many peers took theirs.
 fn offer_forks_to_all(office: &mut Office, names: &[String]) -> Result<usize> {
-    let mut waiting = Vec::new();
-    for name in names {
-        let mut mals = office.copy("mal");
-        let (mut held, root) = (mals.graph().whole(), mals.now().documents()[0].root);
-        let last = mals.now().next_links(key("mal")).last_edit.context("no first edit")?;
-        let mut draft = mals.draft();
+    let mals = office.copy("mal");
+    let root = mals.now().documents()[0].root;
+    let last = mals.now().next_links(key("mal")).last_edit.context("no first edit")?;
+    offer_to_all(office, names, |draft, name| {
         for nth in 0..100 {
             let links = Links::following(key("mal"), last);
             let text = format!("{name} {nth}");
             draft.edit(links, &Edit::Insert { anchor: Anchor::after(root), text })?;
         }
+        Ok(())
+    })?;
+    Ok(office.peer("ann").dossier().graph().branches_of(key("mal"), Log::Edits).len() / 100)
+}
+
+/// Offers everyone, at the same instant, the pack that Mal writes for them.
+fn offer_to_all(
+    office: &mut Office,
+    names: &[String],
+    write: impl Fn(&mut Draft, &str) -> Result<()>,
+) -> Result<()> {
+    let mut waiting = Vec::new();
+    for name in names {
+        let mut mals = office.copy("mal");
+        let mut held = mals.graph().whole();
+        let mut draft = mals.draft();
+        write(&mut draft, name)?;
         draft.seal_as(&signer_named("mal"), 0)?.commit();
         let bytes = mals.graph().next_pack(&mut held, &mals.graph().whole())?.context("no pack")?;
         office.say("mal", name, &reservation(office, name, 7))?;
@@ -153,8 +168,33 @@ fn offer_forks_to_all(office: &mut Office, names: &[String]) -> Result<usize> {
             waiting.push((name, pack, until));
         }
     }
-    office.fleet.run(3000)?;
-    Ok(office.peer("ann").dossier().graph().branches_of(key("mal"), Log::Edits).len() / 100)
+    office.fleet.run(3000)
+}
+
+/// Makes Mal an admin, who offers everyone a different chain of so many grants. Says how many peers
+/// took theirs.
+fn offer_grants_to_all(grants: usize) -> Result<usize> {
+    let (mut office, names) = connected(15)?;
+    office.grant("ann", "mal", Role::Admin)?;
+    office.sync("mal", "ann")?;
+    office.fleet.run(1000)?;
+    names.iter().try_for_each(|name| office.dial_by_hand("mal", name, Opening::Accepted))?;
+    let basis = office.copy("mal").now().next_links(key("mal")).basis;
+    offer_to_all(&mut office, &names, |draft, name| {
+        let (deed, mut prev) = (Deed::Grant(key(&format!("{name}'s friend")), Role::Reader), None);
+        for _ in 0..grants {
+            prev = Some(draft.deed(key("mal"), prev, &basis, &[], &deed)?);
+        }
+        Ok(())
+    })?;
+    Ok(office.peer("ann").dossier().graph().branches_of(key("mal"), Log::Permissions).len())
+}
+
+#[test]
+fn an_admins_permission_operations_need_a_turn_only_in_bulk() -> Result<()> {
+    assert_eq!(offer_grants_to_all(50)?, 16);
+    assert!((1..=4).contains(&offer_grants_to_all(1000)?));
+    Ok(())
 }
 
 #[test]
