@@ -100,3 +100,26 @@ had made the lobby take the caller for a stranger.
   date takes two seconds longer.
 - Read, and not run: if a repair makes a litterer's removal contestable again, a later division can put his junk back in the log but not in memory, until the next load.
   A manifest restored from an older backup than its packs hides the newer ones from a lapse. Lost junk that all colleagues have set aside is damage that only `accept-loss` ends.
+## The original attacks, on the new program
+
+Most fixes had been tested in the engine or the simulator, and nobody had run the scripts that found the defects against them. We
+ran each on a release build, and ported the hostile clients as their author would have. [The results](../docs/DEFECTS.md) are a table.
+
+A literal port proves little, because most of the old packs are now malformed and are refused at their first record. So each
+attack was also tried with the nearest thing that is well formed: the attacker's own key, a former editor's, or an admin's puppets.
+Both attacks that still worked were found in that way.
+
+- **An admin's different forks for each of 65 peers.** Permission operations counted as no bytes, so that a revocation would never
+  wait for a turn. So nearly every peer took its own 126 revocations, and an honest revocation then took 24 s, or in a second run
+  9 s, to reach them all. Counting them with the admin's edits would make a revocation wait behind an import, and excusing the
+  first part of each pack would be undone by small packs. They now have a trickle of their own, 144 KiB a period: two forks spread,
+  and the revocation took 0.6 s (one run). The price is that more than about a hundred grants at once enter by two peers.
+- **A former editor's key, relayed as needed,** has no bound, as the review above also found. It is not fixed.
+
+Two of our own ports were wrong at first, and looked like successes. The fullest pack was hung up on, because we had filled it to
+what the reader allows and not to what can be sealed. An unsigned pack seemed to cost nothing, but a pack with no signature
+that is news is not read at all. Since then each test checks that the attack arrived, where an honest answer can show that.
+
+The new tests cannot be run against the old program unless they use only its command line. Several failed there merely
+because they read the new format. So for the others we took defences out of the new program, all in one build: room, allowance, the
+removed person's view, and the sharing of links. Seven tests failed, each at the assertion meant for it. The table marks which.
