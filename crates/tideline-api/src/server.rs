@@ -4,8 +4,9 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
-    extract::DefaultBodyLimit,
-    middleware::{from_fn_with_state, map_response},
+    body::to_bytes,
+    extract::{DefaultBodyLimit, Request},
+    middleware::{from_fn_with_state, map_request, map_response},
     routing::get,
     serve::ListenerExt,
 };
@@ -176,6 +177,7 @@ impl Server {
         let open = Router::from(open_routes()).layer(map_response(problem::explain_rejection));
         let open = editor::pages().merge(open.with_state(service.clone()));
         let api = router(service)
+            .layer(map_request(read_body))
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(async || Json(description())));
         // In this order, it is the API that answers for an unknown path.
@@ -187,6 +189,17 @@ impl Server {
         let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
         axum::serve(listener, guarded).await.map_err(Problem::unexpected)
     }
+}
+
+/// A connection is closed without warning if its answer is ready before its request's body has come,
+/// and the client's next request then fails. So every body is read, even where a route needs none.
+async fn read_body(request: Request) -> Result<Request, Problem> {
+    let (head, body) = request.into_parts();
+    let bytes = to_bytes(body, BODY_BYTES).await.map_err(|error| {
+        let cause = format!("the request could not be read: {error}");
+        Kind::Invalid.because(cause, "send the whole of it, and less than 2 GiB")
+    })?;
+    Ok(Request::from_parts(head, bytes.into()))
 }
 
 fn token(home: &Home) -> Result<String, Problem> {

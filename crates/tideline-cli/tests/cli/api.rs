@@ -3,6 +3,7 @@
 use std::{
     io::{Read, Write},
     net::TcpStream,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -49,6 +50,28 @@ fn only_a_local_caller_with_the_token_is_served() -> Result<()> {
     }
     assert_eq!(get(api, &format!("/api/dossiers?token={}", api.token()), &[&host])?.0, 401);
     assert!(tungstenite::connect(format!("ws://{}/api/dossiers/d/changes", api.host())).is_err());
+    Ok(())
+}
+
+#[test]
+fn a_connection_outlives_a_late_body_that_the_route_has_no_use_for() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let (mut stream, headers) = (TcpStream::connect(api.host())?, credentials(api).join("\r\n"));
+    write!(
+        stream,
+        "POST /api/dossiers/d/focus HTTP/1.1\r\n{headers}\r\nContent-Length: 2\r\n\r\n"
+    )?;
+    // A peer that would answer without the body is given the time to.
+    stream.set_read_timeout(Some(Duration::from_secs(1)))?;
+    _ = stream.peek(&mut [0]);
+    stream.set_read_timeout(None)?;
+    write!(stream, "{{}}GET /api/dossiers HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n")?;
+    let mut answers = String::new();
+    stream.read_to_string(&mut answers)?;
+    assert_eq!(answers.matches("HTTP/1.1 20").count(), 2, "{answers}");
     Ok(())
 }
 
