@@ -205,10 +205,20 @@ impl Remote {
 
     /// The excluded insertions that its user can read, run together.
     pub fn excluded_text(&self, dossier: OpId) -> Result<String> {
-        let path = format!("/dossiers/{dossier}/excluded");
-        let excluded: Option<Excluded> = unless_absent(self.ask(|api| api.get(&path)))?;
-        let passages = excluded.into_iter().flat_map(|excluded| excluded.passages);
-        Ok(passages.map(|it| it.text).collect())
+        let mut text = String::new();
+        // The list comes in pages, and leaves out the longest authors until they are asked for.
+        let mut pages = vec![(String::new(), 0)];
+        while let Some((by, skip)) = pages.pop() {
+            let path = format!("/dossiers/{dossier}/excluded?skip={skip}{by}");
+            let page: Option<Excluded> = unless_absent(self.ask(|api| api.get(&path)))?;
+            let Some(page) = page else { break };
+            if by.is_empty() && skip == 0 {
+                pages.extend(page.left_out.iter().map(|it| (format!("&by={}", it.key), 0)));
+            }
+            pages.extend((page.more > 0).then(|| (by, skip + page.passages.len())));
+            text.extend(page.passages.into_iter().map(|it| it.text));
+        }
+        Ok(text)
     }
 
     fn tell(&self, path: &str, request: &Value) -> Result<()> {

@@ -99,6 +99,25 @@ fn offline_work_whose_root_is_revoked_is_excluded_and_kept() -> Result<()> {
 }
 
 #[test]
+fn excluded_work_is_found_beyond_the_first_thousand_passages() -> Result<()> {
+    let bulk = |author, run| {
+        json!({"do": "bulk", "dossier": "d", "authors": [author], "ops": 4000, "where": "uniform",
+            "run": run, "deletes": 0})
+    };
+    let report = Report::of_steps(&[
+        bulk("p1", 8),
+        json!({"do": "deliver", "dossier": "d", "sources": ["p1"], "to": ["p2"]}),
+        bulk("p2", 1),
+        json!({"do": "type", "dossier": "d", "by": "p2", "mark": "last", "at": 1}),
+        json!({"do": "deliver", "dossier": "d", "sources": ["p2"], "to": ["p1"]}),
+        sync(),
+        check("kept", &json!({"hidden": ["last"], "kept": ["last"]})),
+    ])?;
+    assert!(report.succeeded, "{}", report.transcript);
+    Ok(())
+}
+
+#[test]
 fn duels_end_alike_in_every_order() -> Result<()> {
     passes("duel")
 }
