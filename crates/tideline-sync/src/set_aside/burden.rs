@@ -21,9 +21,17 @@ pub(super) struct Burden {
 }
 
 impl Burden {
-    fn is_modest(&self) -> bool {
-        self.branches.len() <= limits::LOADED_EXCLUDED_BRANCHES
-            && self.edit_bytes <= limits::LOADED_EXCLUDED_BYTES
+    /// Whether it may stay in a dossier whose counted edits have this size. Setting it aside rewrites
+    /// them all, so in a large dossier the forks and edits that an allowance admits must not cause that.
+    fn is_modest(&self, counted_bytes: u64) -> bool {
+        let (branches, bytes) = if counted_bytes < limits::LARGE_DOSSIER_BYTES {
+            (limits::LOADED_EXCLUDED_BRANCHES, limits::LOADED_EXCLUDED_BYTES)
+        } else {
+            // Each of two logs has its allowance, and so has each of the puppets' two.
+            (4 * limits::ALLOWANCE_BRANCHES, *limits::ALLOWANCE_BYTES.end())
+        };
+        self.branches.len() <= branches
+            && self.edit_bytes <= bytes
             && self.permissions <= limits::LOADED_EXCLUDED_PERMISSIONS
     }
 }
@@ -63,8 +71,11 @@ pub(super) fn heavy_burdens(
         |who| dossier.roster().standing(who) == Some(Standing::Removed(Removal::Contestable));
     let mut burdens = burdens(dossier, needed);
     let listed = BTreeSet::from_iter(manifest.parts.iter().map(|part| part.sponsor));
+    let counted_bytes = dossier.graph().branches().map(|(id, _)| dossier.load_of(id).counted).sum();
     burdens.retain(|&who, burden| {
-        who != me && !can_contest(who) && (listed.contains(&who) || !burden.is_modest())
+        who != me
+            && !can_contest(who)
+            && (listed.contains(&who) || !burden.is_modest(counted_bytes))
     });
     burdens
 }

@@ -87,6 +87,19 @@ fn an_honest_absence_stays_loaded_and_still_spreads() -> Result<()> {
 }
 
 #[test]
+fn no_more_junk_than_an_allowance_has_only_a_small_dossier_rewritten() -> Result<()> {
+    for (junk, bytes) in [(Junk::Forks, 3 << 20), (Junk::Pastes, 15 << 20)] {
+        for is_large in [false, true] {
+            let (mut office, first) = littered(junk, bytes, &["ann"])?;
+            office.write("ann", &"work".repeat(if is_large { 8 << 20 } else { 1 }))?;
+            office.remove_mal_since("ann", first)?;
+            assert_eq!(office.restart_after("ann", STEPS)?, !is_large, "{junk:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn nobody_sets_their_own_work_aside() -> Result<()> {
     let (mut office, first) = littered(Junk::Pastes, HEAVY_BYTES, &["ann", "mal"])?;
     office.remove_mal_since("ann", first)?;
