@@ -131,10 +131,10 @@ pub(crate) async fn status(
     let records = service.records(&dossier).await?;
     let observe = move |desk: &mut Desk| {
         let is_removal_expected = desk.open.is_removal_expected();
-        let report = desk.open.report();
+        let (suspended, report) = (desk.open.suspended(), desk.open.report());
         Ok((
             desk.dossier().clone(),
-            Circumstances { me, online, is_removal_expected, report, records },
+            Circumstances { me, online, is_removal_expected, suspended, report, records },
         ))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
@@ -146,6 +146,7 @@ struct Circumstances {
     me: Key,
     online: bool,
     is_removal_expected: bool,
+    suspended: Vec<Key>,
     report: Report,
     records: Records,
 }
@@ -156,13 +157,15 @@ fn survey(
     detail: Detail,
     reviewing: Reviewing,
 ) -> Status {
-    let Circumstances { me, online, is_removal_expected, report, records } = circumstances;
+    let Circumstances { me, online, is_removal_expected, suspended, report, records } =
+        circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
     if is_removal_expected {
         alerts.push(describe.removal_expected());
     }
+    alerts.extend(describe.suspensions(&suspended));
     alerts.extend(room::alerts(dossier, me));
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),

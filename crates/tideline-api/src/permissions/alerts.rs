@@ -42,6 +42,8 @@ pub enum Concern {
     Removed,
     /// They will be, if the permission operations that are held are applied.
     RemovalExpected,
+    /// A member is sent nothing new, because of a removal that is held and may never be applied.
+    Suspended,
     /// A removed person can still overturn their removal.
     Contestable,
     /// A trustee was removed by someone whose removal they had voted for.
@@ -116,6 +118,19 @@ impl Alerts<'_> {
         let message = "A removal of you has been seen, and is held until its ancestors arrive.";
         let hint = "What you write now may be excluded. Sync with another member to learn more.";
         self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint)
+    }
+
+    /// Nothing else ends a suspension whose removal was lost with its author's disk.
+    pub fn suspensions(&self, suspended: &[Key]) -> Vec<Alert> {
+        let message = |it: &Person| {
+            format!(
+                "{it} is sent nothing new: an admin has removed them, but only word of that has come."
+            )
+        };
+        let hint = "That ends when the admin's laptop is heard from. If it is lost, or this lasts, an \
+                    admin should remove them again, or give them their role again.";
+        let others = suspended.iter().filter(|&&who| who != self.me).take(LISTED);
+        others.map(|&who| self.alert(Concern::Suspended, who, message, hint)).collect()
     }
 
     pub fn little_room(&self, who: Key, is_full: bool) -> Alert {

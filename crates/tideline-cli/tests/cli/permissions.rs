@@ -181,7 +181,10 @@ fn one_command_dismisses_someone_from_every_dossier() -> Result<()> {
 
 /// Ann, online, and Dee, who has yet to hear of a removal that she can never apply.
 fn removed_twice(sandbox: &Sandbox) -> Result<[Laptop<'_>; 2]> {
-    let mut ann = founder(sandbox)?;
+    remove_twice(sandbox, founder(sandbox)?)
+}
+
+fn remove_twice<'a>(sandbox: &'a Sandbox, mut ann: Laptop<'a>) -> Result<[Laptop<'a>; 2]> {
     let dee = colleague(sandbox, &ann, "Dee", "editor")?;
     let ben = colleague(sandbox, &ann, "Ben", "admin")?;
     // Each revocation follows text that the other does not, and that Dee may therefore not read.
@@ -192,6 +195,28 @@ fn removed_twice(sandbox: &Sandbox) -> Result<[Laptop<'_>; 2]> {
     ann.receive("d", &ben)?;
     ann.up()?;
     Ok([ann, dee])
+}
+
+#[test]
+fn an_admin_is_told_of_a_member_whose_removal_never_arrives_and_can_let_them_back() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+    let [ann, dee] = remove_twice(&sandbox, ann)?;
+    dee.sync("d", &ann)?;
+    drop(ann);
+    cat.up()?;
+    // Dee passes on word of her own removal, and may be cut off before she is done.
+    _ = dee.sync("d", &cat);
+    dee.sync("d", &cat)?;
+    assert_eq!(concerns(&cat)?, ["suspended"]);
+
+    cat.run(&format!("grant d {} --role editor", dee.key))?;
+    cat.run("edit d notes --at 0 --insert Back:")?;
+    dee.sync("d", &cat)?;
+    assert!(concerns(&cat)?.is_empty());
+    assert_eq!(dee.run("cat d notes")?, "Back:The tide");
+    Ok(())
 }
 
 #[test]

@@ -141,6 +141,11 @@ impl OpenDossier {
         self.replica.is_removal_expected()
     }
 
+    /// The members who are sent nothing new, because of a removal that is held and not applied.
+    pub fn suspended(&self) -> Vec<Key> {
+        self.replica.suspended().collect()
+    }
+
     /// Signs operations as the user. When this returns they are durable, decided and on their way.
     pub fn sign<T>(
         &mut self,
