@@ -66,6 +66,7 @@ impl Story {
         }
         let witness = self.anyone();
         self.crash(witness)?;
+        self.check_bars_lift()?;
         Ok(Outcome {
             operations: survivors.len(),
             excluded: all.now().excluded_count(),
@@ -100,27 +101,47 @@ impl Story {
         among.iter().copied().filter(|name| all.roster().role(self.key(name)).is_some()).collect()
     }
 
-    /// The members who are owed convergence. That leaves out one whom a peer `among` them has cut off
-    /// on an admin's notice, if the rule removes them once that peer's notices join `all`. The notice's
-    /// content may be lost, or with someone who is out of reach. It also leaves out one whom a peer
-    /// knows to have been removed, by a revocation that its disk has lost.
+    /// The members who are owed convergence: those from whom no other member may withhold, and then
+    /// whoever one of those must serve. One member's doubts excuse nobody while another has none.
     fn served_members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
-        let mut members = self.members(all, among);
-        for replica in among.iter().map(|name| &self.fleet.laptops()[&self.key(name)].replica) {
-            let mut ledger = all.graph().ledger().clone();
-            replica
-                .notices()
-                .iter()
-                .for_each(|notice| _ = ledger.insert(notice.permission.clone()));
-            let roster = Roster::decide(&ledger);
-            members.retain(|name| {
-                let who = self.key(name);
-                let is_cut_off =
-                    roster.role(who).is_none() && replica.access(who) != Access::Member;
-                !is_cut_off && !replica.is_barred(who)
-            });
+        let members = self.members(all, among);
+        let must_serve = |from: &str, to: &str| from == to || !self.may_withhold(all, from, to);
+        let (mut served, mut doubted): (Vec<&str>, Vec<&str>) =
+            members.iter().partition(|to| members.iter().all(|from| must_serve(from, to)));
+        while let Some(next) =
+            doubted.iter().position(|to| served.iter().any(|from| must_serve(from, to)))
+        {
+            served.push(doubted.remove(next));
         }
-        members
+        members.into_iter().filter(|name| served.contains(name)).collect()
+    }
+
+    /// A peer may cut a member off on an admin's notice, if the rule removes them once its notices
+    /// join `all`: the notice's content may be lost, or with someone who is out of reach. It may also
+    /// bar one whose removal its disk has lost, provided that it tells its user so.
+    fn may_withhold(&self, all: &Dossier, from: &str, to: &str) -> bool {
+        let (replica, to) = (&self.fleet.laptops()[&self.key(from)].replica, self.key(to));
+        let mut ledger = all.graph().ledger().clone();
+        replica.notices().iter().for_each(|notice| _ = ledger.insert(notice.permission.clone()));
+        let is_removed = Roster::decide(&ledger).role(to).is_none();
+        let is_reported = replica.damage().is_some_and(|damage| damage.barred.contains(&to));
+        replica.access(to) != Access::Member && (is_removed || is_reported)
+    }
+
+    /// A bar is no excuse for good: once the loss is accepted, the members must converge.
+    fn check_bars_lift(&mut self) -> Result<()> {
+        let mut laptops = self.fleet.laptops().values();
+        if !laptops.any(|it| it.replica.damage().is_some_and(|damage| !damage.barred.is_empty())) {
+            return Ok(());
+        }
+        let now = self.fleet.now;
+        self.steps.push(format!("{now:6} everyone accepts their losses"));
+        for name in HONEST {
+            self.laptop(name)?.replica.accept_loss(now);
+        }
+        self.heal(&HONEST)?;
+        let within_reach = self.pool(&self.on_speaking_terms(&self.pool(&HONEST)?))?;
+        self.check_convergence(&within_reach, &self.served_members(&within_reach, &HONEST))
     }
 
     /// One replica of all that these people hold, which they must be able to prove. Someone
