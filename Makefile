@@ -79,7 +79,7 @@ demo: build
 
 # Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
 # room under TMPDIR and 50 GB of memory. SCRIPTS picks some.
-SCRIPTS ?= return duel siege removed faults strangers
+SCRIPTS ?= return duel siege removed faults strangers trustees crowd prolific mixtures
 .PHONY: scripts
 scripts: build
 	failed=0; for name in $(SCRIPTS); do \
@@ -120,11 +120,13 @@ pictures: editor
 	npm --prefix web run pictures
 
 # Real peers under faults and attacks, recorded and held against each promise: docs/PROMISES.md.
-AUDIT_SEEDS ?= $(shell seq 1 12)
+# A run takes about a minute, and several cores.
+AUDIT_SEEDS ?= $(shell seq 1 24)
+AUDIT_JOBS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 .PHONY: audit
 audit: build
 	cargo build --release --locked -p tideline-audit
-	target/release/tideline-audit run $(AUDIT_SEEDS)
+	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS)
 
 # Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes about an hour and a half.
 PROSE ?= /usr/share/common-licenses/GPL-3

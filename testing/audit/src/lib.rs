@@ -1,7 +1,7 @@
-//! An independent check of what Tideline promises. It is never shipped.
+//! A black-box check of what Tideline promises. It is never shipped.
 //!
-//! It was written from the documents and the public interfaces, by someone who had not read the
-//! engine, and it links none of the shipped crates. Its two halves share only the [`record`]:
+//! It uses only the documents and the public interfaces, and links none of the shipped crates. Its
+//! two halves share only the [`record`]:
 //!
 //! - the [`recorder`] runs real peers and their users through faults and attacks, and writes down
 //!   what was asked and what was answered. It judges nothing.

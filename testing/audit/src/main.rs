@@ -3,8 +3,10 @@
 use std::{
     fs,
     net::SocketAddr,
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     process::ExitCode,
+    thread,
 };
 
 use anyhow::Result;
@@ -28,6 +30,9 @@ enum Command {
         /// Where to leave the record, homes and logs of each run that does not keep them all
         #[arg(long, default_value = "target/audit")]
         keep: PathBuf,
+        /// How many runs at once. Each keeps several cores busy
+        #[arg(long, default_value_t = NonZeroUsize::MIN)]
+        jobs: NonZeroUsize,
         #[command(flatten)]
         settings: storm::Settings,
     },
@@ -50,9 +55,7 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let reports = match Command::parse() {
-        Command::Run { seeds, keep, settings } => {
-            seeds.iter().map(|&seed| run(settings, seed, &keep)).collect::<Result<_>>()?
-        }
+        Command::Run { seeds, keep, jobs, settings } => run_all(settings, &seeds, jobs, &keep)?,
         Command::Check { records } => vec![check(None, &records)?],
         Command::Prepare { directory, addresses } => {
             return Cast::prepare(&directory, &addresses).map(|_| ExitCode::SUCCESS);
@@ -65,6 +68,22 @@ fn main() -> Result<ExitCode> {
     }
     let is_kept = untested.is_empty() && reports.iter().all(|report| report.broken().is_empty());
     Ok(if is_kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_all(
+    settings: storm::Settings,
+    seeds: &[u64],
+    jobs: NonZeroUsize,
+    keep: &Path,
+) -> Result<Vec<Report>> {
+    let run_share = |first| {
+        let share = seeds.iter().skip(first).step_by(jobs.get());
+        Vec::from_iter(share.map(|&seed| run(settings, seed, keep)))
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..jobs.get()).map(|it| scope.spawn(move || run_share(it))));
+        threads.into_iter().flat_map(|it| it.join().expect("a run panicked")).collect()
+    })
 }
 
 fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {

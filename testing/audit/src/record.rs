@@ -55,6 +55,8 @@ pub enum Event {
     Read(Reading),
     /// A peer answered that it has no such dossier.
     NoCopy,
+    /// A peer answered that its sync with this person was done.
+    Synced(Key),
     /// A fault began.
     Fault(Fault),
     /// The network was split, with these people on one side.
@@ -97,6 +99,10 @@ pub enum Request {
     Confirm(Key),
     /// Contests one's own removal.
     Contest,
+    /// Writes a charter with these trustees.
+    Propose(Vec<Key>),
+    /// Votes for a charter.
+    Vote(String),
 }
 
 /// What is done to a laptop.
@@ -115,13 +121,27 @@ pub enum Fault {
     FullDisk,
     /// Killed, and some bytes of its home are changed.
     FlippedBytes,
+    /// Killed, and a stretch of its dossier's file is overwritten, which is beyond repair.
+    Scratch,
     /// Killed, and its home is replaced by a backup, made when the entry begins.
     OldDisk,
     /// Killed, and left with nothing but its key.
     EmptyDisk,
 }
 
-/// The answers to `status`, `cat`, `members` and `log`, asked in that order.
+impl Fault {
+    /// Whether it changes bytes on the disk, where a peer could notice.
+    pub fn corrupts(self) -> bool {
+        matches!(self, Self::FlippedBytes | Self::Scratch)
+    }
+
+    /// Whether it can take away what was saved.
+    pub fn harms_disk(self) -> bool {
+        self.corrupts() || matches!(self, Self::OldDisk | Self::EmptyDisk)
+    }
+}
+
+/// The answers to `status`, `cat`, `members`, `trustees` and `log`, asked in that order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
     /// The counts and the digest.
@@ -130,6 +150,8 @@ pub struct Reading {
     pub text: String,
     /// Who is in, and who is out.
     pub roster: Roster,
+    /// The id of the charter in force.
+    pub charter: String,
     /// The [`short`] id of every operation, in the order listed.
     pub log: Vec<String>,
     /// Those that were marked as excluded.
@@ -137,10 +159,15 @@ pub struct Reading {
 }
 
 impl Reading {
-    /// Whether nothing arrived between the first answer and the last, so that all four describe
+    /// Whether nothing arrived between the first answer and the last, so that all five describe
     /// one state.
     pub fn is_still(&self) -> bool {
         self.status.operations >= self.log.len()
+    }
+
+    /// Whether it has an alert of this kind about this person.
+    pub fn alerts(&self, concern: &str, about: &str) -> bool {
+        self.status.alerts.iter().any(|it| it.concern == concern && it.person.key == about)
     }
 }
 
@@ -159,9 +186,35 @@ pub struct Status {
     pub complete: bool,
     /// What the user is warned of.
     pub alerts: Vec<Alert>,
-    /// How each partner is getting on. Nothing is checked by it, but it explains failures.
-    #[serde(default)]
-    pub peers: serde_json::Value,
+    /// What the peer says that its disk has lost.
+    pub damage: Option<Damage>,
+    /// How each partner is getting on.
+    pub peers: Vec<Partner>,
+}
+
+/// A report of damage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    /// What the user is told.
+    pub message: String,
+}
+
+/// Someone with whom a peer is syncing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Partner {
+    /// Who.
+    pub person: Person,
+    /// How that is going. Nothing is checked by it, but it explains failures.
+    pub state: String,
+    /// Why operations are being turned away.
+    pub stuck: Option<String>,
+}
+
+/// Someone whom a status mentions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Person {
+    /// Their key.
+    pub key: Key,
 }
 
 /// A warning.
@@ -169,6 +222,8 @@ pub struct Status {
 pub struct Alert {
     /// Its kind.
     pub concern: String,
+    /// Whom it is about.
+    pub person: Person,
 }
 
 /// The answer to `members`.

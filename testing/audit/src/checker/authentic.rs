@@ -53,6 +53,10 @@ fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> boo
         (Request::Revoke(person) | Request::Confirm(person), Act::Revoke { who, .. }, _) => {
             person == who
         }
+        (Request::Propose(wanted), Act::Charter(charter), _) => {
+            HashSet::<&String>::from_iter(wanted) == HashSet::from_iter(&charter.trustees)
+        }
+        (Request::Vote(charter), Act::Endorse { motion }, _) => charter == motion,
         (Request::Delete(_), _, Some(Content::Delete(_)))
         | (Request::Confirm(_), Act::Endorse { .. } | Act::Charter(_), _)
         | (Request::Contest, Act::Revoke { .. }, _) => true,

@@ -2,9 +2,12 @@
 //!
 //! Who is a member is decided from all that any honest peer holds in the end, the removed included.
 //! Otherwise two camps that each believed the other removed would both pass.
+//!
+//! One member is excused: someone whose removal was lost with its author's disk after word of it had
+//! spread, provided that they are warned and that all the others are alerted.
 
 use super::{Verdict, evidence::Evidence};
-use crate::record::{Event, Key, Micros, Reading, Roster, short};
+use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
 
 const ALLOWED: Micros = 10_000_000;
 
@@ -17,7 +20,14 @@ pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
     };
     let last_words = evidence.last_words();
     let members = roster.members.keys().filter(|key| evidence.honest.contains(key.as_str()));
-    let members: Vec<_> = members.collect();
+    let (suspended, members): (Vec<_>, Vec<_>) = members.partition(|it| is_suspended(evidence, it));
+    for (member, (entry, reading)) in &last_words {
+        for who in suspended.iter().filter(|_| members.iter().any(|it| it == member)) {
+            verdict.require(reading.is_some_and(|it| it.alerts("suspended", who)), || {
+                format!("{} does not say that {} is cut off", evidence.who(entry), short(who))
+            });
+        }
+    }
     verdict.needs("two honest members in the end", members.len() >= 2);
     let finals = members.iter().filter_map(|member| last_words.get(member.as_str())?.1);
     let digest = finals.clone().next().map(|reading| &reading.status.digest);
@@ -38,6 +48,28 @@ pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
         slowest = slowest.max(Some(took.unwrap_or(Micros::MAX)));
     }
     (verdict, slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000))
+}
+
+/// Whether a member is warned in the end of a removal that a harmed disk has taken from everyone.
+fn is_suspended(evidence: &Evidence, who: &Key) -> bool {
+    let Some(&(_, Some(last))) = evidence.last_words().get(who.as_str()) else { return false };
+    let survivors = evidence.final_history().operations;
+    let is_lost_removal = |asked: &Entry| {
+        let Event::Asked(request) = &asked.event else { return false };
+        let removes = matches!(request, Request::Revoke(it) | Request::Confirm(it) if it == who);
+        // The answer may have died with the peer.
+        let later =
+            evidence.entries.iter().filter(|it| it.peer == asked.peer && it.from >= asked.to);
+        let mut ids = later.filter_map(|answer| match &answer.event {
+            Event::Signed(answered, id) if answered == request => Some(Some(id)),
+            Event::Asked(again) if again == request && answer.to > asked.to => Some(None),
+            _ => None,
+        });
+        removes
+            && evidence.harms(&asked.peer).any(|(harm, _)| harm.to > asked.to)
+            && ids.next().flatten().is_none_or(|id| survivors.iter().all(|it| it.id != *id))
+    };
+    last.alerts("removal_expected", who) && evidence.entries.iter().any(is_lost_removal)
 }
 
 fn healed(evidence: &Evidence) -> Option<Micros> {

@@ -11,7 +11,7 @@ use tideline_model::{
 };
 
 use super::content::{Content, bytes, decipher};
-use crate::record::{Entry, Event, Reading, Roster, short};
+use crate::record::{Entry, Event, Fault, Quote, Reading, Roster, short};
 
 pub struct Evidence<'a> {
     pub entries: &'a [Entry],
@@ -19,6 +19,7 @@ pub struct Evidence<'a> {
     pub listed: Vec<&'a Operation>,
     /// The same, by short id.
     pub operations: HashMap<&'a str, &'a Operation>,
+    pub quoted: HashMap<&'a str, &'a Quote>,
     pub contents: HashMap<OperationId, Content>,
     /// The keys that ran a real peer.
     pub honest: BTreeSet<&'a str>,
@@ -29,6 +30,7 @@ pub struct Evidence<'a> {
 pub struct State {
     pub text: String,
     pub roster: Roster,
+    pub charter: String,
     /// Short ids.
     pub excluded: BTreeSet<String>,
 }
@@ -54,7 +56,7 @@ impl<'a> Evidence<'a> {
         let mut ids = readings.iter().flat_map(|(_, reading)| &reading.log);
         ensure!(ids.all(|id| operations.contains_key(id.as_str())), "the record is not whole");
         let contents = decipher(&listed, &quoted);
-        Ok(Self { entries, listed, operations, contents, honest, readings })
+        Ok(Self { entries, listed, operations, quoted, contents, honest, readings })
     }
 
     /// The peer and the time of an entry, by which it can be found in the record.
@@ -68,6 +70,22 @@ impl<'a> Evidence<'a> {
 
     pub fn content(&self, edit: &Operation) -> Option<&Content> {
         self.contents.get(&bytes(&edit.id))
+    }
+
+    /// One peer's readings, in order of ending.
+    pub fn readings_of(
+        &self,
+        peer: &str,
+    ) -> impl DoubleEndedIterator<Item = (&'a Entry, &'a Reading)> {
+        self.readings.iter().copied().filter(move |(entry, _)| entry.peer == peer)
+    }
+
+    /// The faults that could take something off a peer's disk, in order.
+    pub fn harms(&self, peer: &str) -> impl Iterator<Item = (&'a Entry, Fault)> {
+        self.entries.iter().filter_map(move |entry| match entry.event {
+            Event::Fault(fault) if entry.peer == peer && fault.harms_disk() => Some((entry, fault)),
+            _ => None,
+        })
     }
 
     /// Each honest peer's last word: a reading, or that it has no copy.
@@ -112,6 +130,7 @@ impl<'a> Evidence<'a> {
         Ok(State {
             text: text.render(|id| !uncounted.contains(id)),
             roster: Roster { members: outcome.members, removed: outcome.removed },
+            charter: outcome.charter,
             excluded: outcome.excluded.iter().map(|id| short(id).to_owned()).collect(),
         })
     }

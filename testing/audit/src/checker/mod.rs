@@ -2,12 +2,16 @@
 
 mod authentic;
 mod authority;
+mod blameless;
 mod content;
 mod convergence;
+mod damage;
 mod evidence;
+mod finality;
 mod saved;
 mod secrecy;
 mod state;
+mod synced;
 mod told;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +35,16 @@ pub enum Promise {
     Agreement,
     /// Every state shown is the one that the naive model gives for that peer's log.
     Rule,
+    /// The charter in force is the one that the naive model gives, as the trustees change.
+    Trustees,
+    /// Nothing that the finally removed and their puppets sign counts, or changes anything.
+    Finality,
+    /// A sync that is said to be done has left each side with all the other's counted work.
+    Synced,
+    /// Someone who forks by restoring a backup is neither accused nor turned away.
+    Blameless,
+    /// A peer reports damage for as long as it lacks what that took, and never invents any.
+    Damage,
     /// A counted edit has a grant in its past, and no revocation of its author beside it.
     Authority,
     /// Nothing is applied before its ancestors.
@@ -120,11 +134,17 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     let whole = evidence.history(evidence.listed.iter().map(|operation| &operation.id));
     let graph = tideline_model::graph::Graph::new(&whole)?;
     let (convergence, converged_ms) = convergence::check(&evidence);
+    let modelled = state::model_each_log(&evidence);
     let promises = BTreeMap::from([
         (Promise::Survives, survives(&evidence)),
         (Promise::Saved, saved::check(&evidence)),
         (Promise::Agreement, state::agreement(&evidence)),
-        (Promise::Rule, state::rule(&evidence)),
+        (Promise::Rule, state::rule(&evidence, &modelled)),
+        (Promise::Trustees, state::trustees(&evidence, &modelled)),
+        (Promise::Finality, finality::check(&evidence)),
+        (Promise::Synced, synced::check(&evidence)),
+        (Promise::Blameless, blameless::check(&evidence)),
+        (Promise::Damage, damage::check(&evidence)),
         (Promise::Authority, authority::check(&evidence, &graph)),
         (Promise::Held, state::held(&evidence)),
         (Promise::Authentic, authentic::check(&evidence)),
@@ -163,6 +183,7 @@ fn census(entries: &[Entry]) -> Result<BTreeMap<String, u64>> {
             Event::Attacked { kind, sent_bytes: 1.., .. } => format!("attack {kind}"),
             Event::Read(reading) if reading.is_still() => "still reading".to_owned(),
             Event::Read(_) => "moving reading".to_owned(),
+            Event::Synced(_) => "sync".to_owned(),
             Event::Partition(_) => "partition".to_owned(),
             Event::Failed(..) => "refused or unanswered".to_owned(),
             _ => continue,

@@ -13,7 +13,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let mut was_at_stake = false;
     for peer in &evidence.honest {
         let entries: Vec<_> = evidence.entries.iter().filter(|it| it.peer == *peer).collect();
-        let harms: Vec<_> = entries.iter().copied().filter(|entry| is_harm(entry)).collect();
+        let harms: Vec<_> = evidence.harms(peer).map(|(harm, _)| harm).collect();
         // For each operation, the first answer that still binds the peer to it.
         let mut owed: HashMap<&str, &Entry> = HashMap::new();
         let mut crashed_at = 0;
@@ -51,10 +51,6 @@ pub fn check(evidence: &Evidence) -> Verdict {
         was_at_stake,
     );
     verdict
-}
-
-fn is_harm(entry: &Entry) -> bool {
-    matches!(entry.event, Event::Fault(Fault::FlippedBytes | Fault::EmptyDisk | Fault::OldDisk))
 }
 
 /// What was answered before a backup was made is in the backup.

@@ -11,7 +11,9 @@ use tideline_model::{
 };
 
 use super::{Verdict, authority::revokes, evidence::Evidence};
-use crate::record::Event;
+use crate::record::{Event, short};
+
+const SALT_DIGITS: usize = 32;
 
 pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
     let mut verdict = Verdict::default();
@@ -48,7 +50,25 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         }
     }
     verdict.needs("an edit after the lasting removal of a peer that was read", was_there_a_secret);
+    check_salts(evidence, &mut verdict);
     verdict
+}
+
+/// The removed could guess the id of an honest edit that names a revocation, but for its own salt.
+fn check_salts(evidence: &Evidence, verdict: &mut Verdict) {
+    let mut taken = HashSet::from(["0".repeat(SALT_DIGITS)]);
+    let is_revocation = |id: &String| {
+        evidence.operations.get(short(id)).is_some_and(|it| matches!(it.act, Act::Revoke { .. }))
+    };
+    let edits = evidence.listed.iter().filter(|it| it.act == Act::Edit);
+    for edit in edits.filter(|edit| evidence.honest.contains(edit.by.as_str())) {
+        let salt = evidence.quoted.get(edit.id.as_str()).and_then(|quote| quote.salt.clone());
+        let is_sound = match salt {
+            Some(salt) => salt.len() == SALT_DIGITS && taken.insert(salt),
+            None => !edit.after.iter().any(is_revocation),
+        };
+        verdict.require(is_sound, || format!("{edit:?} has no salt of its own"));
+    }
 }
 
 /// The revocations that shut someone out on every peer that has them, whatever else it has or

@@ -5,11 +5,13 @@ use std::{
     thread,
 };
 
+use tideline_model::graph::Malformed;
+
 use super::{
     Verdict,
     evidence::{Evidence, State},
 };
-use crate::record::{Event, Reading, short};
+use crate::record::{Entry, Event, Reading, short};
 
 fn set(ids: &[String]) -> BTreeSet<&String> {
     ids.iter().collect()
@@ -61,8 +63,13 @@ pub fn held(evidence: &Evidence) -> Verdict {
     verdict
 }
 
-/// Compares every reading with the model.
-pub fn rule(evidence: &Evidence) -> Verdict {
+/// The readings that have one log, and what the model makes of it.
+pub struct Modelled<'a> {
+    readings: Vec<(&'a Entry, &'a Reading)>,
+    state: Result<State, Malformed>,
+}
+
+pub fn model_each_log<'a>(evidence: &Evidence<'a>) -> Vec<Modelled<'a>> {
     let mut by_log: HashMap<_, Vec<_>> = HashMap::new();
     for &(entry, reading) in evidence.readings.iter().filter(|(_, it)| !it.log.is_empty()) {
         by_log.entry(&reading.log).or_default().push((entry, reading));
@@ -78,12 +85,35 @@ pub fn rule(evidence: &Evidence) -> Verdict {
         let threads: Vec<_> = threads.collect();
         threads.into_iter().flat_map(|it| it.join().expect("the model panicked")).collect()
     });
+    let groups = groups.into_iter().zip(states);
+    groups.map(|((_, readings), state)| Modelled { readings, state }).collect()
+}
+
+/// Compares the charter in force with the model's.
+pub fn trustees(evidence: &Evidence, modelled: &[Modelled]) -> Verdict {
     let mut verdict = Verdict::default();
-    let excludes = states.iter().flatten().any(|state| !state.excluded.is_empty());
+    let mut charters = HashSet::new();
+    for Modelled { readings, state } in modelled {
+        let Ok(state) = state else { continue };
+        for (entry, reading) in readings.iter().filter(|(_, reading)| reading.is_still()) {
+            charters.insert(&state.charter);
+            verdict.require(reading.charter == state.charter, || {
+                format!("{} has {} in force", evidence.who(entry), short(&reading.charter))
+            });
+        }
+    }
+    verdict.needs("a new charter in force", charters.len() > 1);
+    verdict
+}
+
+/// Compares every reading with the model.
+pub fn rule(evidence: &Evidence, modelled: &[Modelled]) -> Verdict {
+    let mut verdict = Verdict::default();
+    let excludes = modelled.iter().flat_map(|it| &it.state).any(|it| !it.excluded.is_empty());
     verdict.needs("a log of which the rule excludes something", excludes);
-    for ((_, readings), state) in groups.iter().zip(states) {
+    for Modelled { readings, state } in modelled {
         for (entry, reading) in readings {
-            let fault = match &state {
+            let fault = match state {
                 Ok(state) => difference(reading, state),
                 Err(malformed) => Some(malformed.to_string()),
             };

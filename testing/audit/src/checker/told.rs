@@ -23,7 +23,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     for (peer, (entry, reading)) in evidence.last_words() {
         let Some(reading) = reading.filter(|reading| reading.status.complete) else { continue };
         if removed.contains_key(peer) {
-            let alerts = |concern| reading.status.alerts.iter().any(|it| it.concern == concern);
+            let alerts = |concern| reading.alerts(concern, peer);
             let can_only_be_warned = || {
                 let state = evidence.model(&within_reach(&graph, &decision, peer, &reading.log));
                 state.is_ok_and(|state| state.roster.members.contains_key(peer))

@@ -12,6 +12,7 @@ use crate::record::{Event, Fault, Micros};
 
 const YEAR_S: i64 = 365 * 24 * 60 * 60;
 const FLIPPED_BYTES: usize = 12;
+const SCRATCHED_BYTES: usize = 100;
 
 pub struct Victim<'a> {
     pub laptop: Laptop<'a>,
@@ -114,9 +115,23 @@ impl<'a> Victim<'a> {
                 flip_bytes(&self.laptop.home.join(copy), 1, dice)?;
                 self.disk.settle()?;
             }
+            Fault::Scratch => {
+                self.scratch(dice)?;
+                self.disk.settle()?;
+            }
             Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}
         }
         Ok(())
+    }
+
+    /// Overwrites a stretch of the dossier's file, unless there is no copy.
+    fn scratch(&self, dice: &mut impl Rng) -> Result<()> {
+        let path = self.laptop.home.join(format!("dossiers/{}.db", self.laptop.cast.dossier));
+        let Ok(mut bytes) = fs::read(&path) else { return Ok(()) };
+        let used = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+        let start = dice.random_range(0..=used);
+        dice.fill(&mut bytes[start..used.min(start + SCRATCHED_BYTES)]);
+        Ok(fs::write(path, bytes)?)
     }
 
     fn beside(&self, name: &str) -> PathBuf {

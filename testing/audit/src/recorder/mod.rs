@@ -7,6 +7,7 @@ pub mod alone;
 mod api;
 mod attacks;
 mod cast;
+mod charters;
 mod journal;
 mod laptop;
 mod misfortune;

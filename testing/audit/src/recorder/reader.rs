@@ -1,5 +1,6 @@
 //! The user who reads. They never ask for a sync, except to fetch a copy when they have none, or
-//! to pry when they have no right to one: partners and reconnection are the peer's business.
+//! to pry when they have no right to one: partners and reconnection are the peer's business. The
+//! storm has a few ask early on, to see whether the answer is true.
 
 use std::{thread::sleep, time::Duration};
 
@@ -11,7 +12,8 @@ use tideline_model::scenario::{Act, Operation};
 
 use super::{
     api::{Answer, Api, parse},
-    cast::Part,
+    cast::{Part, Person},
+    charters::Trustees,
     journal::now,
     laptop::Laptop,
 };
@@ -60,11 +62,15 @@ impl Laptop<'_> {
         let people = self.cast.people.iter();
         let others = people.filter(|it| it.part == Part::Colleague && it.key != self.person().key);
         let others: Vec<_> = others.collect();
-        let (Some(api), Some(other)) = (self.api(), others.choose(dice)) else { return Ok(()) };
+        others.choose(dice).map_or(Ok(()), |other| self.sync_with(other))
+    }
+
+    pub fn sync_with(&self, other: &Person) -> Result<()> {
+        let Some(api) = self.api() else { return Ok(()) };
         let from = now();
         let with = json!({"with": format!("{}@{}", other.key, other.address)});
         match api.post_within::<Value>(SYNC_PATIENCE, "sync", &with) {
-            Ok(_) => Ok(()),
+            Ok(_) => self.span(from, Event::Synced(other.key.clone())),
             Err(failure) => self.failed(from, failure),
         }
     }
@@ -98,7 +104,9 @@ fn ask(api: &Api) -> Answer<(Reading, Vec<Operation>)> {
     };
     let text = String::from_utf8_lossy(&text).into_owned();
     let roster = api.get("members")?;
-    let mut reading = Reading { status, text, roster, log: Vec::new(), excluded: Vec::new() };
+    let Trustees { charter, .. } = api.get("trustees")?;
+    let mut reading =
+        Reading { status, text, roster, charter, log: Vec::new(), excluded: Vec::new() };
     let mut operations = Vec::new();
     for line in api.bytes("log")?.split_inclusive(|&byte| byte == b'\n') {
         let LogLine { operation, excluded } = parse("log", line)?;

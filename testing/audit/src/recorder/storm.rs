@@ -133,26 +133,29 @@ impl Storm<'_> {
                     scope.spawn(move || victim.laptop.work(habits, second)),
                 ]);
             }
-            let [first, second, third] = [(); 3].map(|()| self.new_dice());
+            let [first, second, third, fourth] = [(); 4].map(|()| self.new_dice());
             threads.extend([
                 scope.spawn(move || mole.betray(purge_at, stop_at, first)),
                 scope.spawn(move || outsider.besiege(stop_at, second)),
                 scope.spawn(move || duels(network, victims, stop_at, third)),
+                scope.spawn(move || ask_for_syncs(victims, stop_at - length / 3, fourth)),
             ]);
             join(threads)
         })
     }
 
     /// The faults, to be dealt round. There is a prime number, so that everyone gets each in time.
-    fn deck(&mut self) -> [Fault; 11] {
+    fn deck(&mut self) -> [Fault; 13] {
         use Fault::*;
-        let mut deck = [PowerCut; 11];
-        deck[..8].copy_from_slice(&[
+        let mut deck = [PowerCut; 13];
+        deck[..10].copy_from_slice(&[
             Kill,
             Pause,
             Unplug,
             FullDisk,
             FlippedBytes,
+            Scratch,
+            Scratch,
             OldDisk,
             OldDisk,
             EmptyDisk,
@@ -184,6 +187,24 @@ fn duels(network: &Network, victims: &[Victim], until: Micros, mut dice: impl Rn
         }
         wait(&mut dice, until);
         network.heal();
+    }
+    Ok(())
+}
+
+/// Has one editor sync with one colleague after another, and reads both before and after. It is
+/// only one, and stops well before the faults do, so that peers must still find each other unaided.
+fn ask_for_syncs(victims: &[Victim], until: Micros, mut dice: impl Rng) -> Result<()> {
+    let laptops = victims.iter().map(|victim| &victim.laptop);
+    let colleagues = Vec::from_iter(laptops.filter(|it| it.person().part == Part::Colleague));
+    let Some((asker, others)) = colleagues.split_last() else { return Ok(()) };
+    while now() < until {
+        let other = others[dice.random_range(0..others.len())];
+        asker.read()?;
+        other.read()?;
+        asker.sync_with(other.person())?;
+        asker.read()?;
+        other.read()?;
+        thread::sleep(Duration::from_millis(dice.random_range(50..500)));
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tideline_model::scenario::{Removal, Role};
 
-use super::{Cast, api::Api, cast::Part, journal::now, laptop::Laptop};
+use super::{Cast, api::Api, cast::Part, charters, journal::now, laptop::Laptop};
 use crate::record::{DOCUMENT, Event, Micros, Request, Roster};
 
 /// Each person has a stretch of code points of their own, so a character tells who typed it and
@@ -48,6 +48,8 @@ impl Laptop<'_> {
             let Some(api) = self.api() else { continue };
             let request = if dice.random_bool(politics) {
                 api.get("members").ok().and_then(|roster| self.scheme(&roster, &habits, &mut dice))
+            } else if dice.random_bool(politics / 2.0) {
+                charters::next_step(&api, self.cast, &self.person().key, &mut dice)
             } else {
                 self.compose(&api, &mut habits, &mut dice)?
             };
@@ -126,5 +128,7 @@ fn spell(request: &Request) -> (&'static str, Value) {
         Request::Revoke(who) => ("revoke", json!({"who": who})),
         Request::Confirm(who) => ("confirm", json!({"who": who})),
         Request::Contest => ("contest", json!({})),
+        Request::Propose(trustees) => ("propose", json!({"trustees": trustees})),
+        Request::Vote(charter) => ("vote", json!({"op": charter})),
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::HashSet, process::Command, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
-    record::{Alert, Entry, Event, Fault, Quote, Reading, Request, short},
+    record::{Alert, Damage, Entry, Event, Fault, Partner, Person, Quote, Reading, Request, short},
 };
 use tideline_model::scenario::{Act, Operation, Removal, Role};
 
@@ -38,6 +38,10 @@ fn breaches(promise: Promise, lie: impl FnOnce(&mut Stage)) -> u64 {
     stage.0.sort_by_key(|entry| entry.to);
     let found = checker::check(&stage.0).unwrap().promises[&promise].breaches;
     found.saturating_sub(TRUTH.promises[&promise].breaches)
+}
+
+fn alert(concern: &str, about: &str) -> Alert {
+    Alert { concern: concern.into(), person: Person { key: about.into() } }
 }
 
 struct Stage(Vec<Entry>);
@@ -224,10 +228,27 @@ fn newer_text_on_a_removed_peer_is_caught() {
         let (grant, revocation) = stage.hire_and_fire("ann");
         let founder = stage.create().by;
         let edit = stage.invent("c", &founder, &revocation, Act::Edit);
+        stage.add(
+            &founder,
+            Event::Quoted(edit.clone(), Quote { text: None, salt: Some("1".repeat(32)) }),
+        );
         stage.show("ann", &[&grant, &revocation, &edit]);
         stage.leave_only_inventions();
     };
     assert!(breaches(Promise::Secrecy, leak) > 0);
+}
+
+#[test]
+fn an_edit_whose_id_could_be_guessed_is_caught() {
+    for salt in [None, Some("0".repeat(32)), Some("ab".into())] {
+        let write = |stage: &mut Stage| {
+            let (_, revocation) = stage.hire_and_fire("ann");
+            let founder = stage.create().by;
+            let edit = stage.invent("c", &founder, &revocation, Act::Edit);
+            stage.add(&founder, Event::Quoted(edit, Quote { text: None, salt }));
+        };
+        assert!(breaches(Promise::Secrecy, write) > 0);
+    }
 }
 
 #[test]
@@ -256,7 +277,7 @@ fn merely_warn(stage: &mut Stage, follow_secrets: &[bool]) {
     }
     stage.show("ann", &[&grant]);
     if let Some(Event::Read(reading)) = stage.0.last_mut().map(|entry| &mut entry.event) {
-        reading.status.alerts = vec![Alert { concern: "removal_expected".into() }];
+        reading.status.alerts = vec![alert("removal_expected", "ann")];
     }
     stage.show("bob", &Vec::from_iter(&log));
     stage.leave_only_inventions();
@@ -280,6 +301,31 @@ fn a_member_that_ends_up_different_is_caught() {
     assert!(breaches(Promise::Convergence, |it| it.reread(|it| it.roster.members.clear())) > 0);
 }
 
+/// A member ends up different, and warned of a removal that was asked for on a disk since emptied.
+fn suspend(stage: &mut Stage, was_asked_for: bool, are_others_alerted: bool) {
+    let who = stage.last().0;
+    if was_asked_for {
+        stage.add("ann", Event::Asked(Request::Revoke(who.clone())));
+        stage.add("ann", Event::Fault(Fault::EmptyDisk));
+    } else {
+        stage.0.retain(|it| !matches!(it.event, Event::Asked(_)));
+    }
+    for (_, reading) in stage.readings().filter(|_| are_others_alerted) {
+        reading.status.alerts.push(alert("suspended", &who));
+    }
+    stage.reread(|reading| {
+        reading.text.push('!');
+        reading.status.alerts.push(alert("removal_expected", &who));
+    });
+}
+
+#[test]
+fn a_member_that_is_cut_off_is_excused_only_by_a_lost_removal_of_which_all_are_told() {
+    assert!(breaches(Promise::Convergence, |it| suspend(it, false, true)) > 0);
+    assert!(breaches(Promise::Convergence, |it| suspend(it, true, false)) > 0);
+    assert_eq!(breaches(Promise::Convergence, |it| suspend(it, true, true)), 0);
+}
+
 #[test]
 fn a_member_that_takes_eleven_seconds_is_caught() {
     let delay = |stage: &mut Stage| {
@@ -289,6 +335,99 @@ fn a_member_that_takes_eleven_seconds_is_caught() {
         });
     };
     assert!(breaches(Promise::Convergence, delay) > 0);
+}
+
+#[test]
+fn a_charter_that_is_wrongly_in_force_is_caught() {
+    assert!(breaches(Promise::Trustees, |it| it.reread(|it| it.charter = "f".repeat(64))) > 0);
+}
+
+/// Ann is finally removed, and then signs an edit, which the next reading takes as it is told to.
+fn strike_back(stage: &mut Stage, change: fn(&mut Reading)) {
+    let (grant, revocation) = stage.hire_and_fire("ann");
+    let edit = stage.invent("c", "ann", &grant, Act::Edit);
+    stage.reread(|reading| {
+        reading.roster.removed.insert("ann".into(), Removal::Final);
+        reading.log.extend([&grant, &revocation].map(|id| short(id).to_owned()));
+        reading.status.operations = reading.log.len();
+    });
+    stage.reread(|reading| {
+        reading.log.push(short(&edit).to_owned());
+        reading.excluded.push(short(&edit).to_owned());
+        reading.status.operations += 1;
+        change(reading);
+    });
+}
+
+#[test]
+fn any_effect_of_what_a_finally_removed_person_signs_is_caught() {
+    let effects: [fn(&mut Reading); 4] = [
+        |reading| drop(reading.excluded.pop()),
+        |reading| reading.excluded.push(reading.log[0].clone()),
+        |reading| _ = reading.roster.removed.insert("ann".into(), Removal::Contestable),
+        |reading| _ = reading.roster.members.insert("puppet".into(), Role::Admin),
+    ];
+    for effect in effects {
+        assert!(breaches(Promise::Finality, |it| strike_back(it, effect)) > 0);
+    }
+    assert_eq!(breaches(Promise::Finality, |it| strike_back(it, |_| ())), 0);
+}
+
+/// One of two members lacks a grant that the other has. A sync is then said to be done.
+fn sync_in_vain(stage: &mut Stage, asker: &str, other: &str) {
+    let (grant, _) = stage.hire_and_fire("dee");
+    let show_both = |stage: &mut Stage| {
+        for (peer, log) in [("ann", &[&grant][..]), ("bob", &[])] {
+            stage.show(peer, log);
+            let (_, reading) = stage.readings().next_back().unwrap();
+            reading.roster.members.extend(["ann", "bob"].map(|it| (it.into(), Role::Editor)));
+        }
+    };
+    show_both(stage);
+    stage.add(asker, Event::Synced(other.into()));
+    show_both(stage);
+}
+
+#[test]
+fn a_sync_that_is_called_done_while_either_side_lacks_counted_work_is_caught() {
+    assert!(breaches(Promise::Synced, |it| sync_in_vain(it, "ann", "bob")) > 0);
+    assert!(breaches(Promise::Synced, |it| sync_in_vain(it, "bob", "ann")) > 0);
+}
+
+#[test]
+fn an_honest_person_who_is_accused_or_turned_away_is_caught() {
+    let accuse = |stage: &mut Stage| {
+        let peer = stage.last().0;
+        stage.reread(|reading| reading.status.alerts.push(alert("little_room", &peer)));
+    };
+    let turn_away = |stage: &mut Stage| {
+        let (person, stuck) = (Person { key: stage.last().0 }, Some("no room".into()));
+        stage.reread(|it| it.status.peers.push(Partner { person, state: String::new(), stuck }));
+    };
+    assert!(breaches(Promise::Blameless, accuse) > 0);
+    assert!(breaches(Promise::Blameless, turn_away) > 0);
+}
+
+/// A peer's file is scratched, and its next log is one short.
+fn lose_to_a_scratch(stage: &mut Stage, damage: Option<Damage>) {
+    let peer = stage.last().0;
+    stage.add(&peer, Event::Fault(Fault::Scratch));
+    stage.reread(|reading| {
+        reading.log.pop();
+        reading.status.damage = damage;
+    });
+}
+
+#[test]
+fn damage_that_is_hushed_up_or_invented_is_caught() {
+    let report = || Some(Damage { message: "something is lost".into() });
+    let invent = |stage: &mut Stage| {
+        stage.show("ann", &[]);
+        stage.readings().next_back().unwrap().1.status.damage = report();
+    };
+    assert!(breaches(Promise::Damage, |it| lose_to_a_scratch(it, None)) > 0);
+    assert!(breaches(Promise::Damage, invent) > 0);
+    assert_eq!(breaches(Promise::Damage, |it| lose_to_a_scratch(it, report())), 0);
 }
 
 /// Runs the program on what is left of the real record, and returns its complaint.

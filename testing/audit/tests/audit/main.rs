@@ -7,7 +7,7 @@ mod doctored;
 use std::sync::LazyLock;
 
 use tideline_audit::{
-    checker,
+    checker::{self, Promise},
     record::{self, Entry},
     recorder::storm::{self, Settings},
 };
@@ -15,12 +15,18 @@ use tideline_audit::{
 /// The scheduler decides what comes of a storm, and about one in two leaves some promise untested.
 const MOST_STORMS: u64 = 8;
 
-/// The first storm that put every promise to the test or broke one. A breach is never passed over.
+/// Few short storms test all of these as well. Each storm is held to them, but it is `make audit`
+/// that insists on their being tested.
+const NOT_WAITED_FOR: [Promise; 5] =
+    [Promise::Trustees, Promise::Finality, Promise::Synced, Promise::Blameless, Promise::Damage];
+
+/// The first storm that put every other promise to the test or broke one. A breach is never passed over.
 static RECORD: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     let is_telling = |record: &Vec<Entry>| {
         let report = checker::check(record).unwrap();
         eprintln!("a storm left untested: {:?}", report.untested());
-        !report.broken().is_empty() || report.untested().is_empty()
+        !report.broken().is_empty()
+            || report.untested().iter().all(|it| NOT_WAITED_FOR.contains(it))
     };
     (1..=MOST_STORMS).map(record_a_storm).find(is_telling).expect("no storm tested every promise")
 });
