@@ -34,8 +34,10 @@ impl<'a> Victim<'a> {
         let victim = Self { laptop, host, disk, network };
         let blank = victim.beside("blank");
         copy_home(&victim.laptop.home, &blank)?;
-        if blank.join("dossiers").exists() {
-            fs::remove_dir_all(blank.join("dossiers"))?;
+        for folder in ["dossiers", "records"].map(|name| blank.join(name)) {
+            if folder.exists() {
+                fs::remove_dir_all(folder)?;
+            }
         }
         Ok(victim)
     }
