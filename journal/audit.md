@@ -59,7 +59,7 @@ So that check asked the impossible too. The third version asks the model: given 
 Only then is a warning enough. Both records pass that, and a peer that could have applied its removal does not. The lab's check of
 scripts had the same two faults, and now asks the same question. Someone who had written neither read both, and upheld them.
 
-The two records did show a fault in the peer: [the warning did not outlast a crash](../docs/PROMISES.md#failures).
+The two records did show a fault in the peer: [the warning did not outlast a crash](#the-first-rounds-failures).
 Its fix added an event to those that the test of presence expects. The list is still exact, and a second reader upheld that.
 
 It was also too kind in two ways, neither found by a failure. Members were said to converge in 20 ms, less than a round trip:
@@ -70,3 +70,47 @@ compared text and members, but not digests. Both were tightened, and the seeds r
 
 With the power cut, the full disk and the byte flipper each made to do nothing, 8 of the 11 tests of `tideline-disk-faults` and 9
 of the 32 of the store failed, among them the store's control, which requires a loss when syncs are ignored.
+
+## The first round's failures
+
+1. **Members were stranded.** A member who came back from a power cut or an old backup had little left of its address book,
+   and the others did not dial it. Fifteen seconds after healing its counted edits had still reached nobody, and a removed
+   peer went untold. The peer was fixed, and the same seeds were run again.
+2. **Flipped bytes destroyed both copies of a key**, in a home of a few hundred bytes. The peer refused to start, and said
+   why. It now pieces the key together from the two.
+3. **`log` lists a revocation's `keep` in a different order on different peers.** It is now sorted.
+4. **Removed admins still took themselves for admins.** In two runs, four peers could never apply what removed them, because it
+   followed text that they may not read. In one, these were all three trustees, who stayed in step with each other while the members
+   excluded their work. Each was warned, which is all that secrecy allows, so the check was corrected and the
+   [limit](../docs/THREAT_MODEL.md#what-is-not-promised) written down. **That limit remains.** But the warning was saved only when the
+   peer stopped cleanly: after a kill, `status` said "admin" and nothing more until a member was reached.
+   It is now saved when it comes, which was confirmed by killing one of those peers.
+
+## The second round
+
+After charters, room, notices and damage reports, the check gained five promises and three kinds of event: votes for new trustees, one editor
+who asks for syncs, and a *scratch* of 100 bytes. The store now mends a single wrong byte, so the old flips alone would seldom test a report of damage.
+
+"A final removal stays final" is false as it stands, since a senior's grant or a lapse may undo one. What the rule promises is that nothing *the removed
+person* signs matters. So the check compares two readings only if no member or contestably removed admin signed a permission between them. About a dozen pairs in a run qualify.
+
+| It reported | The cause | What changed |
+|---|---|---|
+| Seed 8: a member never converged | A revocation's notice spread, and its author's disk was emptied 60 ms after signing. A notice cannot be applied, and cuts its subject off. The threat model admitted that, and said that any admin could let them back in. But no admin was told. | The system: an alert. **The check too**: see below. |
+| Seed 16: damage was invented | The recorder emptied the founder's `dossiers` and left its inventory | The recorder. The fault is now harsher, and the check is as it was. |
+| `return`, `duel`, `prolific`: excluded work was not kept | The list had gained pages, and the lab read the first. The small scripts fit on one. | The lab. The requirement is as it was. |
+| `duel`: "Peer disconnected", twice in about 180 starts | Not a crash. `focus` has no use for its body, and the server closes a connection whose body is unread. With a late body it did so unannounced in 625 of 15,421 tries. | The system reads every body first |
+| `siege` passed, but weighed 70 to 86 MiB of disk and over 200 of memory, against a target of 64 | Admission takes 128 branches and 16 MiB from a removed person, and 64 or 6 MiB were enough to have them set aside. That copies the whole log. Each half had been measured alone. | The system. It is now 1 to 10 MB, and 19 to 47. My first fix left that junk loaded for good, but `bench removal --junk-mib 15` then showed loads 2.3 to 6.8 times those of peace. So the rewrite only waits, for the closing or the next opening. |
+
+**The lost revocation.** The notice could lapse once its author's peer is seen without the operation. But a restored backup would then let a removed person
+read again, unasked. Nor can software sign the removal afresh. So a person must decide, and the brief's convergence cannot be kept meanwhile. The check now
+excuses a member only if someone asked to remove them, that person's disk was harmed afterwards, nobody holds the operation, the member is warned, and every other
+member shows the alert. Seed 8's record still fails that, for want of the alerts.
+
+### Changes that others had made to checks
+
+| Change | Verdict |
+|---|---|
+| The simulator excuses a member who is cut off by a notice, or barred by a damaged peer | Too kind. One peer's doubt excused a member whom five others should serve, even if that peer was itself removed, and a bar was taken on the replica's word, for good. Now a member is excused only if no converging member must serve them, a bar must be reported, and once the losses are accepted all must converge. Of 7,000 seeds, that failed only one that was failing already. The excuse for a notice does hide members who stay apart: seed 8 is that case. |
+| The checker takes an edit's salt from `why` | Sound, since the id must still agree. But a peer with no salts, or the same one every time, would have passed. That is now checked. |
+| An attacker who lacks the role forges a grant | Upheld. It happens only to a stranger, a reader, or an editor who revokes, and they are hung up on. Members and the removed use their true grants, and the records show their forks, puppets and revocations in honest logs. No attack now sends a *truly signed* operation by an unnamed key, so only the engine's tests cover that refusal. |

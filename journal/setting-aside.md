@@ -61,6 +61,7 @@ Snapshots are now made on another thread too. Joining small blocks took at most 
 - A kill within a second or two of the removal leaves one more slow load.
 - Junk that something counted builds on stays loaded, with its past. So does that of someone who can still contest their removal.
 - Up to 6 MiB, 64 branches and 1,024 permission operations for each removed person stay loaded. In a small dossier that is more
-  than half as much again. In a large one it is a whole allowance, [which costs less than the rewrite](audit.md#the-second-round).
+  than half as much again.
 - Bringing it back, when a revocation lapses or someone restores it, holds up the dossier for as long as it takes to verify.
-- The disk holds the old log and the new for a moment.
+- The disk holds the old log and the new for a moment. In a large dossier, junk within an allowance
+  [therefore waits](audit.md#the-second-round) until closing or the next opening, and a kill leaves one more slow load.

@@ -166,7 +166,7 @@ pub const LOADED_EXCLUDED_BYTES: u64 = 6 * MIB;
 pub const LOADED_EXCLUDED_BRANCHES: usize = 64;
 /// The permission operations that do not pass, likewise.
 pub const LOADED_EXCLUDED_PERMISSIONS: usize = 1024;
-/// From this size of counted edits on, a whole allowance stays loaded, since it costs less than a rewrite.
+/// From this size of counted edits on, an allowance of junk is not worth a rewrite while people work.
 pub(crate) const LARGE_DOSSIER_BYTES: u64 = 4 * *ALLOWANCE_BYTES.end();
 
 /// How many small blocks may gather before they are joined.

@@ -127,6 +127,10 @@ pub(crate) struct SetAsideWork {
     files: Files,
     /// When to ask the replica whether there is anything to divide.
     next_look: Option<Millis>,
+    /// Whether the first look is over. After it, a division that can wait is left for the closing.
+    is_in_use: bool,
+    /// Whether one has been.
+    is_postponed: bool,
     /// No division begins before this, and each rewrite doubles the pause after it. Otherwise a
     /// member could keep the disk busy with a trickle of somebody's junk.
     not_before: Millis,
@@ -144,6 +148,8 @@ impl SetAsideWork {
         let work = Self {
             files,
             next_look: Some(0),
+            is_in_use: false,
+            is_postponed: false,
             not_before: 0,
             pause: limits::SET_ASIDE_DELAY,
             dividing: None,
@@ -216,7 +222,11 @@ impl SetAsideWork {
             self.finish(thread, replica, damage, now);
         } else if !self.is_busy() && self.due(now).is_some_and(|due| due <= now) {
             self.next_look = None;
-            self.begin(replica);
+            self.is_postponed = self.is_in_use && replica.can_division_wait();
+            self.is_in_use = true;
+            if !self.is_postponed {
+                self.begin(replica);
+            }
         }
     }
 
@@ -227,6 +237,9 @@ impl SetAsideWork {
         damage: &mut DamageRecords,
         now: Millis,
     ) {
+        if std::mem::take(&mut self.is_postponed) {
+            self.next_look = Some(now);
+        }
         while self.is_busy() || self.next_look.is_some() {
             if let Some(thread) = self.dividing.take() {
                 self.finish(thread, replica, damage, now);

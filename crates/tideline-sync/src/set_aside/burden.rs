@@ -21,17 +21,16 @@ pub(super) struct Burden {
 }
 
 impl Burden {
-    /// Whether it may stay in a dossier whose counted edits have this size. Setting it aside rewrites
-    /// them all, so in a large dossier the forks and edits that an allowance admits must not cause that.
-    fn is_modest(&self, counted_bytes: u64) -> bool {
-        let (branches, bytes) = if counted_bytes < limits::LARGE_DOSSIER_BYTES {
-            (limits::LOADED_EXCLUDED_BRANCHES, limits::LOADED_EXCLUDED_BYTES)
-        } else {
-            // Each of two logs has its allowance, and so has each of the puppets' two.
-            (4 * limits::ALLOWANCE_BRANCHES, *limits::ALLOWANCE_BYTES.end())
-        };
-        self.branches.len() <= branches
-            && self.edit_bytes <= bytes
+    /// Whether it has no more than admission would take from someone who is removed.
+    pub fn is_within_allowance(&self) -> bool {
+        // Each of two logs has its allowance of branches, and so has each of the puppets' two.
+        self.branches.len() <= 4 * limits::ALLOWANCE_BRANCHES
+            && self.edit_bytes <= *limits::ALLOWANCE_BYTES.end()
+    }
+
+    fn is_modest(&self) -> bool {
+        self.branches.len() <= limits::LOADED_EXCLUDED_BRANCHES
+            && self.edit_bytes <= limits::LOADED_EXCLUDED_BYTES
             && self.permissions <= limits::LOADED_EXCLUDED_PERMISSIONS
     }
 }
@@ -71,11 +70,8 @@ pub(super) fn heavy_burdens(
         |who| dossier.roster().standing(who) == Some(Standing::Removed(Removal::Contestable));
     let mut burdens = burdens(dossier, needed);
     let listed = BTreeSet::from_iter(manifest.parts.iter().map(|part| part.sponsor));
-    let counted_bytes = dossier.graph().branches().map(|(id, _)| dossier.load_of(id).counted).sum();
     burdens.retain(|&who, burden| {
-        who != me
-            && !can_contest(who)
-            && (listed.contains(&who) || !burden.is_modest(counted_bytes))
+        who != me && !can_contest(who) && (listed.contains(&who) || !burden.is_modest())
     });
     burdens
 }

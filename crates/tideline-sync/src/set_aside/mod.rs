@@ -30,7 +30,7 @@ use division::{take_all, verified};
 pub use manifest::Manifest;
 use tideline_core::{Block, Key, Op, VerifiedPack, graph::Cut};
 
-use crate::{Disk, Millis, Position, Replica, SaveError, session::Source};
+use crate::{Disk, Millis, Position, Replica, SaveError, limits, session::Source};
 
 /// What a replica knows of the work that is set aside.
 #[derive(Debug, Default)]
@@ -111,6 +111,19 @@ impl<D: Disk> Replica<D> {
     /// Stops trying the packs that were brought back and lack an ancestor.
     pub(crate) fn give_up_set_aside(&mut self) {
         self.set_aside.waiting.clear();
+    }
+
+    /// Whether a division is better left until the dossier is closed or next opened. It copies the
+    /// whole log, so in a large dossier a removed person must not be able to cause one at will.
+    pub fn can_division_wait(&self) -> bool {
+        let (dossier, SetAside { manifest, is_rewrite_due, .. }) = (&self.dossier, &self.set_aside);
+        let counted = dossier.graph().branches().map(|(id, _)| dossier.load_of(id).counted);
+        counted.sum::<u64>() >= limits::LARGE_DOSSIER_BYTES
+            && !is_rewrite_due
+            && manifest.is_still_excluded(dossier)
+            && heavy_burdens(dossier, &self.essentials.cut, self.signer.key(), manifest)
+                .values()
+                .all(Burden::is_within_allowance)
     }
 
     /// The work of dividing the dossier afresh, if that may be worth doing. A damaged log is left as

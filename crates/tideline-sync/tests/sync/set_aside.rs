@@ -87,14 +87,17 @@ fn an_honest_absence_stays_loaded_and_still_spreads() -> Result<()> {
 }
 
 #[test]
-fn no_more_junk_than_an_allowance_has_only_a_small_dossier_rewritten() -> Result<()> {
-    for (junk, bytes) in [(Junk::Forks, 3 << 20), (Junk::Pastes, 15 << 20)] {
-        for is_large in [false, true] {
-            let (mut office, first) = littered(junk, bytes, &["ann"])?;
-            office.write("ann", &"work".repeat(if is_large { 8 << 20 } else { 1 }))?;
-            office.remove_mal_since("ann", first)?;
-            assert_eq!(office.restart_after("ann", STEPS)?, !is_large, "{junk:?}");
-        }
+fn only_in_a_large_dossier_can_setting_aside_an_allowance_of_junk_wait() -> Result<()> {
+    for (junk, mib, is_large, can_wait) in [
+        (Junk::Forks, 3, false, false),
+        (Junk::Forks, 3, true, true),
+        (Junk::Pastes, 15, true, true),
+        (Junk::Pastes, 17, true, false),
+    ] {
+        let (mut office, first) = littered(junk, mib << 20, &["ann"])?;
+        office.write("ann", &"work".repeat(if is_large { 8 << 20 } else { 1 }))?;
+        office.remove_mal_since("ann", first)?;
+        assert_eq!(office.peer("ann").replica.can_division_wait(), can_wait, "{mib} MiB");
     }
     Ok(())
 }
