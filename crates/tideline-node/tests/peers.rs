@@ -17,6 +17,9 @@ use tokio::time::{sleep, timeout};
 /// Only so that a failure ends. Nothing here is timed.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// The first byte of a frame of address records.
+const GOSSIP: u8 = 0x80;
+
 struct Laptop {
     peer: Peer,
     home: PathBuf,
@@ -392,4 +395,65 @@ async fn a_sync_to_an_address_that_is_out_of_date_goes_ahead_where_the_peer_answ
     let silent = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     ann.peer.sync(id, dee.peer.key(), &[silent.local_addr().unwrap()], |_| {}).await.unwrap();
     assert_eq!(ann.text(id).await, "start found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_who_meets_a_removed_person_elsewhere_does_not_mention_the_dossier() {
+    let (homes, secret, laptops) = newsroom(2, false).await;
+    let (ann, out) = (&laptops[0].peer, &laptops[1]);
+    let dee = Laptop::start(homes.path().join("dee"), false).await;
+    ann.disconnect_all();
+    let deeds =
+        [Deed::Revoke(out.peer.key(), Vec::new()), Deed::Grant(dee.peer.key(), Role::Editor)];
+    let replace = move |open: &mut OpenDossier| {
+        open.sign(|author| deeds.iter().try_for_each(|deed| author.deed(deed).map(drop)))
+    };
+    ann.with(secret, replace).await.unwrap().unwrap();
+    dee.peer.join(&ann.ticket(secret), |_| {}).await.unwrap();
+
+    let mut founding = Founding::sole(out.peer.key(), [2; 32]);
+    founding.admins.push(dee.peer.key());
+    let shared = out.peer.create(founding, Vec::new()).await.unwrap();
+    // Each sync opens the streams of other dossiers, and the next gives those time to be answered.
+    for _ in 0..20 {
+        dee.sync_with(shared, out).await.unwrap();
+    }
+    let partners = out.peer.with(secret, |open| open.report().peers).await.unwrap();
+    assert!(partners.iter().all(|partner| partner.peer != dee.peer.key()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn half_a_first_copy_gives_nobody_the_addresses_of_others() {
+    let (_homes, id, mut laptops) = newsroom(2, true).await;
+    let (ann, secret, listen) = (laptops[0].peer.key(), [5; 32], "127.0.0.1:0".parse().unwrap());
+    // For all that half a copy can tell, his removal is in the other half.
+    let grant = Deed::Grant(Signer::from_seed(secret).key(), Role::Reader);
+    let invite = move |open: &mut OpenDossier| open.sign(|author| author.deed(&grant));
+    laptops[0].peer.with(id, invite).await.unwrap().unwrap();
+    laptops[1].sync_with(id, &laptops[0]).await.unwrap();
+    let has_anns_address = |bytes: &[u8]| bytes.windows(32).any(|bytes| bytes == ann.0);
+    let config = Config { secret, listen, advertise: None, relay: None, discovery: false };
+    let endpoint = Endpoint::bind(config).await.unwrap();
+    let ask = async |dee: &Peer| {
+        let connection = endpoint.dial(dee.key().0, &dee.addresses()).await.unwrap();
+        let (mut sender, mut receiver) = connection.open_stream().await.unwrap();
+        let hello = Hello { dossier: id, digest: None, dormant: false, credentials: Vec::new() };
+        sender.send(Message::Hello(hello).encode()).await.unwrap();
+        sender.send(vec![GOSSIP, true.into(), 0]).await.unwrap();
+        loop {
+            let frame = receiver.receive(HELLO_BYTES).await.unwrap().unwrap();
+            if frame[0] == GOSSIP {
+                return frame;
+            }
+        }
+    };
+    while !has_anns_address(&timeout(PATIENCE, ask(&laptops[1].peer)).await.unwrap()) {}
+
+    let dee = laptops.remove(1).stop().await;
+    laptops.remove(0).stop().await;
+    let records = Home::open(&dee).unwrap().dossier_records(&id.0);
+    records.put("incomplete", &[], Durability::Durable).unwrap();
+    records.remove("summary").unwrap();
+    let dee = Laptop::start(dee, true).await;
+    assert!(!has_anns_address(&timeout(PATIENCE, ask(&dee.peer)).await.unwrap()));
 }

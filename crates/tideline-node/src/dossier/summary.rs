@@ -67,6 +67,10 @@ impl Summary {
         self.named.binary_search(&key).is_ok()
     }
 
+    pub(crate) fn dials(&self, key: Key) -> bool {
+        self.dialled.binary_search(&key).is_ok()
+    }
+
     /// Saves it, once the log is closed.
     pub(crate) fn save(&self, home: &Home) -> Result<(), tideline_store::Error> {
         let mut out = Vec::new();

@@ -69,7 +69,9 @@ impl Gossip {
         let state = self.peer.state();
         let summary =
             state.summary(self.dossier).filter(|summary| summary.is_member(self.remote))?;
-        let others = summary.members.iter().copied().filter(|&key| key != self.remote);
+        // Half a first copy cannot tell whether the peer has been removed since.
+        let members = summary.members.iter().copied().filter(|_| summary.complete);
+        let others = members.filter(|&key| key != self.remote);
         let records = state.book.sample(self.peer.key(), others, since);
         let mut frame = vec![TAG, wants_more.into()];
         frame.put_list(&records, Record::encode);

@@ -128,10 +128,10 @@ impl Company {
         let wanted = missing
             .saturating_sub(summary.members.iter().filter(is_promising).count())
             .max(rotates.into());
+        // Half a first copy lists people whose removal is in the other half, so it looks nobody up.
+        let may_look_up = state.has_relay && summary.complete;
         let is_findable = |key: &Key| {
-            *key != me
-                && !slot.streams.contains_key(key)
-                && (state.has_relay || state.book.knows(*key))
+            *key != me && !slot.streams.contains_key(key) && (may_look_up || state.book.knows(*key))
         };
         let findable = Vec::from_iter(summary.dialled.iter().copied().filter(is_findable));
         self.is_searching |= findable
@@ -240,6 +240,7 @@ async fn visit(peer: Peer, key: Key) {
 
 impl Peer {
     /// Opens a stream for each dossier that is shared with a connected peer and has none to it yet.
+    /// The finally removed are left to ask, or they would learn who has joined since.
     pub(crate) fn open_shared_streams(&self, link: &Link, key: Key) {
         let state = self.state();
         let mut slots = Vec::from_iter(
@@ -250,8 +251,8 @@ impl Peer {
             let (peer, link) = (self.clone(), link.clone());
             tokio::spawn(async move {
                 let is_shared = match summary {
-                    Some(summary) => summary.names(key),
-                    None => peer.names_once_loaded(id, key).await,
+                    Some(summary) => summary.dials(key),
+                    None => peer.dials_once_loaded(id, key).await,
                 };
                 if is_shared {
                     stream::open(peer.clone(), link, id, Opening::Chosen).await;
@@ -262,10 +263,10 @@ impl Peer {
         }
     }
 
-    /// Whether a dossier that has no summary names `key`.
-    async fn names_once_loaded(&self, id: OpId, key: Key) -> bool {
+    /// Whether `key` is worth dialling about a dossier that has no summary.
+    async fn dials_once_loaded(&self, id: OpId, key: Key) -> bool {
         self.background_worker(id).await.is_ok()
-            && self.with(id, move |open| open.summary().names(key)).await.unwrap_or(false)
+            && self.with(id, move |open| open.summary().dials(key)).await.unwrap_or(false)
     }
 }
 
@@ -275,23 +276,28 @@ mod tests {
 
     use super::*;
 
-    /// Of 200 replacements of a partner among 250 members, how many begin with the one admin.
-    fn visits_to_the_admin(has_signed: bool) -> usize {
+    /// That of a dossier with 250 members, of whom the first is the user and the second the admin.
+    fn summary() -> Summary {
         let (id, members) = (OpId([0; 32]), Vec::from_iter((0..250).map(|byte| Key([byte; 32]))));
-        let (me, admin) = (members[0], members[1]);
-        let summary = Summary {
+        Summary {
             id,
             title: None,
             role: None,
             operations: 1,
             complete: true,
             damaged: false,
-            admins: vec![admin],
+            admins: vec![members[1]],
             named: members.clone(),
             dialled: members.clone(),
             members,
             hello: Hello { dossier: id, digest: None, dormant: true, credentials: Vec::new() },
-        };
+        }
+    }
+
+    /// Of 200 replacements of a partner, how many begin with the admin.
+    fn visits_to_the_admin(has_signed: bool) -> usize {
+        let summary = summary();
+        let (id, me, admin) = (summary.id, summary.members[0], summary.admins[0]);
         let (mut state, mut slot) = (State::default(), Slot::default());
         state.has_relay = true;
         slot.unmet_admins.extend(has_signed.then_some(admin));
@@ -307,5 +313,17 @@ mod tests {
     fn after_the_user_signs_about_half_the_new_partners_are_admins_not_met_since() {
         assert!((50..150).contains(&visits_to_the_admin(true)));
         assert!(visits_to_the_admin(false) < 20);
+    }
+
+    #[test]
+    fn half_a_first_copy_dials_only_those_whose_addresses_it_was_given() {
+        let summary = Summary { complete: false, ..summary() };
+        let (me, inviter) = (summary.members[0], summary.members[7]);
+        let mut state = State::default();
+        state.has_relay = true;
+        state.book.hint(inviter, &["127.0.0.1:1".parse().unwrap()]);
+        let chosen = BTreeSet::new();
+        let picks = Company::default().choose(&state, &Slot::default(), &summary, &chosen, me);
+        assert_eq!(picks, [inviter]);
     }
 }
