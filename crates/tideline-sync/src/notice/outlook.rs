@@ -24,6 +24,8 @@ use crate::limits;
 enum Share {
     /// That of the current admin of this rank, who vouches for it. Relaying it costs nothing.
     Admin(Rank),
+    /// That of all the admins whom enforced notices remove, since they can still appoint any number.
+    CutOff,
     /// That of its sender's sponsor.
     Sender(Option<Key>),
 }
@@ -130,7 +132,7 @@ impl Outlook {
 
     /// Forgets the notices that have been applied, never can be, or find no room; and decides the rest.
     pub fn review(&mut self, dossier: &Dossier) {
-        self.decision = None;
+        let in_office = self.decision.take().map(|decision| decision.ranks_in_office());
         let applied = dossier.graph().ledger();
         self.retain(|_, notice| applied.find(notice.permission.id(dossier.id())).is_none());
         while !self.notices.is_empty() {
@@ -141,7 +143,7 @@ impl Outlook {
             });
             let were_vouched = Vec::from_iter(self.provenances.iter().map(|it| it.was_vouched));
             let vouchers = vouchers(dossier, &ledger, &were_vouched);
-            let crowded_out = self.crowded_out(&vouchers);
+            let crowded_out = self.crowded_out(&vouchers, in_office.as_ref());
             if crowded_out.is_empty() {
                 for (provenance, voucher) in self.provenances.iter_mut().zip(&vouchers) {
                     provenance.was_vouched = voucher.is_some();
@@ -160,13 +162,20 @@ impl Outlook {
     }
 
     /// The notices that find no room. Room is dealt out in helpings, one to each share in turn, so
-    /// that nobody's flood displaces another's revocation.
-    fn crowded_out(&self, vouchers: &[Option<Rank>]) -> BTreeSet<usize> {
+    /// that nobody's flood displaces another's revocation. `in_office` is from the last decision, if any.
+    fn crowded_out(
+        &self,
+        vouchers: &[Option<Rank>],
+        in_office: Option<&BTreeSet<Rank>>,
+    ) -> BTreeSet<usize> {
         let mut used = BTreeMap::<Share, usize>::new();
         let (mut queue, mut crowded_out) = (Vec::new(), BTreeSet::new());
         for (index, notice) in self.notices.iter().enumerate() {
-            let sender = self.provenances[index].sender;
-            let share = vouchers[index].map_or(Share::Sender(sender), Share::Admin);
+            let share = match vouchers[index] {
+                Some(rank) if in_office.is_none_or(|it| it.contains(&rank)) => Share::Admin(rank),
+                Some(_) => Share::CutOff,
+                None => Share::Sender(self.provenances[index].sender),
+            };
             let (used, size) = (used.entry(share).or_default(), notice.size_bytes());
             if vouchers[index].is_none() && *used >= limits::UNVOUCHED_NOTICES_BYTES {
                 crowded_out.insert(index);
@@ -193,6 +202,14 @@ impl Decision {
         let is_all = vouchers.iter().all(Option::is_some);
         let expected = if is_all { enforced.clone() } else { Roster::decide(&ledger) };
         Self { ledger, enforced, expected }
+    }
+
+    /// The ranks of the admin seats that are open, as enforced.
+    fn ranks_in_office(&self) -> BTreeSet<Rank> {
+        let Self { ledger, enforced, .. } = self;
+        let admins = enforced.members().filter(|&(_, role)| role == Role::Admin);
+        let seats = admins.flat_map(|(admin, _)| ledger.seats_of(admin));
+        seats.filter(|seat| enforced.is_open(ledger, seat)).map(|seat| seat.rank).collect()
     }
 }
 

@@ -12,26 +12,34 @@ fn serves(office: &Office, on: &str, whom: &str) -> bool {
     office.peer(on).replica.access(key(whom)) == Access::Member
 }
 
-/// Has someone sign deeds on a copy, and send the notices to a connected peer and nothing more.
-fn send_notices(
-    office: &mut Office,
-    by: &str,
-    mut copy: Dossier,
-    deeds: &[Deed],
-    to: &str,
-) -> Result<()> {
+/// The notices of deeds that someone signs on a copy.
+fn sign_notices(by: &str, mut copy: Dossier, deeds: &[Deed]) -> Result<Vec<Notice>> {
     let (signer, known) = (signer_named(by), copy.graph().ledger().len());
     let mut author = copy.author(&signer, 0);
     deeds.iter().try_for_each(|deed| author.deed(deed).map(drop))?;
     author.seal()?.commit();
     let graph = copy.graph();
-    let new = graph.ledger().entries().skip(known).filter_map(|entry| Notice::of(graph, entry));
-    for part in Vec::from_iter(new).chunks(1000) {
-        let frame = Incoming::check(copy.id(), &Message::Notices(part.into()).encode())?;
-        let now = office.fleet.now;
-        office.fleet.laptop(key(to))?.replica.handle_frame(key(by), frame, now)?;
+    Ok(graph.ledger().entries().skip(known).filter_map(|it| Notice::of(graph, it)).collect())
+}
+
+/// Sends notices to a connected peer, and nothing more.
+fn deliver(office: &mut Office, from: &str, notices: &[Notice], to: &str) -> Result<()> {
+    let (id, now) = (office.peer(to).dossier().id(), office.fleet.now);
+    for part in notices.chunks(1000) {
+        let frame = Incoming::check(id, &Message::Notices(part.into()).encode())?;
+        office.fleet.laptop(key(to))?.replica.handle_frame(key(from), frame, now)?;
     }
     office.fleet.run(1000)
+}
+
+fn send_notices(
+    office: &mut Office,
+    by: &str,
+    copy: Dossier,
+    deeds: &[Deed],
+    to: &str,
+) -> Result<()> {
+    deliver(office, by, &sign_notices(by, copy, deeds)?, to)
 }
 
 fn revocation(of: &str) -> [Deed; 1] {
@@ -205,6 +213,26 @@ fn an_admins_flood_of_notices_does_not_crowd_out_a_juniors_revocation() -> Resul
     assert!(office.peer("dee").replica.notices().len() < flood.len(), "there was room for all");
     send_notices(&mut office, "cy", copy, &revocation("fay"), "dee")?;
     assert!(!serves(&office, "dee", "fay"));
+    Ok(())
+}
+
+#[test]
+fn an_admin_who_is_cut_off_cannot_crowd_out_the_notice_with_puppets() -> Result<()> {
+    let mut office = around_dee()?;
+    // The revocation follows more than one helping of other operations.
+    let grants = |count| vec![Deed::Grant(key("zed"), Role::Reader); count];
+    let (copy, deeds) = (office.copy("ann"), [grants(200), revocation("cy").into()].concat());
+    send_notices(&mut office, "ann", copy, &deeds, "dee")?;
+    ["ann", "bob", "eve"].iter().for_each(|name| office.fleet.isolate(key(name)));
+    let puppets = Vec::from_iter((0..130).map(|nth| nth.to_string()));
+    puppets.iter().try_for_each(|name| office.grant("cy", name, Role::Admin))?;
+    office.fleet.run(5000)?;
+    let sign = |name: &String| sign_notices(name, office.copy("cy"), &grants(100));
+    let flood = puppets.iter().map(sign).collect::<Result<Vec<_>>>()?.concat();
+    deliver(&mut office, "cy", &flood, "dee")?;
+    assert!(!serves(&office, "dee", "cy"));
+    let held = office.peer("dee").replica.notices().len();
+    assert!((flood.len() / 2..flood.len()).contains(&held), "{held} are held");
     Ok(())
 }
 
