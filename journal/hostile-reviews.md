@@ -123,3 +123,47 @@ that is news is not read at all. Since then each test checks that the attack arr
 The new tests cannot be run against the old program unless they use only its command line. Several failed there merely
 because they read the new format. So for the others we took defences out of the new program, all in one build: room, allowance, the
 removed person's view, and the sharing of links. Seven tests failed, each at the assertion meant for it. The table marks which.
+## Secrecy, and the rule
+
+The aim was, as a removed person or a puppet, to learn anything that happened after the removal; and to find a history
+that the engine decides wrongly. Every finding came from reading, and was then shown by a test that failed.
+
+### What broke
+
+| Who | What happened | The mistake | Now |
+|---|---|---|---|
+| An admin cut off by a notice | **Read newer text**, by removing the notice's author while its content was still on its way | Vouching went by the applied roster, which the subject could still change | An author stays current unless their removal would stand despite the notice |
+| The same | Was served again, after 130 puppets' notices had crowded out the revocation | Each puppet was an admin in the applied roster, with a share of their own | All whom notices remove have one share |
+| A finally removed admin | Was sent every later charter, and so the keys of all who had joined | He wrote two charters and voted for the second under the first, which made him look like a trustee | Each step from the line must have a vote |
+| A trustee who was voted out | The same, for ever | The whole line was taken to bear on any trustee | Only up to the successor of their last charter |
+| Anyone removed, or a puppet | Learned who had joined, from any member who was added or promoted since | A member explained its own seats, each with its past | Only to someone who may be a member |
+| Anyone removed | Could see each time that permissions changed | `no_room_for` is forgotten then, and they could put themselves on it | It is for members only |
+| Anyone removed | Was told of the dossier by a newcomer whom they met about another | Streams were opened to whoever was ever named | Only to those who would be dialled |
+| Anyone removed | Could be dialled by half a first copy, and given members' addresses | Its roster is that of the past | It looks nobody up, and passes on no other address |
+
+The first two are one mistake. Between a notice and its content there are two rosters, and whatever went by the applied one
+was still in the hands of the person being removed. Enforcing any notice that would stand would have been simpler, but would
+let a contestably removed admin cut everyone off with operations that never arrive.
+
+The two-worlds test had missed the charters because its prober wrote only one. It now writes two, and failed on the fifth seed. It
+also passed without the check on the links of an outsider's notice, since a held notice has no echo; it now compares what is held.
+
+### What held
+
+- The rule was written again from its text alone, with a generator that takes no care to be honest. On 10,000 histories, a
+  third of them with a new charter in force, the engine gave the same answers in every order.
+- So did the `log`, `members` and `trustees` of five homes after each of 40 random sessions at the command line, with
+  `--since`, contests and votes.
+- Naming through an edit, a `keep`, a motion or an `upholds`; refused descendants; a second create; repeated links.
+- By reading: the incremental roster, the essentials, the readable past, a barred peer on a damaged disk, parked streams.
+
+### What remains
+
+These were read, and not run. [The threat model](../docs/THREAT_MODEL.md#what-is-not-promised) has the first three.
+
+- A peer that applies the revenge *before* it hears of the removal serves its subject until the removal's content comes.
+- A removed person who dials half a first copy is taken for a member, and can call it complete.
+- A vote or charter that bears on a removal still brings the permission operations in its past.
+- If a removal falls together with the grant that it undid, its subject may read up to the revocation that felled both.
+
+`tideline-lab judge` gives an error, and no judgement, for a history whose create is malformed.
