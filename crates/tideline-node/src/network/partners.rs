@@ -319,8 +319,7 @@ mod tests {
     fn half_a_first_copy_dials_only_those_whose_addresses_it_was_given() {
         let summary = Summary { complete: false, ..summary() };
         let (me, inviter) = (summary.members[0], summary.members[7]);
-        let mut state = State::default();
-        state.has_relay = true;
+        let mut state = State { has_relay: true, ..State::default() };
         state.book.hint(inviter, &["127.0.0.1:1".parse().unwrap()]);
         let chosen = BTreeSet::new();
         let picks = Company::default().choose(&state, &Slot::default(), &summary, &chosen, me);
