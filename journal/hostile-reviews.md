@@ -116,9 +116,9 @@ Both attacks that still worked were found in that way.
   and the revocation took 0.6 s (one run). The price is that more than about a hundred grants at once enter by two peers.
 - **A former editor's key, relayed as needed,** has no bound, as the review above also found. It is not fixed.
 
-Two of our own ports were wrong at first, and looked like successes. The fullest pack was hung up on, because we had filled it to
-what the reader allows and not to what can be sealed. An unsigned pack seemed to cost nothing, but a pack with no signature
-that is news is not read at all. Since then each test checks that the attack arrived, where an honest answer can show that.
+Our first port of the fullest pack looked like a success and showed nothing: it was 25 keystrokes too full, and was hung up on. The
+test now fills it with the engine's own verdict as the measure, and checks that it arrived. We also took a peer's silence about an
+unsigned pack to mean that it had skipped it. It had not: a removed person is never told why a pack was dropped.
 
 The new tests cannot be run against the old program unless they use only its command line. Several failed there merely
 because they read the new format. So for the others we took defences out of the new program, all in one build: room, allowance, the

@@ -24,11 +24,12 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// What a peer did with a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
-    /// It made no complaint: it stored the pack, had it already, or holds it for want of an ancestor.
+    /// It made no complaint. It may have stored the pack, held it for want of an ancestor, or, if the
+    /// sender is no member, dropped it.
     Read,
     /// It declined the pack.
     Declined(Decline),
-    /// It ended the stream, as it does on anything malformed or forged.
+    /// It ended the stream, as it does on a member's malformed or forged pack.
     HungUp,
 }
 

@@ -8,7 +8,7 @@ use tideline_core::{
     After, Anchor, Deed, Edit, Links, Op, Role, Setting,
     limits::{CLAIMS, LINKS, PACK_WORK},
 };
-use tideline_core_tests::handwritten::{Handwritten, witness};
+use tideline_core_tests::handwritten::Handwritten;
 use tideline_harness::{Laptop, Memory, Sandbox};
 use tideline_lab::hostile_client::Answer;
 use tideline_sync::{Decline, limits::ALLOWANCE_BYTES};
@@ -75,17 +75,12 @@ fn a_removed_readers_unsigned_packs_leave_nothing_and_saving_goes_on() -> Result
         let lane = pack.lane_at(graph.name(document));
         pack.type_text(lane, (lane, 0), &letter.to_string());
     }
-    // A pack whose every signature is of something held is not read at all. This one signs
-    // something new, which is not in the pack.
-    let mut elsewhere = intruder.clone();
-    elsewhere.forge_promotion()?;
-    let unrelated = elsewhere.begin_typing(intruder.key(), 1)?;
-    let signature = witness(elsewhere.dossier.graph(), unrelated, &intruder.signer);
-    let pack = pack.encode(PACK_WORK, &[signature]);
+    let pack = pack.encode(PACK_WORK, &[]);
 
     let (mut client, before) = (intruder.client(&ann)?, count(&ann, "operations")?);
     for _ in 0..20 {
-        client.offer(&pack)?;
+        // A removed person is never told why a pack was dropped.
+        assert_eq!(client.offer(&pack)?, Answer::Read);
         ann.run("edit d notes --at 0 --insert !")?;
     }
     assert_eq!(count(&ann, "operations")?, before + 20);
