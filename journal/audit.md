@@ -100,7 +100,7 @@ person* signs matters. So the check compares two readings only if no member or c
 | Seed 16: damage was invented | The recorder emptied the founder's `dossiers` and left its inventory | The recorder. The fault is now harsher, and the check is as it was. |
 | `return`, `duel`, `prolific`: excluded work was not kept | The list had gained pages, and the lab read the first. The small scripts fit on one. | The lab. The requirement is as it was. |
 | `duel`: "Peer disconnected", twice in about 180 starts | Not a crash. `focus` has no use for its body, and the server closes a connection whose body is unread. With a late body it did so unannounced in 625 of 15,421 tries. | The system reads every body first |
-| `siege` passed, but weighed 70 to 86 MiB of disk and over 200 of memory, against a target of 64 | Admission takes 128 branches and 16 MiB from a removed person, and 64 or 6 MiB were enough to have them set aside. That copies the whole log. Each half had been measured alone. | The system. It is now 1 to 10 MB, and 19 to 47. My first fix left that junk loaded for good, but `bench removal --junk-mib 15` then showed loads 2.3 to 6.8 times those of peace. So the rewrite only waits, for the closing or the next opening. |
+| `siege` passed, but weighed 70 to 86 MiB of disk and over 200 of memory, against a target of 64 | Admission takes 128 branches and 16 MiB from a removed person, and 64 or 6 MiB were enough to have them set aside. That copies the whole log. Each half had been measured alone. | The system. It is now 1 to 10 MB, and 17 to 49. My first fix left that junk loaded for good, but `bench removal --junk-mib 15` then showed loads 2.3 to 6.8 times those of peace. So the rewrite only waits, for the closing or the next opening; both were seen to work on real peers. That benchmark still shows 2.2 to 5.0, as it kills each peer before a rewrite can finish. |
 
 **The lost revocation.** The notice could lapse once its author's peer is seen without the operation. But a restored backup would then let a removed person
 read again, unasked. Nor can software sign the removal afresh. So a person must decide, and the brief's convergence cannot be kept meanwhile. The check now
