@@ -54,6 +54,7 @@ struct Arrival {
 impl<D: Disk> Replica<D> {
     /// Begins a session, in place of any other with this peer.
     pub fn attach(&mut self, peer: Key, opening: Opening, round_trip: Millis, now: Millis) {
+        let round_trip = round_trip.min(limits::LONGEST_ROUND_TRIP);
         let mut session = Session::new(peer, self.access(peer), opening, round_trip, now);
         session.delivered = self.dossier.graph().whole();
         self.shared = self.shared();
@@ -392,12 +393,13 @@ impl<D: Disk> Replica<D> {
         let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
         self.charge_serving(peer, served_bytes, now);
-        if matches!(message, Message::Pack { .. }) && self.are_turns_kept_from(peer) {
+        if !self.sessions.get(&peer)?.may_need_turn(&message) || self.are_turns_kept_from(peer, now)
+        {
             return Some(message);
         }
-        let sign =
-            || Reservation::new(self.dossier.id(), &self.signer, peer, self.turns.next_nonce(now));
-        Some(self.sessions.get_mut(&peer)?.reserve_ahead_of(message, sign))
+        let nonce = self.turns.next_nonce(now);
+        self.sessions.get_mut(&peer)?.send_after_reservation(message);
+        Some(Message::Reservation(Reservation::new(self.dossier.id(), &self.signer, peer, nonce)))
     }
 
     /// When to call [`Replica::handle_timeout`], and then poll every session.

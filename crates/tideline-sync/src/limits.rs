@@ -54,7 +54,9 @@ pub(crate) const UNVOUCHED_NOTICES_BYTES: usize = 64 << 10;
 pub(crate) const GUESTS: usize = 8;
 /// The messages that may wait for a peer that does not read.
 pub(crate) const UNREAD_MESSAGES: usize = 256;
-/// Among those, so many names count as one more.
+/// While more than this many wait, the peer is asked for nothing. Our own upload may be in their way.
+pub(crate) const UNSENT_BEFORE_PULL: usize = 32;
+/// Among the messages that wait, so many names count as one more.
 pub(crate) const NAMES_A_MESSAGE: usize = 1024;
 
 /// What colleagues take of an editor's edits from that editor, unless an admin gives more. It holds a
@@ -124,6 +126,9 @@ pub(crate) const RELAYED_PIECES: usize = 4096;
 /// The most operations that are sent on the guess that the receiver lacks them.
 pub(crate) const EARLY_OPERATIONS: u32 = 65_536;
 
+/// A longer round trip counts as this one. A peer can make its own seem as long as it likes, and
+/// others wait in proportion. With this, the wait for rival claims is always shorter than a turn.
+pub(crate) const LONGEST_ROUND_TRIP: Millis = 1000;
 /// How long a sender waits after a refusal that time will cure.
 pub(crate) const RETRY_SOON: Millis = 1000;
 /// How long after one that only a person can.

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Refusal, Signer, Update,
-    VerifiedPack, graph::Cut,
+    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Refusal, Role, Signer,
+    Update, VerifiedPack, graph::Cut,
 };
 
 use crate::{
     Access, CopyState, Decline, Disk, Hello, Loader, Millis,
     access::credentials,
-    admission::{Admission, Offer, sponsor_of},
+    admission::{Account, Admission, Offer, sponsor_of},
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
@@ -107,7 +107,7 @@ pub struct Replica<D> {
     pub(crate) shared: Op,
     /// The sponsors for whose excluded work there is no room. Our tips tell every member.
     pub(crate) no_room_for: Vec<Key>,
-    pub(crate) accounts: BTreeMap<Option<Key>, Share>,
+    pub(crate) accounts: BTreeMap<Option<Account>, Share>,
     pub(crate) turns: Turns,
     imported: OrphanBuffer,
     pub(crate) events: VecDeque<Event>,
@@ -206,9 +206,14 @@ impl<D: Disk> Replica<D> {
         self.events.pop_front()
     }
 
-    /// Puppets share their sponsor's account, so that new keys buy no new budgets.
+    /// Puppets share their sponsor's account, so that new keys buy no new budgets. But a member's
+    /// guests have one of their own, or one bad invitation would silence the admin who made it.
     pub(crate) fn account(&mut self, peer: Key) -> &mut Share {
-        self.accounts.entry(self.sponsor(peer)).or_default()
+        let account = self.sponsor(peer).map(|sponsor| {
+            let is_guest = sponsor != peer && self.dossier.roster().role(sponsor).is_some();
+            if is_guest { Account::PuppetsOf(sponsor) } else { Account::Own(sponsor) }
+        });
+        self.accounts.entry(account).or_default()
     }
 
     pub(crate) fn sponsor(&self, peer: Key) -> Option<Key> {
@@ -312,6 +317,8 @@ impl<D: Disk> Replica<D> {
     ) -> Result<u32, NotTaken<D::Error>> {
         let is_member = matches!(origin, Origin::Peer { sender, .. }
             if self.access(sender) == Access::Member || self.is_copying_from(sender));
+        let is_expected_admin = matches!(origin, Origin::Peer { sender, .. }
+            if self.outlook().role(sender) == Some(Role::Admin));
         let batch =
             self.dossier.stage_within(pack, view, is_interrupted).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
@@ -320,7 +327,14 @@ impl<D: Disk> Replica<D> {
         }
         if let Origin::Peer { sender, needed } = origin {
             let set_aside = &self.set_aside.manifest;
-            let offer = Offer { batch: &batch, sender, is_member, is_needed: needed, set_aside };
+            let offer = Offer {
+                batch: &batch,
+                sender,
+                is_member,
+                is_expected_admin,
+                is_needed: needed,
+                set_aside,
+            };
             let work = offer.check_totals().map_err(NotTaken::Declined)?;
             // The source of a first copy brings its own old work, which the others hold already.
             if self.is_complete {

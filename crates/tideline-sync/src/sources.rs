@@ -28,7 +28,7 @@ impl<D: Disk> Replica<D> {
     /// Partners take turns instead, and what is offered meanwhile comes in one pack.
     fn next_pull(&self) -> Option<(Key, Vec<Name>)> {
         let sessions = || self.sessions.values();
-        let offering = sessions().filter(|session| session.on_offer().next().is_some());
+        let offering = sessions().filter(|session| session.is_worth_asking());
         let ready = offering.filter(|session| {
             let ahead = sessions().filter(|other| session.fetch.must_wait_for(&other.fetch));
             !session.fetch.must_wait_for(&session.fetch) && ahead.count() < limits::PULLS_AT_ONCE

@@ -69,7 +69,7 @@ impl Turns {
         if account.is_none() {
             intake.forget_spent();
         }
-        if dossier.roster().role(claim.receiver).is_some() && intake.claim(&claim, now) {
+        if intake.claim(&claim, now) {
             let is_other = |it: &&mut Session| it.peer != from && it.peer != claim.author;
             sessions.values_mut().filter(is_other).for_each(|session| session.pass_on(claim));
         }
@@ -79,24 +79,39 @@ impl Turns {
 impl<D: Disk> Replica<D> {
     /// Whether the turns at the user's work are kept for nearer members, who are still taking it. A
     /// turn on a slow link lasts minutes, and everyone else waits for what it brings.
-    pub(crate) fn are_turns_kept_from(&self, peer: Key) -> bool {
+    pub(crate) fn are_turns_kept_from(&self, peer: Key, now: Millis) -> bool {
         let graph = self.dossier.graph();
         let own = graph.branches_of(self.signer.key(), Log::Edits);
-        let lacks_own = |it: &Session| {
-            own.iter().any(|&id| it.holdings().end(id) < self.essentials.cut.end(id))
+        // While the user types, everyone lacks the latest keystroke.
+        let lacks_much = |it: &Session| {
+            let mut lacking = own.iter().flat_map(|&id| {
+                graph.pieces_on(id, it.holdings().seqs(graph, id).end..self.essentials.cut.end(id))
+            });
+            let mut size = 0;
+            lacking.any(|piece| {
+                size += piece.size();
+                size > limits::LIVE_SIZE
+            })
         };
         let place = |it: &Session| (it.round_trip(), it.peer);
         let theirs = self.sessions.get(&peer).map(place);
         let nearer = self.sessions.values().filter(|it| Some(place(it)) < theirs);
-        nearer.filter(|it| it.is_taking_packs() && lacks_own(it)).count() >= limits::TURNS
+        nearer
+            .filter(|it| it.is_taking_packs(now) && lacks_much(it))
+            .nth(limits::TURNS - 1)
+            .is_some()
     }
 
     pub(crate) fn handle_reservation(&mut self, peer: Key, reservation: Reservation, now: Millis) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         if (reservation.author, reservation.receiver) == (peer, self.signer.key()) {
             session.keep_reservation(reservation);
-        } else if session.access() == Access::Member && reservation.author != peer {
+        } else if session.access() == Access::Member
             // An author who could spend a reservation here would silence its receiver's claim.
+            && reservation.author != peer
+            // This is not asked of our own claim, since the work may come ahead of our new grant.
+            && self.dossier.roster().role(reservation.receiver).is_some()
+        {
             self.turns.claim(reservation, peer, &self.dossier, &mut self.sessions, now);
         }
     }

@@ -21,7 +21,7 @@ pub use reservation::Reservation;
 pub use room::RoomUse;
 use room::Totals;
 use tideline_core::{
-    Batch, Key, Log,
+    Batch, Key, Log, Role,
     graph::BranchId,
     rule::{Removal, Roster, Standing},
 };
@@ -34,6 +34,8 @@ pub(crate) struct Offer<'a> {
     pub sender: Key,
     /// Whether the sender is taken for a member already. The batch may also bring their grant.
     pub is_member: bool,
+    /// Whether the sender is an admin once the permission operations that have come ahead are applied.
+    pub is_expected_admin: bool,
     /// The sender says that the batch is in the past of something that counts.
     pub is_needed: bool,
     /// The excluded work that is held here outside the graph, and so outside its totals.
@@ -55,8 +57,12 @@ impl Offer<'_> {
             if may_relay && self.is_needed && sponsor != self.sender {
                 continue;
             }
-            let role =
-                totals.writing_role(sponsor, log).filter(|_| account == Account::Own(sponsor));
+            // A winning contest comes after all that its author wrote, which only then counts again.
+            let has_won = self.is_expected_admin
+                && sponsor == self.sender
+                && roster.standing(sponsor) == Some(Standing::Removed(Removal::Contestable));
+            let role = if has_won { Some(Role::Admin) } else { totals.writing_role(sponsor, log) };
+            let role = role.filter(|_| account == Account::Own(sponsor));
             // Work is set aside only when there is a great deal, so it uses up any allowance.
             if (role.is_none() || !self.is_needed) && self.set_aside.has_work_of(sponsor, log) {
                 return Err(Decline::Allowance(sponsor));

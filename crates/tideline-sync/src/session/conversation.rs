@@ -73,6 +73,11 @@ impl Conversation {
         self.outbox.len() + names / limits::NAMES_A_MESSAGE > limits::UNREAD_MESSAGES
     }
 
+    /// Whether what we say now would wait long for the stream.
+    pub fn is_backed_up(&self) -> bool {
+        self.outbox.len() > limits::UNSENT_BEFORE_PULL
+    }
+
     pub fn next_query(&mut self) -> u32 {
         self.last_query = self.last_query.wrapping_add(1);
         self.last_query

@@ -68,6 +68,8 @@ pub(crate) struct Session {
     treatment: Treatment,
     round_trip: Millis,
     last_heard: Millis,
+    /// When the user last gave a peer that had answered everything something new to answer.
+    prompted_at: Millis,
     reservations: Reservations,
     statistics: Statistics,
 }
@@ -103,6 +105,7 @@ impl Session {
             },
             round_trip,
             last_heard: now,
+            prompted_at: now,
             reservations: Reservations::default(),
             statistics: Statistics::default(),
         }
@@ -313,6 +316,9 @@ impl Session {
     pub fn on_growth(&mut self, local: Local, growth: &Growth) {
         if let Treatment::Member(member) = &mut self.treatment {
             member.on_growth(local, growth);
+            if growth.source == Source::User && self.last_heard >= self.prompted_at {
+                self.prompted_at = local.now;
+            }
             if growth.may_give_room {
                 self.conversation.hasten(local.now);
             }

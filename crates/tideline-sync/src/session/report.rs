@@ -105,6 +105,11 @@ impl Session {
         is_member.then_some(&self.known_holdings().offered).into_iter().flatten()
     }
 
+    /// Whether to pull from the peer now. Pulls that piled up behind a slow upload would end the stream.
+    pub fn is_worth_asking(&self) -> bool {
+        self.on_offer().next().is_some() && !self.conversation.is_backed_up()
+    }
+
     /// Whether others may leave it to this session to fetch `name`.
     pub fn is_fetching(&self, name: &Name) -> bool {
         self.fetch.is_dependable() && self.known_holdings().asked.contains(name)

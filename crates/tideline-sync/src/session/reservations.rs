@@ -28,10 +28,12 @@ impl Session {
         self.is_heard() && self.access() == Access::Member
     }
 
-    /// Whether the peer is a member who takes us for one, and has declined nothing but for want of a turn.
-    pub fn is_taking_packs(&self) -> bool {
+    /// Whether the peer is a member who takes us for one, and has declined nothing but for want of a
+    /// turn. One who has not answered for as long as a turn lasts has none, and may be asleep.
+    pub fn is_taking_packs(&self, now: Millis) -> bool {
         matches!(&self.treatment, Treatment::Member(it) if it.is_welcome() != Some(false))
             && self.conversation.pause().is_none_or(|(_, why)| why == Decline::NoTurn)
+            && now < self.last_heard.max(self.prompted_at) + limits::TURN_LIFE
     }
 
     pub fn round_trip(&self) -> Millis {
@@ -56,19 +58,15 @@ impl Session {
         }
     }
 
-    /// What to send now in place of `message`. If that is a pack that may call for a turn, it is
-    /// the reservation that `sign` makes, and the pack comes next.
-    pub fn reserve_ahead_of(
-        &mut self,
-        message: Message,
-        sign: impl FnOnce() -> Reservation,
-    ) -> Message {
-        let Message::Pack { bytes, .. } = &message else { return message };
+    /// Whether `message` is a pack that the peer may take only in a turn.
+    pub fn may_need_turn(&self, message: &Message) -> bool {
+        let Message::Pack { bytes, .. } = message else { return false };
         let is_large = bytes.len() >= limits::RESERVED_BYTES && self.access() == Access::Member;
-        if !is_large && !self.reservations.are_always_sent {
-            return message;
-        }
-        self.reservations.pack_behind = Some(message);
-        Message::Reservation(sign())
+        is_large || self.reservations.are_always_sent
+    }
+
+    /// Keeps a pack back until its reservation has gone.
+    pub fn send_after_reservation(&mut self, pack: Message) {
+        self.reservations.pack_behind = Some(pack);
     }
 }

@@ -71,6 +71,22 @@ fn puppets_are_heard_a_few_at_a_time_on_their_makers_budget_and_not_a_newcomers(
 }
 
 #[test]
+fn a_hostile_newcomer_cannot_make_a_peer_deaf_to_the_admin_who_invited_them() -> Result<()> {
+    let (mut office, ..) = with_puppets(0)?;
+    let cys = office.copy("cy");
+    let bob = &mut office.fleet.laptop(key("bob"))?.replica;
+    for _ in 0..100 {
+        greet(bob, key("cy"), &cys)?;
+        bob.handle_bad_frame(key("cy"), 0);
+    }
+    assert!(bob.deaf_until(key("cy"), 0).is_some());
+    bob.detach(key("cy"), 0);
+    office.connect("ann", "bob")?;
+    assert!(office.converge(&["ann", "bob"], 1000)?.is_some());
+    Ok(())
+}
+
+#[test]
 fn puppets_notices_do_not_crowd_out_one_that_vouches_for_a_member() -> Result<()> {
     let (mut office, outs, puppets) = with_puppets(20)?;
     let cys = office.copy("cy");

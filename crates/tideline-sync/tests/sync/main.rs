@@ -1,6 +1,7 @@
 //! Replicas on a virtual clock, with disks in memory.
 
 mod access;
+mod bad_luck;
 mod branches;
 mod budgets;
 mod catch_up;

@@ -1,0 +1,106 @@
+//! Honest people on slow links, behind sleeping colleagues, or back after a removal are not kept waiting.
+
+use anyhow::Result;
+use tideline_core::Role;
+use tideline_sim::{Link, fleet::Fleet};
+use tideline_sync::{Message, Opening};
+
+use crate::office::{Office, key, tips};
+
+/// These editors, among so many members that a few megabytes are more than a trickle.
+fn among_many(editors: &[&str]) -> Result<Office> {
+    let mut office = Office::of_editors(editors)?;
+    (0..30).try_for_each(|nth| office.grant("ann", &nth.to_string(), Role::Reader))?;
+    editors.iter().for_each(|name| office.start(name, office.peer("ann").home()));
+    Ok(office)
+}
+
+#[test]
+fn someone_who_is_let_back_in_can_take_a_turn() -> Result<()> {
+    let mut office = among_many(&["bob", "dee"])?;
+    office.remove("ann", "dee")?;
+    office.sync("bob", "ann")?;
+    office.sync("dee", "ann")?;
+    office.write("ann", &"The tide. ".repeat(500_000))?;
+    office.grant("ann", "dee", Role::Editor)?;
+    office.connect("dee", "bob")?;
+    office.fleet.run(1000)?;
+    office.connect("dee", "ann")?;
+    assert!(office.converge(&["ann", "bob", "dee"], 10_000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_member_who_seems_far_away_cannot_make_a_turn_lapse_unused() -> Result<()> {
+    let mut office = among_many(&["dee", "mal"])?;
+    let (hello, now) = (office.peer("mal").replica.hello(), office.fleet.now);
+    office.fleet.laptop(key("ann"))?.replica.attach(key("mal"), Opening::Accepted, 9000, now);
+    office.say("mal", "ann", &Message::Hello(hello))?;
+    office.say("mal", "ann", &tips(0, Vec::new()))?;
+    office.write("dee", &"The tide. ".repeat(500_000))?;
+    office.connect("dee", "ann")?;
+    assert!(office.converge(&["ann", "dee"], 10_000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_slow_upload_to_a_busy_colleague_is_not_broken_off() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "dee"])?;
+    office.connect("bob", "ann")?;
+    // A table of figures, which compresses poorly.
+    let figures = (1..60_000_u64).map(|nth| format!("{:x} ", nth.wrapping_pow(23)));
+    office.write("dee", &String::from_iter(figures))?;
+    // What each of six partners gets of 100 kbit/s.
+    let link = Link { bytes_per_ms: 2, ..Link::FIELD };
+    office.fleet.connect(key("dee"), key("ann"), Opening::Requested, link)?;
+    for _ in 0..2000 {
+        office.write("bob", "b")?;
+        office.fleet.run(100)?;
+    }
+    assert!(office.converge(&["ann", "bob", "dee"], 900_000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn turns_are_not_kept_for_nearer_colleagues_who_have_gone_silent() -> Result<()> {
+    let mut office = among_many(&["bob", "cy", "dee", "eve"])?;
+    office.connect("ann", "eve")?;
+    office.fleet.connect(key("dee"), key("ann"), Opening::Requested, Link::HOTEL)?;
+    office.dial_by_hand("bob", "dee", Opening::Accepted)?;
+    office.dial_by_hand("cy", "dee", Opening::Accepted)?;
+    office.fleet.run(1000)?;
+    office.write("dee", &"The tide. ".repeat(500_000))?;
+    assert!(office.converge(&["ann", "dee"], 10_000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn turns_are_not_kept_for_nearer_colleagues_who_lack_only_the_latest_keystroke() -> Result<()> {
+    let mut office = among_many(&["bob", "cy", "dee", "eve"])?;
+    office.write("dee", &"The tide. ".repeat(500_000))?;
+    office.connect("dee", "bob")?;
+    office.connect("dee", "cy")?;
+    office.connect("ann", "eve")?;
+    office.fleet.run(5000)?;
+    let imported = office.weight("dee");
+    office.fleet.connect(key("ann"), key("dee"), Opening::Requested, Link::HOTEL)?;
+    for _ in 0..200 {
+        office.write("dee", "d")?;
+        office.fleet.run(50)?;
+    }
+    assert!(office.weight("ann") >= imported);
+    Ok(())
+}
+
+#[test]
+fn the_winner_of_a_duel_can_bring_all_that_they_wrote_before_it() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin)])?;
+    office.write("ann", &"The tide. ".repeat(5_200_000))?;
+    office.remove("ann", "bob")?;
+    office.remove("bob", "ann")?;
+    office.connect("ann", "bob")?;
+    let has_won =
+        |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().roster().role(key("ann")).is_some();
+    assert!(office.fleet.run_until(10_000, has_won)?.is_some());
+    Ok(())
+}
