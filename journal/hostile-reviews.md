@@ -167,3 +167,48 @@ These were read, and not run. [The threat model](../docs/THREAT_MODEL.md#what-is
 - If a removal falls together with the grant that it undid, its subject may read up to the revocation that felled both.
 
 `tideline-lab judge` gives an error, and no judgement, for a history whose create is malformed.
+
+## Admission again: honest people with bad luck
+
+This round read the fixes of the first, and looked mostly for honest people whom they leave waiting. Each finding has a test that
+failed before, in `tideline-sync/tests/sync/bad_luck.rs` or `guests.rs`. Times are virtual unless marked *real*.
+
+### What broke
+
+| Who | What happened | The mistake | Now |
+|---|---|---|---|
+| Nobody | The winner of a duel who had written 52 MB offline **could never hand over the contest**, so the two sides stayed apart | It follows that work, which was held to a removed person's allowance | If the contest has come as a notice and would win, its author is treated as an admin |
+| Nobody | Someone who was let back in, and was connected to another member, **never got the work ahead of their new grant** | A claim was refused unless its receiver was a member, even one's own | Only others' claims are |
+| A newcomer | Made a peer that had not heard of them **deaf to the admin who invited them**, for five seconds a bad frame and without limit | Guests spent their grantor's own budgets | A member's guests have an account apart |
+| A reader | As a peer's only other partner, **kept every import from it** by seeming nine seconds away | The wait for rival claims grew with the round trip, and outlasted the turn | No round trip counts as over a second |
+| Nobody | While an author typed fast, a farther colleague never got their earlier import | Turns were kept for nearer members who lacked anything, and all lack the latest keystroke | They must lack 64 KiB |
+| Nobody | The same, while two nearer laptops were asleep and their connections had not timed out | Silence counted as taking the work | Not after four seconds |
+| Nobody | At 2 KB/s to a busy colleague, a laptop closed its own stream as a violation in the middle of a pack | Its pulls piled up behind its upload, which looked like a peer that does not read | Nothing is pulled by a stream that is backed up |
+| Nobody | An author uploaded the whole of an import to a colleague with no turn, as well as to the two with one | It was tried again after every pause | Not while turns are kept: 0.65 MB, from 2.5 |
+| Nobody | A newcomer on the hotel link was sent 22.8 MB for a copy of 7.5 MB | Progress was counted in operations, and an import is few | By size too |
+
+The first fix gives a removed senior who withholds the end of a contest an admin's unlimited plain writing, at the pace of a turn,
+until the removal is confirmed. They could have had that by sending the end, so nothing is given away.
+
+I guessed that the slow upload would break at 10 KB/s, a sixth of the field link. It did not: a pack of text is half a megabyte,
+not the four that a frame allows. Nor did the re-granted editor wait at first, since among three members a trickle is 8 MB.
+
+### What held
+
+- **No lost work and no panic was found.** That is from reading every subtraction, division and index that a frame reaches in
+  sessions, turns and budgets; this round wrote no fuzzer. Reading also found no way for two honest peers to fall out of phase, and no
+  way to make `sync` say that it is done too soon.
+- Four laptops, with 50,000 and 100,000 keystrokes and 3 and 2 MB of pastes, each dialled six of 20 peers while all 24 typed.
+  Everyone had their work in 1.5 s on the office link, and 2.3 s on the hotel link.
+- A duel with 20 MB behind each half settled in 5.5 s, and in 4.4 s after being broken off for 100 s.
+- A reader who opened 7,700 streams a second to a *real* peer delayed an honest edit from 35 ms to 87 ms at most.
+
+### What remains
+
+- The first frame of a stream is charged, but is read even if its sender is out of time. So that reader had 1,200 hellos a second
+  answered, outside the share. A hostile guest can still use up the budgets of their grantor's other guests.
+- The simulator gives each connection a link of its own, so it hides what duplicates cost on one thin line. A returning laptop sent
+  3 MB of pastes about six times over, once to each partner, before the fix to retries; each partner is still sent a first window of it.
+  On the field link no pack arrives within the patience, so by the code a newcomer still asks every partner for a whole copy.
+- Read, and not run: two nearer members with a short round trip and a thin line, or who are still fetching a first copy, keep the
+  turns from a farther and faster one for as long as they take. A contest too large to be held as notices (64 KiB) still meets the allowance.

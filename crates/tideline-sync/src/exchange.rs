@@ -418,6 +418,7 @@ impl<D: Disk> Replica<D> {
         let is_over = |_: &Key, session: &mut Session| session.expiry().is_some_and(|at| at <= now);
         self.events
             .extend(self.sessions.extract_if(.., is_over).map(|(it, _)| Event::Dismissed(it)));
+        self.put_off_futile_retries(now);
         self.with_sessions(now, |sessions, local| {
             sessions.values_mut().for_each(|session| session.tick(local));
         });

@@ -159,6 +159,8 @@ pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
 /// So many operations are a bulk: whoever brings one earns that patience afresh, and nothing is
 /// pushed to a peer that lacks one and is fetching it elsewhere.
 pub(crate) const BULK_OPERATIONS: usize = 10_000;
+/// The size of so many keystrokes. Fewer operations of this size earn that patience too.
+pub(crate) const BULK_SIZE: u64 = (BULK_OPERATIONS * SERVED_OPERATION_BYTES) as u64;
 /// How long a dossier must be still before digests are compared.
 pub(crate) const STILLNESS: Millis = 1000;
 /// The longest wait between attempts to repair a difference of digests.

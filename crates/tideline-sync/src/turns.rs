@@ -102,6 +102,16 @@ impl<D: Disk> Replica<D> {
             .is_some()
     }
 
+    /// Prolongs the pause of each peer from whom the turns are still kept. It would only decline again,
+    /// and what it was sent would take the user's link from those who have the turns.
+    pub(crate) fn put_off_futile_retries(&mut self, now: Millis) {
+        let due = self.sessions.values().filter(|it| it.is_due_to_try_for_turn(now));
+        let kept = due.map(|it| it.peer).filter(|&peer| self.are_turns_kept_from(peer, now));
+        for peer in Vec::from_iter(kept) {
+            self.with_session(peer, now, |session, _| session.wait_longer_for_turn(now));
+        }
+    }
+
     pub(crate) fn handle_reservation(&mut self, peer: Key, reservation: Reservation, now: Millis) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         if (reservation.author, reservation.receiver) == (peer, self.signer.key()) {

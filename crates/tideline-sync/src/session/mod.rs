@@ -290,7 +290,12 @@ impl Session {
             Treatment::Member(member) => member.on_taken(graph, pack),
             Treatment::Outsider(outsider) => outsider.on_taken(graph, pack),
         }
-        if new as usize >= limits::BULK_OPERATIONS && self.is_catching_up() {
+        // An import is very few operations, so their size counts too.
+        let new_size = || graph.pieces(Op(graph.end().0 - new)..graph.end()).map(|it| it.size());
+        let is_bulk = || {
+            new as usize >= limits::BULK_OPERATIONS || new_size().sum::<u64>() >= limits::BULK_SIZE
+        };
+        if self.is_catching_up() && is_bulk() {
             self.fetch.await_rest_of_catch_up(now);
         }
         self.statistics.received += u64::from(new);

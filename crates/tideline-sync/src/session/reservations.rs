@@ -36,6 +36,15 @@ impl Session {
             && now < self.last_heard.max(self.prompted_at) + limits::TURN_LIFE
     }
 
+    /// Whether a pause for want of a turn has run its course.
+    pub fn is_due_to_try_for_turn(&self, now: Millis) -> bool {
+        matches!(self.conversation.pause(), Some((until, Decline::NoTurn)) if until <= now)
+    }
+
+    pub fn wait_longer_for_turn(&mut self, now: Millis) {
+        self.conversation.on_declined(Decline::NoTurn, now);
+    }
+
     pub fn round_trip(&self) -> Millis {
         self.round_trip
     }

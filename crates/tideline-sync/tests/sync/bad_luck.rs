@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use tideline_core::Role;
-use tideline_sim::{Link, fleet::Fleet};
+use tideline_sim::{Link, fleet::Fleet, laptop::Home};
 use tideline_sync::{Message, Opening};
 
 use crate::office::{Office, key, tips};
@@ -13,6 +13,11 @@ fn among_many(editors: &[&str]) -> Result<Office> {
     (0..30).try_for_each(|nth| office.grant("ann", &nth.to_string(), Role::Reader))?;
     editors.iter().for_each(|name| office.start(name, office.peer("ann").home()));
     Ok(office)
+}
+
+/// A table of so many figures, which compresses poorly.
+fn figures(count: u64) -> String {
+    (1..count).map(|nth| format!("{:x} ", nth.wrapping_pow(23))).collect()
 }
 
 #[test]
@@ -47,9 +52,7 @@ fn a_member_who_seems_far_away_cannot_make_a_turn_lapse_unused() -> Result<()> {
 fn a_slow_upload_to_a_busy_colleague_is_not_broken_off() -> Result<()> {
     let mut office = Office::of_editors(&["bob", "dee"])?;
     office.connect("bob", "ann")?;
-    // A table of figures, which compresses poorly.
-    let figures = (1..60_000_u64).map(|nth| format!("{:x} ", nth.wrapping_pow(23)));
-    office.write("dee", &String::from_iter(figures))?;
+    office.write("dee", &figures(60_000))?;
     // What each of six partners gets of 100 kbit/s.
     let link = Link { bytes_per_ms: 2, ..Link::FIELD };
     office.fleet.connect(key("dee"), key("ann"), Opening::Requested, link)?;
@@ -102,5 +105,40 @@ fn the_winner_of_a_duel_can_bring_all_that_they_wrote_before_it() -> Result<()> 
     let has_won =
         |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().roster().role(key("ann")).is_some();
     assert!(office.fleet.run_until(10_000, has_won)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn an_import_is_not_tried_again_and_again_on_those_from_whom_turns_are_kept() -> Result<()> {
+    let mut office = among_many(&["bob", "cy", "dee"])?;
+    office.connect("ann", "bob")?;
+    office.connect("bob", "cy")?;
+    office.write("dee", &figures(400_000))?;
+    for (name, delay) in [("bob", 100), ("cy", 100), ("ann", 300)] {
+        let link = Link { delay, bytes_per_ms: 200 };
+        office.fleet.connect(key("dee"), key(name), Opening::Requested, link)?;
+    }
+    let end = office.peer("dee").dossier().graph().end();
+    let has_all = |fleet: &Fleet| fleet.laptops()[&key("ann")].dossier().graph().end() == end;
+    assert!(office.fleet.run_until(60_000, has_all)?.is_some());
+    let [taken, wasted] = ["bob", "ann"].map(|to| office.fleet.sent_bytes[&(key("dee"), key(to))]);
+    assert!(wasted < taken / 3, "{wasted} bytes, beside {taken}");
+    Ok(())
+}
+
+#[test]
+fn a_first_copy_of_an_import_comes_only_once_over_a_hotel_link() -> Result<()> {
+    let partners = ["ann", "bob", "cy", "dee"];
+    let mut office = Office::of_editors(&["bob", "cy", "dee", "new"])?;
+    office.write("ann", &figures(1_200_000))?;
+    partners[1..].iter().for_each(|name| office.start(name, office.peer("ann").home()));
+    office.start("new", Home::default());
+    for name in partners {
+        office.fleet.connect(key("new"), key(name), Opening::Chosen, Link::HOTEL)?;
+    }
+    let is_complete = |fleet: &Fleet| fleet.laptops()[&key("new")].replica.is_complete();
+    assert!(office.fleet.run_until(10_000, is_complete)?.is_some());
+    let sent = partners.map(|name| office.fleet.sent_bytes[&(key(name), key("new"))]);
+    assert!(sent[1..].iter().sum::<usize>() < sent[0] / 10, "{sent:?}");
     Ok(())
 }
