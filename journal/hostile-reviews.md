@@ -177,7 +177,7 @@ failed before, in `tideline-sync/tests/sync/bad_luck.rs` or `guests.rs`. Times a
 
 | Who | What happened | The mistake | Now |
 |---|---|---|---|
-| Nobody | The winner of a duel who had written 52 MB offline **could never hand over the contest**, so the two sides stayed apart | It follows that work, which was held to a removed person's allowance | If the contest has come as a notice and would win, its author is treated as an admin |
+| Nobody | The winner of a duel who had written 52 MB offline **could not hand over the contest** but by a bundle, as the threat model admitted | It follows that work, which was held to a removed person's allowance | If the contest has come as a notice and would win, its author is treated as an admin |
 | Nobody | Someone who was let back in, and was connected to another member, **never got the work ahead of their new grant** | A claim was refused unless its receiver was a member, even one's own | Only others' claims are |
 | A newcomer | Made a peer that had not heard of them **deaf to the admin who invited them**, for five seconds a bad frame and without limit | Guests spent their grantor's own budgets | A member's guests have an account apart |
 | A reader | As a peer's only other partner, **kept every import from it** by seeming nine seconds away | The wait for rival claims grew with the round trip, and outlasted the turn | No round trip counts as over a second |
