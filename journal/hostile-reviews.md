@@ -212,3 +212,12 @@ not the four that a frame allows. Nor did the re-granted editor wait at first, s
   On the field link no pack arrives within the patience, so by the code a newcomer still asks every partner for a whole copy.
 - Read, and not run: two nearer members with a short round trip and a thin line, or who are still fetching a first copy, keep the
   turns from a farther and faster one for as long as they take. A contest too large to be held as notices (64 KiB) still meets the allowance.
+## The demonstration that failed once
+
+It failed once under load, and its output was lost. With each run pinned to one busy core it failed 9 times in 63, always at "Ben can no
+longer contest it". We guessed that Cat had not yet got Ann's second endorsement, and made the story wait for that. It failed as before.
+
+The defect was real. Usually Cat reaches Ben while she still takes him for a member, and gives him her offline sentence. When she hears of
+his removal first, the votes that make it final follow text that he may not read, so he holds them only as notices. His status said "That is
+not final" and offered a contest, which he could sign and which did nothing anywhere. Status and contests now heed those notices. That claim
+then held in 418 runs of 418, most of them pinned in the same way.

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, View};
+use tideline_core::{Dossier, Key, View, rule};
 use tideline_node::{Access, Decline, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
@@ -131,10 +131,19 @@ pub(crate) async fn status(
     let records = service.records(&dossier).await?;
     let observe = move |desk: &mut Desk| {
         let is_removal_expected = desk.open.is_removal_expected();
+        let is_removal_confirmed = desk.open.is_removal_confirmed();
         let (suspended, report) = (desk.open.suspended(), desk.open.report());
         Ok((
             desk.dossier().clone(),
-            Circumstances { me, online, is_removal_expected, suspended, report, records },
+            Circumstances {
+                me,
+                online,
+                is_removal_expected,
+                is_removal_confirmed,
+                suspended,
+                report,
+                records,
+            },
         ))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
@@ -146,6 +155,7 @@ struct Circumstances {
     me: Key,
     online: bool,
     is_removal_expected: bool,
+    is_removal_confirmed: bool,
     suspended: Vec<Key>,
     report: Report,
     records: Records,
@@ -157,11 +167,24 @@ fn survey(
     detail: Detail,
     reviewing: Reviewing,
 ) -> Status {
-    let Circumstances { me, online, is_removal_expected, suspended, report, records } =
-        circumstances;
+    let Circumstances {
+        me,
+        online,
+        is_removal_expected,
+        is_removal_confirmed,
+        suspended,
+        report,
+        records,
+    } = circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
-    let mut alerts = describe.of_permissions();
+    let (standing, mut alerts) = match is_removal_confirmed {
+        true => (
+            Some(rule::Standing::Removed(rule::Removal::Final)),
+            vec![describe.removed(rule::Removal::Final)],
+        ),
+        false => (view.roster().standing(me), describe.of_permissions()),
+    };
     if is_removal_expected {
         alerts.push(describe.removal_expected());
     }
@@ -179,7 +202,7 @@ fn survey(
         }),
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
-        standing: view.roster().standing(me).map(Standing::from),
+        standing: standing.map(Standing::from),
         complete: report.complete,
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,

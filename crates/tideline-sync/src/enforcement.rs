@@ -35,6 +35,14 @@ impl<D: Disk> Replica<D> {
             && !self.outlook.expected(&self.dossier).is_member(self.signer.key())
     }
 
+    /// Whether the user's removal is contestable, but the notices that are held make it final. Those
+    /// can never be applied here if they follow text that the user may not read.
+    pub fn is_removal_confirmed(&self) -> bool {
+        let me = self.signer.key();
+        self.dossier.roster().standing(me) == Some(Standing::Removed(Removal::Contestable))
+            && self.outlook().standing(me) == Some(Standing::Removed(Removal::Final))
+    }
+
     /// The members who are not served, because of an admin's notice whose content has not come.
     pub fn suspended(&self) -> impl Iterator<Item = Key> {
         let members = self.dossier.roster().members().map(|(who, _)| who);
@@ -50,8 +58,8 @@ impl<D: Disk> Replica<D> {
     /// these bytes for [`Replica::recall_notices`]. Otherwise a restart would serve their subject
     /// again, or leave the user unwarned.
     pub fn notices_to_keep(&self) -> Option<Vec<u8>> {
-        (self.is_removal_expected() || self.suspended().next().is_some())
-            .then(|| self.outlook.encode())
+        let warns_user = self.is_removal_expected() || self.is_removal_confirmed();
+        (warns_user || self.suspended().next().is_some()).then(|| self.outlook.encode())
     }
 
     /// Holds notices that were kept, if their signatures are good.

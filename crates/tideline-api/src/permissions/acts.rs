@@ -5,6 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
+use tideline_core::{ActError, Dossier};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -182,7 +183,8 @@ impl Service {
         dossier: &str,
         intention: Intention,
     ) -> Result<Consequences, Problem> {
-        let copy = |desk: &mut Desk| desk.require_complete().map(|()| desk.dossier().clone());
+        let asked = intention.clone();
+        let copy = move |desk: &mut Desk| copy_to_plan_on(desk, &asked);
         let (copy, peer) = (self.with(dossier, copy).await?, self.peer.clone());
         self.aside(move || Consequences::of(&Plan::make(&intention, &copy, peer.signer())?)).await?
     }
@@ -196,8 +198,7 @@ impl Service {
     ) -> Result<Acted, Problem> {
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
-            desk.require_complete()?;
-            let before = desk.dossier().clone();
+            let before = copy_to_plan_on(desk, &intention)?;
             let plan = Plan::make(&intention, &before, peer.signer())?;
             agreement.check(&plan)?;
             desk.sign(|author| plan.sign(author))?;
@@ -220,6 +221,15 @@ impl Service {
         let ticket = self.peer.ticket(self.find(dossier).await?).to_string();
         Ok(Granted { acted: self.act(dossier, intention, agreement).await?, ticket })
     }
+}
+
+/// A copy of the dossier, unless something that the copy would not show rules the act out.
+fn copy_to_plan_on(desk: &Desk, intention: &Intention) -> Result<Dossier, Problem> {
+    desk.require_complete()?;
+    if matches!(intention, Intention::Contest) && desk.open.is_removal_confirmed() {
+        return Err(ActError::NothingToContest.into());
+    }
+    Ok(desk.dossier().clone())
 }
 
 impl Agreement {

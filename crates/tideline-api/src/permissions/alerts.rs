@@ -149,13 +149,14 @@ impl Alerts<'_> {
         self.alert(Concern::LittleRoom, who, message, hint)
     }
 
-    fn removed(&self, removal: Removal) -> Alert {
+    pub fn removed(&self, removal: Removal) -> Alert {
         let message = "You have been removed from this dossier. Your copy stops here.";
         let hint = match removal {
             Removal::Final => "`tideline excluded` still shows your excluded work.",
             Removal::Contestable => "That is not final.",
         };
-        let remedy = self.view.plan_contest(self.me).is_ok().then_some(Intention::Contest);
+        let can_contest = removal != Removal::Final && self.view.plan_contest(self.me).is_ok();
+        let remedy = can_contest.then_some(Intention::Contest);
         Alert { remedy, ..self.alert(Concern::Removed, self.me, |_| message.into(), hint) }
     }
 

@@ -523,3 +523,26 @@ fn a_charter_for_a_key_that_was_given_by_mistake_is_nobodys_step() -> Result<()>
     assert!(ben.run(&format!("vote d {charter} --yes"))?.contains("has been removed"));
     Ok(())
 }
+
+/// The votes follow text that Ben may not read, so he can hold them but never apply them.
+#[test]
+fn someone_voted_out_after_text_that_they_may_not_read_is_told_that_it_is_final() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    ann.run("revoke d Ben --yes")?;
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    ann.run("vote-out d Ben --yes")?;
+    cat.receive("d", &ann)?;
+    cat.up()?;
+    ben.sync("d", &cat)?;
+    assert_eq!(alerts(&ben)?[0]["remedy"], "contest");
+
+    cat.run("vote-out d Ben --yes")?;
+    share(&[&cat, &ann])?;
+    ben.sync("d", &cat)?;
+    assert_eq!(ben.run("cat d notes")?, "The tide");
+    let status = ben.run("status d")?;
+    assert!(status.contains("removed (final)") && !status.contains("contest"), "{status}");
+    assert!(refusal(&ben, "contest d --yes")?.contains("final"));
+    Ok(())
+}

@@ -146,6 +146,11 @@ impl OpenDossier {
         self.replica.suspended().collect()
     }
 
+    /// Whether only permission operations that are held show that the user's removal is final.
+    pub fn is_removal_confirmed(&self) -> bool {
+        self.replica.is_removal_confirmed()
+    }
+
     /// Signs operations as the user. When this returns they are durable, decided and on their way.
     pub fn sign<T>(
         &mut self,

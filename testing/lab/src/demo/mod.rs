@@ -152,19 +152,25 @@ impl Cast<'_> {
     fn vote_out(&self) -> Result<()> {
         scene("Ben lost, but is still a trustee. Ann and Cat vote him out, in one step each.");
         let Self { ann, ben, cat, eve, .. } = self;
-        let is_final = || Ok(eve.json("members harbour")?["removed"][&ben.key] == "final");
         show(ann, "vote-out harbour Ben --yes")?;
-        claim(soon(|| reads_proposal(cat))? && !is_final()?, "one vote does not make it final")?;
+        let is_known = || Ok(reads_proposal(cat)? && agree(&[ann, cat, eve])?);
+        claim(soon(is_known)? && !is_final(eve, ben)?, "one vote does not make it final")?;
         show(cat, "vote-out harbour Ben --yes")?;
-        claim(soon(is_final)?, "it is final as soon as both have seen the new charter adopted")?;
+        let all_know = || Ok(is_final(ann, ben)? && is_final(cat, ben)? && is_final(eve, ben)?);
+        claim(soon(all_know)?, "it is final as soon as both have seen the new charter adopted")?;
         show(eve, "trustees harbour")?;
         ben.sync("harbour", cat)?;
-        claim(ben.run("contest harbour --yes").is_err(), "Ben can no longer contest it")
+        let is_refused = ben.field("status harbour", "standing")? == "final"
+            && ben.run("contest harbour --yes").is_err();
+        claim(is_refused, "Ben can no longer contest it")
     }
 
     fn restore(&self) -> Result<()> {
         scene("Excluded work is never destroyed. Cat restores the sentence that was true.");
         let Self { ann, cat, eve, .. } = self;
+        // Digests leave out excluded work, so it may still be on its way when they are equal.
+        let has_come = || Ok(cat.run("excluded harbour")?.contains("The mayor signed it."));
+        claim(soon(has_come)?, "Cat has it, though she was away when it was written")?;
         show(cat, "excluded harbour")?;
         let excluded = cat.json("excluded harbour")?;
         let passages = excluded["passages"].as_array().into_iter().flatten();
@@ -217,6 +223,10 @@ fn reads_proposal(laptop: &Laptop) -> Result<bool> {
 
 fn is_removed(observer: &Laptop, who: &Laptop) -> Result<bool> {
     Ok(observer.json("members harbour")?["removed"].get(&who.key).is_some())
+}
+
+fn is_final(observer: &Laptop, who: &Laptop) -> Result<bool> {
+    Ok(observer.json("members harbour")?["removed"][&who.key] == "final")
 }
 
 fn agree(laptops: &[&Laptop]) -> Result<bool> {
