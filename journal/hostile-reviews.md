@@ -221,3 +221,6 @@ The defect was real. Usually Cat reaches Ben while she still takes him for a mem
 his removal first, the votes that make it final follow text that he may not read, so he holds them only as notices. His status said "That is
 not final" and offered a contest, which he could sign and which did nothing anywhere. Status and contests now heed those notices. That claim
 then held in 418 runs of 418, most of them pinned in the same way.
+
+One other run failed earlier in the story. Another peer had been given the port that Eve had left, answered Cat's dial first with the wrong key,
+and so failed a sync to the right address. A sync now dials again, naming that address. A dial that nobody asked for can still fail so, and is retried later.

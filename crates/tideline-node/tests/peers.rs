@@ -457,3 +457,16 @@ async fn half_a_first_copy_gives_nobody_the_addresses_of_others() {
     let dee = Laptop::start(dee, true).await;
     assert!(!has_anns_address(&timeout(PATIENCE, ask(&dee.peer)).await.unwrap()));
 }
+
+/// Each dial goes to both addresses, and either may answer first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sync_goes_ahead_though_another_key_now_answers_where_the_peer_was() {
+    let (_homes, id, mut laptops) = newsroom(3, false).await;
+    let mut ann = laptops.remove(0);
+    let [dee, other] = &laptops[..] else { unreachable!() };
+    for _ in 0..12 {
+        ann = Laptop::start(ann.stop().await, false).await;
+        _ = ann.peer.sync(id, dee.peer.key(), &other.peer.addresses(), |_| {}).await;
+        ann.sync_with(id, dee).await.unwrap();
+    }
+}

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use tideline_core::{Key, OpId};
+use tideline_net::DialError;
 use tideline_sync::{Opening, Outcome, Progress};
 use tokio::{
     sync::Notify,
@@ -183,23 +184,32 @@ impl Peer {
     }
 
     /// A connection to a peer, at one of `addresses` if it answers there. An ordinary dial may be
-    /// answered first by another copy of the peer's home, which is still running somewhere else.
+    /// answered first by another copy of the peer's home, which is still running somewhere else, or
+    /// by another key at an address that the peer has left.
     async fn meet_at(&self, key: Key, addresses: &[SocketAddr]) -> Result<Link, Error> {
-        let link = self.meet(key).await?;
+        let link = match self.meet(key).await {
+            Err(error @ Error::Dial(DialError::Failed(_))) if !addresses.is_empty() => {
+                return self.dial_exactly(key, addresses).await.ok_or(error);
+            }
+            met => met?,
+        };
         if !link.leads_elsewhere(addresses) {
             return Ok(link);
         }
         let found_at = link.connection.remote_address();
         self.redirect(key, addresses);
-        let endpoint = self.0.endpoint.get().ok_or(Error::Offline)?;
-        match timeout(limits::EXACT_DIAL, endpoint.dial_exactly(key.0, addresses)).await {
-            Ok(Ok(connection)) => Ok(self.keep(connection)),
-            // The addresses are out of date, and the peer is where it was found.
-            _ => {
-                self.state().book.hint(key, found_at.as_slice());
-                self.meet(key).await
-            }
+        if let Some(link) = self.dial_exactly(key, addresses).await {
+            return Ok(link);
         }
+        // The addresses are out of date, and the peer is where it was found.
+        self.state().book.hint(key, found_at.as_slice());
+        self.meet(key).await
+    }
+
+    /// A new connection to a peer at one of `addresses` and nowhere else, if it answers soon.
+    async fn dial_exactly(&self, key: Key, addresses: &[SocketAddr]) -> Option<Link> {
+        let dial = self.0.endpoint.get()?.dial_exactly(key.0, addresses);
+        Some(self.keep(timeout(limits::EXACT_DIAL, dial).await.ok()?.ok()?))
     }
 
     /// A connection to a peer, whichever end makes it. If the peer has moved, and calls just as its
