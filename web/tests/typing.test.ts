@@ -125,6 +125,7 @@ test("formatting needs no knowledge of Markdown, and its marks always show", asy
   await expect.poll(() => office.text(ann)).toBe("# Pier\n- deed\n- **price**\nEnd");
 
   await expect(sheet(page)).toHaveText("# Pier - deed - **price** End", { useInnerText: true });
+  await expect(page.locator(".md-mark:visible")).toHaveText([/^#/, "**", "**"]);
   await page.getByText("price").click();
   expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
 });

@@ -239,6 +239,22 @@ fn newer_text_on_a_removed_peer_is_caught() {
 }
 
 #[test]
+fn a_juniors_revocation_of_the_remover_does_not_excuse_newer_text_on_a_removed_peer() {
+    let leak = |stage: &mut Stage| {
+        let (grant, revocation) = stage.hire_and_fire("ann");
+        let (create, role) = (stage.create(), Role::Admin);
+        let seat = stage.invent("d", &create.by, &create.id, Act::Grant { who: "jo".into(), role });
+        stage.invent("e", "jo", &seat, Act::Revoke { who: create.by.clone(), keep: Vec::new() });
+        let edit = stage.invent("c", &create.by, &revocation, Act::Edit);
+        let quote = Quote { text: None, salt: Some("1".repeat(32)) };
+        stage.add(&create.by, Event::Quoted(edit.clone(), quote));
+        stage.show("ann", &[&grant, &revocation, &edit]);
+        stage.leave_only_inventions();
+    };
+    assert!(breaches(Promise::Secrecy, leak) > 0);
+}
+
+#[test]
 fn an_edit_whose_id_could_be_guessed_is_caught() {
     for salt in [None, Some("0".repeat(32)), Some("ab".into())] {
         let write = |stage: &mut Stage| {
