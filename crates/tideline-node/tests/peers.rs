@@ -436,15 +436,19 @@ async fn half_a_first_copy_gives_nobody_the_addresses_of_others() {
     let endpoint = Endpoint::bind(config).await.unwrap();
     let ask = async |dee: &Peer| {
         let connection = endpoint.dial(dee.key().0, &dee.addresses()).await.unwrap();
-        let (mut sender, mut receiver) = connection.open_stream().await.unwrap();
-        let hello = Hello { dossier: id, digest: None, dormant: false, credentials: Vec::new() };
-        sender.send(Message::Hello(hello).encode()).await.unwrap();
-        sender.send(vec![GOSSIP, true.into(), 0]).await.unwrap();
+        // Dee may open a stream at the same moment, and if her key is the lower she closes this one.
         loop {
-            let frame = receiver.receive(HELLO_BYTES).await.unwrap().unwrap();
-            if frame[0] == GOSSIP {
-                return frame;
+            let (mut sender, mut receiver) = connection.open_stream().await.unwrap();
+            let hello =
+                Hello { dossier: id, digest: None, dormant: false, credentials: Vec::new() };
+            sender.send(Message::Hello(hello).encode()).await.unwrap();
+            _ = sender.send(vec![GOSSIP, true.into(), 0]).await;
+            while let Ok(Some(frame)) = receiver.receive(HELLO_BYTES).await {
+                if frame[0] == GOSSIP {
+                    return frame;
+                }
             }
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
     while !has_anns_address(&timeout(PATIENCE, ask(&laptops[1].peer)).await.unwrap()) {}
