@@ -34,6 +34,8 @@ const KEYSTROKE_PAUSE: Duration = Duration::from_millis(50);
 /// How long the peers are given to choose partners, and later to do their chores.
 const SETTLING: Duration = Duration::from_secs(4);
 const RESTARTS: usize = 5;
+/// More than the typist and the write-ahead log add to a disk.
+const PEACEFUL_GROWTH_MIB: f64 = 8.0;
 
 /// Who is attacked, and how.
 #[derive(Debug, clap::Args)]
@@ -136,7 +138,17 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     }
     let span = Duration::from_secs(arguments.seconds);
     let (saves, arrivals) = type_for(span, id, &remotes[HERE], &remotes[peers - 1])?;
-    let tally = siege.map(|siege| format!("{:?}", siege.tally()));
+    let growth_mib = || {
+        let growths = disks().zip(&disks_before).map(|(now, &before)| now.saturating_sub(before));
+        rounded(growths.max().unwrap_or(0) as f64 / f64::from(1 << 20))
+    };
+    let growth_under_attack = growth_mib();
+    let tally = siege.map(|siege| siege.tally());
+    ensure!(
+        filling.is_none() || growth_under_attack > PEACEFUL_GROWTH_MIB,
+        "no peer took the attacker's work"
+    );
+    ensure!(tally.is_none_or(|it| it.delivered_items > 0), "the attack reached nobody: {tally:?}");
 
     let since = arguments.since.then(|| first_edit.to_string());
     let revoked = Instant::now();
@@ -144,7 +156,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     await_agreement(id, &remotes)?;
     let agreed = revoked.elapsed();
     thread::sleep(SETTLING);
-    let growth = disks().zip(disks_before).map(|(now, before)| now.saturating_sub(before)).max();
+    let growth_after_removal = growth_mib();
     laptops.shut_down()?;
     let after = measure_costs(&mut laptops, id)?;
     report! {
@@ -152,7 +164,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "attack": attack,
         "peers": peers,
         "since": arguments.since,
-        "tally": tally,
+        "tally": tally.map(|it| format!("{it:?}")),
         "agreed_after_removal_ms": milliseconds(agreed),
         "in_peace": in_peace,
         "load_ratio": rounded(after.load_ms / in_peace.load_ms),
@@ -160,7 +172,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "catch_up_ratio": rounded(after.catch_up_ms / in_peace.catch_up_ms),
         "save_ms": Spread::of(saves),
         "arrival_ms": Spread::of(arrivals),
-        "disk_growth_mib": growth.map(|bytes| rounded(bytes as f64 / f64::from(1 << 20))),
+        "disk_growth_under_attack_mib": growth_under_attack,
+        "disk_growth_after_removal_mib": growth_after_removal,
     }
 }
 
