@@ -94,7 +94,8 @@ impl<D: Disk> Replica<D> {
             })
         };
         let place = |it: &Session| (it.round_trip(), it.peer);
-        let theirs = self.sessions.get(&peer).map(place);
+        // They are never kept from an outsider, since that would show that the user has been writing.
+        let theirs = self.sessions.get(&peer).filter(|it| it.access() == Access::Member).map(place);
         let nearer = self.sessions.values().filter(|it| Some(place(it)) < theirs);
         nearer
             .filter(|it| it.is_taking_packs(now) && lacks_much(it))

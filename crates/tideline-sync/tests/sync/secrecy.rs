@@ -6,9 +6,9 @@ use tideline_core::{
     rule::{Removal, Standing},
 };
 use tideline_sim::worlds::Worlds;
-use tideline_sync::{Event, Message};
+use tideline_sync::{Decline, Event, Incoming, Message, Opening};
 
-use crate::office::{Office, key};
+use crate::office::{Office, ROUND_TRIP, key, tips};
 
 const FINAL: Option<Standing> = Some(Standing::Removed(Removal::Final));
 
@@ -171,5 +171,40 @@ fn a_spent_allowance_does_not_show_when_permissions_change() -> Result<()> {
         Ok(heard.map(|(_, message)| message).filter(|it| matches!(it, Message::Tips(_))).collect())
     };
     assert_eq!(tips_to_out(false)?, tips_to_out(true)?);
+    Ok(())
+}
+
+#[test]
+fn asking_for_a_turn_does_not_show_that_an_import_is_under_way() -> Result<()> {
+    let answers = |is_busy: bool| -> Result<Vec<Message>> {
+        let mut office = Office::of_editors(&["bob", "cy", "out"])?;
+        office.write("ann", &"Before. ".repeat(10_000))?;
+        for name in ["bob", "cy"] {
+            office.sync(name, "ann")?;
+            office.connect(name, "ann")?;
+        }
+        office.remove("ann", "out")?;
+        office.fleet.run(1000)?;
+        if is_busy {
+            office.write("ann", &"A secret. ".repeat(10_000))?;
+        }
+        let (hello, now) = (office.peer("out").replica.hello(), office.fleet.now);
+        let ann = &mut office.fleet.laptop(key("ann"))?.replica;
+        // He chooses how far away he seems.
+        ann.attach(key("out"), Opening::Accepted, 10 * ROUND_TRIP, now);
+        let no_turn = Message::Declined { epoch: 0, spare: None, why: Decline::NoTurn };
+        let mut answers = Vec::new();
+        for message in [Message::Hello(hello), tips(0, Vec::new()), no_turn] {
+            let frame = Incoming::check(ann.dossier().id(), &message.encode())?;
+            ann.handle_frame(key("out"), frame, now)?;
+            answers.extend(std::iter::from_fn(|| ann.poll_message(key("out"), now)));
+        }
+        ann.handle_timeout(now + 2000);
+        answers.extend(std::iter::from_fn(|| ann.poll_message(key("out"), now + 2000)));
+        Ok(answers)
+    };
+    let (quiet, busy) = (answers(false)?, answers(true)?);
+    assert!(matches!(quiet.last(), Some(Message::Tips(tips)) if tips.epoch == 1), "no retry");
+    assert!(quiet == busy, "{} messages, against {}", quiet.len(), busy.len());
     Ok(())
 }
