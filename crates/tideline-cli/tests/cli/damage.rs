@@ -196,6 +196,7 @@ fn a_loss_that_no_inventory_covers_is_never_taken_to_be_mended() -> Result<()> {
     bob.up()?;
     bob.run("edit d notes --at 0 --insert 'So. '")?;
     assert!(refusal(&ann, &format!("sync d --with {}", bob.address()?))?.contains("still damaged"));
+    assert!(ann.run("cat d notes")?.starts_with("So. "), "the sync gave up before the exchange");
     assert_damaged(&ann)?;
     ann.run("accept-loss d --yes")?;
     assert_sound(&ann)

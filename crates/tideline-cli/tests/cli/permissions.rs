@@ -113,7 +113,8 @@ fn a_quorum_of_trustees_removes_the_founder_for_good() -> Result<()> {
     assert_eq!(ben.json("members d")?["removed"][&ann.key], "final");
     ann.receive("d", &ben)?;
     assert_eq!(ann.json("members d")?["removed"][&ann.key], "final");
-    refusal(&ann, "contest d --yes").map(drop)
+    assert!(refusal(&ann, "contest d --yes")?.contains("final"));
+    Ok(())
 }
 
 #[test]

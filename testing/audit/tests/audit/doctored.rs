@@ -340,6 +340,12 @@ fn a_member_that_is_cut_off_is_excused_only_by_a_lost_removal_of_which_all_are_t
     assert!(breaches(Promise::Convergence, |it| suspend(it, false, true)) > 0);
     assert!(breaches(Promise::Convergence, |it| suspend(it, true, false)) > 0);
     assert_eq!(breaches(Promise::Convergence, |it| suspend(it, true, true)), 0);
+
+    let spare_the_disk = |stage: &mut Stage| {
+        suspend(stage, true, true);
+        stage.0.retain(|it| !matches!(it.event, Event::Fault(_)));
+    };
+    assert!(breaches(Promise::Convergence, spare_the_disk) > 0);
 }
 
 #[test]
