@@ -224,3 +224,39 @@ then held in 418 runs of 418, most of them pinned in the same way.
 
 One other run failed earlier in the story. Another peer had been given the port that Eve had left, answered Cat's dial first with the wrong key,
 and so failed a sync to the right address. A sync now dials again, naming that address. A dial that nobody asked for can still fail so, and is retried later.
+## The last fixes
+
+This was a short round, of about ten minutes, on what the rounds above had changed and nobody had read: turns for an admin's permission
+operations, the winning contest, vouching, and what outsiders are sent. It read that code and ran cases in the simulator, with no fuzzer
+and no hostile client on real peers. Times are virtual.
+
+### What broke
+
+A removed person could tell that a member had just written more than 64 KiB. They seem far away and decline a pack for want of a turn. The
+member tried again in a second, unless two nearer members still lacked that much of the member's work. No text leaked, but the two worlds
+differed. The two-worlds test has no other partner connected, so it could not see this. Turns are now never kept from an outsider.
+
+### What held
+
+- An admin made 300 grants, at once or 10 or 45 ms apart, and then removed another admin. Eight peers had cut the subject off within 0.22 s on
+  the office link and 1.0 s on the field link, and agreed at most a second later. That held in a ring, in a star, with the lowest keys on
+  slow links, and with the subject as each peer's only other partner. Behind a 10 MB import they agreed in 2.6 s. With 1,500 grants
+  the field link took 4.5 s to cut off, since the notices come in order.
+- A removed admin offered 60 MB behind a contest. If finally removed he had 15 MiB taken, even with a grant to himself or a puppet's
+  contest. If removed by two juniors, and contesting one or neither, he had 47 MiB taken. Only a contest that won got more.
+
+### What remains
+
+- **A contest too large to be held as notices** had been read, and is now run. Behind 3,000 grants, or behind 600 grants and 52 MB, it had not
+  arrived after 70 s, so its author and the other members did not agree. With 600 grants alone it took 0.14 s, and with 300 grants and 52 MB,
+  13.7 s to reach the two readers. The threat model says that it takes a bundle.
+- Read, and not run: a reservation's number shows how many others its author signed in the same millisecond.
+
+### Tests that their authors had changed
+
+- With the share of processor time taken away, all four floods in `outsiders.rs` fail. Without the check on half a first copy, its test fails.
+- The quorum test accepted any refusal of the contest, and now wants the one that says "final". A sync that fails for damage must now be seen to
+  have brought the colleague's edit first.
+- The audit's excuse for a suspended member is now also shown to need a harmed disk. It still takes a removal that was asked for and not
+  acknowledged to be lost, even if it was refused or survived. The member's warning and every colleague's alert are required all the same.
+- The others are as strict as what they replaced.
