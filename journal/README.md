@@ -12,6 +12,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Text](text.md) | Every character has its place in a Fugue tree whether or not it counts, so a verdict flips only a bit |
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |
+| [One change of format](format-3.md) | Every part has the same version, and the one before is refused |
 | [Links](links.md) | An edit names only the permission heads, with a secret salt, and a replica follows its own last operation |
 | [Ids](hashes.md) | Stored beside each block and kept in memory, not recomputed at load |
 | [Reconciliation](reconciliation.md) | Peers compare authors' tips, and probe only where there is a fork |

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Names the protocol, and the version of its framing, in the handshake.
-const PROTOCOL: &[u8] = b"tideline/1";
+const PROTOCOL: &[u8] = b"tideline/3";
 
 /// How to start an [`Endpoint`].
 #[derive(Clone)]

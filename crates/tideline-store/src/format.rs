@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The version of everything in a home: its layout, its logs, and the operations in them.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 const MARKER_PREFIX: &str = "format-";
 

@@ -2,7 +2,7 @@
 //! than it was given.
 //!
 //! ```text
-//! format-2                the version of all the rest                  Home::open
+//! format-3                the version of all the rest                  Home::open
 //! key, key.copy           the identity, twice                          Home::seed
 //! lock                    held by the one process that may open logs   Home::lock
 //! records/NAME.record     small values of the home                     Home::records

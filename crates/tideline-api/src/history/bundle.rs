@@ -13,7 +13,7 @@ use crate::{Kind, Problem};
 
 /// A bundle's first line is this, and then its version.
 const MAGIC: &[u8] = b"tideline bundle ";
-const VERSION: &[u8] = b"2\n";
+const VERSION: &[u8] = b"3\n";
 
 /// How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -79,7 +79,8 @@ impl<'a> Bundle<'a> {
             Kind::Invalid.because("that is not a bundle", "`tideline bundle write` makes one")
         })?;
         let body = versioned.strip_prefix(VERSION).ok_or_else(|| {
-            let age = if versioned.starts_with(b"1\n") { "an older" } else { "another" };
+            let is_older = matches!(versioned, [b'1'..=b'2', b'\n', ..]);
+            let age = if is_older { "an older" } else { "another" };
             let cause = format!("that bundle is in the format of {age} version of tideline");
             Kind::Invalid.because(cause, "read or verify it with the version that wrote it")
         })?;

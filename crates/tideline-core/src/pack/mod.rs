@@ -39,7 +39,7 @@ use crate::{
     limits, verify_all,
 };
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// The first byte of a record: one kind, and for edits any of the flags.
 mod tag {

@@ -9,7 +9,7 @@ use tideline_core::{
 
 use super::addresses::{decode_addresses, encode_addresses};
 
-const PREFIX: &str = "tideline1";
+const PREFIX: &str = "tideline3";
 const CHECK_BYTES: usize = 4;
 
 /// All that a new member needs to fetch a first copy.
