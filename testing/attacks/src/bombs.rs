@@ -10,7 +10,7 @@ pub(super) fn frames() -> Result<Vec<Vec<u8>>> {
     // A decoder carries on through concatenated frames, so this is a gibibyte.
     let endless = zeros.repeat((1 << 30) / PACK_BYTES);
     let mut hollow = vec![0; PACK_BYTES];
-    hollow[0] = 2;
+    hollow[0] = tideline_core::pack::VERSION;
     Ok(vec![
         Message::Pack { epoch: 0, spare: None, bytes: hollow }.encode(),
         pack_frame(PACK_BYTES, &endless),

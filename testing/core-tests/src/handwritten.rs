@@ -9,7 +9,6 @@ use tideline_core::{
     limits,
 };
 
-const VERSION: u8 = 2;
 const TYPING: u8 = 0;
 const ERASING: u8 = 1;
 
@@ -65,7 +64,7 @@ impl Handwritten {
 
     /// The pack with these encoded witnesses, claiming to take so much work.
     pub fn encode(&self, work: u64, witnesses: &[Vec<u8>]) -> Vec<u8> {
-        let mut out = vec![VERSION];
+        let mut out = vec![tideline_core::pack::VERSION];
         out.put_number(work as u32);
         out.put_number(self.operations);
         out.put_list(witnesses, |witness, out| out.put(witness));

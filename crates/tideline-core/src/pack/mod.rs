@@ -39,7 +39,8 @@ use crate::{
     limits, verify_all,
 };
 
-const VERSION: u8 = 3;
+/// The first byte of every pack.
+pub const VERSION: u8 = 3;
 
 /// The first byte of a record: one kind, and for edits any of the flags.
 mod tag {

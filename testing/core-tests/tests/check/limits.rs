@@ -50,7 +50,12 @@ fn an_oversized_pack_or_count_is_refused_before_anything_is_allocated() {
     assert!(too_large(&vec![1; limits::PACK_BYTES + 1]));
     for fields_before in 0..5 {
         assert!(too_large(
-            &[&[2], &[0; 4][..fields_before], &[0xff, 0xff, 0xff, 0xff, 0x0f]].concat()
+            &[
+                &[tideline_core::pack::VERSION],
+                &[0; 4][..fields_before],
+                &[0xff, 0xff, 0xff, 0xff, 0x0f]
+            ]
+            .concat()
         ));
     }
 }
