@@ -31,5 +31,5 @@ mod network;
 mod reach;
 
 pub use host::{Counters, Host};
-pub use link::Link;
+pub use link::{Link, Queue};
 pub use network::Network;

@@ -37,20 +37,20 @@ impl Link {
     }
 
     /// The longest wait in either direction. Routers customarily buffer one round trip.
-    pub(crate) fn queue_limit(&self) -> Duration {
+    pub fn queue_limit(&self) -> Duration {
         self.round_trip.max(SHORTEST_QUEUE)
     }
 }
 
 /// One direction of a link: packets leave one after another, and a full queue drops new ones.
 #[derive(Debug, Default)]
-pub(crate) struct Queue {
+pub struct Queue {
     empty_at: Option<Instant>,
 }
 
 impl Queue {
     /// When a packet that arrives at `now` will have left, or `None` if it is dropped.
-    pub(crate) fn pass(
+    pub fn pass(
         &mut self,
         now: Instant,
         payload_bytes: usize,
