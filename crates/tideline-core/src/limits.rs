@@ -10,7 +10,7 @@ pub const SETTLED_SIDES: usize = 64;
 pub const NAME_BYTES: usize = 1024;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
-/// The most operations in one `after`, `basis` or `keep`.
+/// The most operations in one `after`, `basis`, `keep`, `upholds`, `drops` or `waives`.
 pub const LINKS: usize = 8192;
 /// The most grants that one edit names.
 pub const CLAIMS: usize = 256;

@@ -191,16 +191,19 @@ impl Enactment {
         Ok(Some(match act {
             Act::Create(_) => return Err(malformed("a history has only one create")),
             Act::Edit => return Ok(None),
-            Act::Grant { who, role } => Deed::Grant(self.cast.key(who), Role::ALL[*role as usize]),
-            Act::Charter(charter) => {
-                let upholds = BTreeSet::from_iter(&charter.upholds).into_iter();
-                Deed::Charter {
-                    follows: self.permission(&charter.follows)?,
-                    upholds: upholds.map(|it| self.permission(it)).collect::<Result<_>>()?,
-                    trustees: charter.trustees.iter().map(|name| self.cast.key(name)).collect(),
-                    quorum: charter.quorum.try_into().unwrap_or(u32::MAX),
-                }
+            Act::Grant { who, role, waives } => {
+                // A waiver is no link, so it may name what was refused, which closes no seat anyway.
+                let waived = waives.iter().filter_map(|label| self.signed.get(label));
+                let waives = waived.map(|it| self.dossier.graph().id(it.op)).collect();
+                Deed::WaivingGrant(self.cast.key(who), Role::ALL[*role as usize], waives)
             }
+            Act::Charter(charter) => Deed::Charter {
+                follows: self.permission(&charter.follows)?,
+                upholds: self.permissions(&charter.upholds)?,
+                drops: self.permissions(&charter.drops)?,
+                trustees: charter.trustees.iter().map(|name| self.cast.key(name)).collect(),
+                quorum: charter.quorum.try_into().unwrap_or(u32::MAX),
+            },
             Act::Endorse { motion } => Deed::Endorse(self.permission(motion)?),
             Act::Revoke { who, keep } => {
                 let who = self.cast.key(who);
@@ -230,6 +233,10 @@ impl Enactment {
         let op = self.find(label)?.op;
         let entry = self.dossier.graph().entry_of(op);
         entry.map(|_| op).ok_or_else(|| malformed("this link cannot be to an edit"))
+    }
+
+    fn permissions(&self, labels: &[Label]) -> Result<Vec<Op>> {
+        BTreeSet::from_iter(labels).into_iter().map(|label| self.permission(label)).collect()
     }
 
     fn logs_of(&self, label: &str, author: Key) -> Result<Logs> {

@@ -96,8 +96,9 @@ fn scenario(graph: &Graph, op: Op) -> Operation {
                 trustees: founding.trustees.iter().copied().map(name).collect(),
                 quorum: founding.quorum as usize,
             }),
-            Action::Grant { who, role: given } => {
-                Act::Grant { who: name(*who), role: role(*given) }
+            Action::Grant { who, role: given, waives } => {
+                let waives = waives.iter().map(OpId::to_string).collect();
+                Act::Grant { who: name(*who), role: role(*given), waives }
             }
             Action::Revoke { who, keep, .. } => {
                 let kept_edits = kept_edits.iter().map(|&edit| label(graph, edit));
@@ -108,6 +109,7 @@ fn scenario(graph: &Graph, op: Op) -> Operation {
                 follows: charter.follows.to_string(),
                 trustees: charter.trustees.iter().copied().map(name).collect(),
                 quorum: charter.quorum as usize,
+                drops: charter.drops.iter().map(OpId::to_string).collect(),
                 upholds: charter.upholds.iter().map(OpId::to_string).collect(),
             }),
             Action::Endorse { motion } => Act::Endorse { motion: motion.to_string() },

@@ -267,6 +267,7 @@ impl Attack {
                 follows: picker.among(follows, &self.charters)?,
                 trustees: vec![people[self.signing].signer.key()],
                 quorum: 1,
+                drops: Vec::new(),
                 upholds: Vec::from_iter(upholds.and_then(|it| picker.among(it, &self.permissions))),
             },
             Step::Endorse(motion) => Deed::Endorse(picker.among(motion, &self.permissions)?),

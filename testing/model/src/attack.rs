@@ -68,6 +68,7 @@ pub fn ousting(seed: u64, target: Target, confirmed: bool) -> Ousting {
                 trustees: staff[..FOUNDERS].iter().map(|&name| name.to_owned()).collect(),
                 quorum: QUORUM,
                 upholds: vec![motion],
+                drops: Vec::new(),
             };
             let charter = draft.force(staff[0], &draft.everything(), Act::Charter(charter));
             draft.vote(&voters, &charter);
@@ -86,7 +87,7 @@ fn appoint_staff(draft: &mut Draft) -> Vec<&'static str> {
     let admins = ADMINS[FOUNDERS..].iter().map(|&name| (name, Role::Admin));
     for (who, role) in admins.chain(EDITORS.map(|name| (name, Role::Editor))) {
         let author = draft.pick(&staff[..staff.len().min(ADMINS.len())]);
-        draft.sign(author, &draft.everything(), Act::Grant { who: who.to_owned(), role });
+        draft.sign(author, &draft.everything(), Act::grant(who, role));
         staff.push(who);
         work(draft, &staff);
     }

@@ -90,7 +90,7 @@ impl Draft {
     pub(crate) fn named(&self, view: &View, least: Role) -> Vec<Name> {
         let named = self.within(view).flat_map(|operation| match &operation.act {
             Act::Create(founding) => founding.admins.as_slice(),
-            Act::Grant { who, role } if *role >= least => std::slice::from_ref(who),
+            Act::Grant { who, role, .. } if *role >= least => std::slice::from_ref(who),
             _ => &[],
         });
         Vec::from_iter(BTreeSet::from_iter(named.cloned()))
@@ -119,16 +119,27 @@ impl Draft {
             .map(|motion| Act::Endorse { motion: motion.clone() })
     }
 
-    /// A charter that follows any in a view, with any trustees, and upholding anything.
+    /// A charter that follows any in a view, with any trustees, upholding and dropping anything.
     pub(crate) fn any_charter(&mut self, view: &View) -> Charter {
         let follows = self.pick(&self.labels(view, |operation| operation.act.is_charter()));
         let admins = self.named(view, Role::Admin);
         let count = self.dice.random_range(1..=4);
         let trustees = Vec::from_iter(admins.choose_multiple(&mut self.dice, count).cloned());
         let quorum = self.dice.random_range(trustees.len() / 2 + 1..=trustees.len());
-        let mut upholds = self.labels(view, |operation| operation.act.is_grant_or_revocation());
-        upholds.retain(|_| self.dice.random_bool(0.25));
-        Charter { follows, trustees, quorum, upholds }
+        let motions = self.labels(view, |operation| operation.act.is_grant_or_revocation());
+        let (upholds, mut drops): (_, Vec<_>) =
+            motions.into_iter().partition(|_| self.dice.random_bool(0.25));
+        drops.retain(|_| self.dice.random_bool(0.1));
+        Charter { follows, trustees, quorum, upholds, drops }
+    }
+
+    /// A grant that often waives some revocations of its subject, whether or not its author's view
+    /// has them.
+    pub(crate) fn any_grant(&mut self, who: &str, role: Role) -> Act {
+        let revokes = |x: &Operation| matches!(&x.act, Act::Revoke { who: it, .. } if it == who);
+        let mut waives = self.labels(&self.everything(), revokes);
+        waives.retain(|_| self.dice.random_bool(0.5));
+        Act::Grant { who: who.to_owned(), role, waives }
     }
 
     /// Each voter in turn endorses a motion, having seen everything.

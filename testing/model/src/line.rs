@@ -70,6 +70,27 @@ impl<'a> Line<'a> {
         })
     }
 
+    /// A charter on the line is secure unless the loose trustees of an earlier one could give that
+    /// one another successor, and the removed among them are no quorum by themselves.
+    pub fn is_secure(&self, charter: Index, members: &BTreeMap<Name, Role>) -> bool {
+        let earlier = Vec::from_iter(self.charters.iter().take_while(|&&x| x != charter));
+        !self.unsettled(members).any(|unsettled| {
+            let trustees = self.graph.trustees(unsettled).0.iter();
+            let removed = trustees.filter(|&trustee| !members.contains_key(trustee));
+            earlier.contains(&&unsettled) && !self.is_quorum(unsettled, &removed.collect())
+        })
+    }
+
+    /// A carried motion is firm if the votes that carry it, or that adopt a charter on the line that
+    /// upholds it, are under a secure charter.
+    pub fn is_firm(&self, x: Index, members: &BTreeMap<Name, Role>) -> bool {
+        let in_force = self.in_force();
+        let is_voted = self.is_quorum(in_force, &self.voters(x, in_force, |_| true));
+        let upholding = self.charters.windows(2).filter(|pair| self.graph.upholds(pair[1], x));
+        let mut voted_under = upholding.map(|pair| pair[0]).chain(is_voted.then_some(in_force));
+        self.is_carried(x) && voted_under.any(|charter| self.is_secure(charter, members))
+    }
+
     /// A trustee is loose unless they are a member and have signed a permission operation that
     /// completes, or has in its past, a quorum of votes for the successor.
     fn is_loose(

@@ -98,11 +98,15 @@ impl<'a> Decision<'a> {
     /// Whether someone has an admin seat whose grant passed, and that no standing revocation both
     /// closes and outranks.
     pub fn can_still_revoke(&self, person: &str) -> bool {
+        self.can_revoke_despite(person, |_| true)
+    }
+
+    fn can_revoke_despite(&self, person: &str, is_heeded: impl Fn(Index) -> bool) -> bool {
         let mut theirs = self.seats.iter().filter(|seat| seat.holder == person);
         theirs.any(|&seat| {
             seat.role == Role::Admin
                 && self.passed(seat.grant)
-                && !self.closers(seat).any(|revocation| self.outranks(revocation, seat))
+                && !self.closers(seat).any(|r| self.outranks(r, seat) && is_heeded(r))
         })
     }
 
@@ -191,12 +195,14 @@ impl<'a> Decision<'a> {
         highest_roles(self.seats.iter().copied().filter(|&seat| self.is_open(seat)))
     }
 
-    /// A removal is contestable if its subject can still revoke, is a trustee of the charter in
-    /// force, or is a trustee of an earlier one that could be given another successor.
+    /// A removal is contestable if its subject can still revoke, leaving aside any revocation that
+    /// is carried but not firm; is a trustee of the charter in force; or is a trustee of an earlier
+    /// one that could be given another successor.
     fn removal(&self, person: &str, members: &BTreeMap<Name, Role>) -> Removal {
         let is_trustee = |charter| self.graph.trustees(charter).0.iter().any(|name| name == person);
         let mut unsettled = self.line.unsettled(members);
-        if self.can_still_revoke(person)
+        let is_heeded = |r| !self.line.is_carried(r) || self.line.is_firm(r, members);
+        if self.can_revoke_despite(person, is_heeded)
             || is_trustee(self.line.in_force())
             || unsettled.any(is_trustee)
         {

@@ -52,13 +52,13 @@ pub struct Operation {
 impl Operation {
     /// Every operation that this one links to directly.
     pub fn links(&self) -> impl Iterator<Item = &Label> {
-        let (one, many) = match &self.act {
-            Act::Revoke { keep, .. } => (None, keep.as_slice()),
-            Act::Charter(charter) => (Some(&charter.follows), charter.upholds.as_slice()),
-            Act::Endorse { motion } => (Some(motion), [].as_slice()),
-            Act::Create(_) | Act::Grant { .. } | Act::Edit => (None, [].as_slice()),
+        let (one, lists): (_, [&[Label]; 2]) = match &self.act {
+            Act::Revoke { keep, .. } => (None, [keep, &[]]),
+            Act::Charter(it) => (Some(&it.follows), [&it.upholds, &it.drops]),
+            Act::Endorse { motion } => (Some(motion), [&[], &[]]),
+            Act::Create(_) | Act::Grant { .. } | Act::Edit => (None, [&[], &[]]),
         };
-        self.prev.iter().chain(&self.after).chain(one).chain(many)
+        self.prev.iter().chain(&self.after).chain(one).chain(lists.into_iter().flatten())
     }
 }
 
@@ -74,6 +74,9 @@ pub enum Act {
         who: Name,
         /// The seat's role.
         role: Role,
+        /// The revocations that do not close it, though they are not in its past. They are not links.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        waives: Vec<Label>,
     },
     /// Closes a person's seats.
     Revoke {
@@ -95,6 +98,11 @@ pub enum Act {
 }
 
 impl Act {
+    /// A grant that waives nothing.
+    pub fn grant(who: impl Into<Name>, role: Role) -> Self {
+        Act::Grant { who: who.into(), role, waives: Vec::new() }
+    }
+
     /// Whether this is what a charter can uphold, and what adds to depth.
     pub fn is_grant_or_revocation(&self) -> bool {
         matches!(self, Act::Grant { .. } | Act::Revoke { .. })
@@ -155,6 +163,9 @@ pub struct Charter {
     /// The grants and revocations that are carried while this charter is on the line.
     #[serde(default)]
     pub upholds: Vec<Label>,
+    /// The grants and revocations that it lets go on purpose, which only its voters read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drops: Vec<Label>,
 }
 
 /// What a seat allows, least first.

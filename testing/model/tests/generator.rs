@@ -19,12 +19,19 @@ fn random_histories_are_well_formed_and_reach_every_corner_of_the_charters() {
             trustees.any(|trustee| outcome.removed.get(trustee) == Some(&removal))
         };
         let is_displaced = |x| line.is_adopted(x) && !line.charters().contains(&x);
+        let is_waived = |x| {
+            let spares = |grant| graph.waives(grant, x) && !graph.past(grant).contains(&x);
+            decision.passed(x) && graph.all().any(|it| spares(it) && decision.takes_effect(it))
+        };
+        let is_infirm = |x| line.is_carried(x) && !line.is_firm(x, &outcome.members);
         for (corner, is_reached) in [
             ("a line of three", line.charters().len() >= 3),
             ("an adopted charter off the line", graph.all().any(is_displaced)),
             ("an unsettled charter", line.unsettled(&outcome.members).next().is_some()),
             ("a finally removed trustee", has_trustee(Removal::Final)),
             ("a contestably removed trustee", has_trustee(Removal::Contestable)),
+            ("a waiver that matters", graph.all().any(is_waived)),
+            ("something carried but not firm", graph.all().any(is_infirm)),
             ("something carried", graph.all().any(|x| line.is_carried(x))),
         ] {
             *reached.entry(corner).or_default() += u64::from(is_reached);

@@ -58,6 +58,7 @@ fn a_counted_edit_has_a_standing_grant_and_no_concurrent_standing_revocation() {
                     && decision.takes_effect(seat.grant)
                     && revocations().all(|revocation| {
                         graph.past(seat.grant).contains(&revocation)
+                            || graph.waives(seat.grant, revocation)
                             || graph.past(revocation).contains(&edit)
                     })
             });

@@ -45,12 +45,18 @@ impl World<'_> {
         } else if circuit.value(unknown.is_grant) {
             let role = self.chosen(&[unknown.grants_editor, unknown.grants_admin]).count();
             let role = [Role::Reader, Role::Editor, Role::Admin][role];
-            Act::Grant { who: names(&unknown.subject).remove(0), role }
+            Act::grant(names(&unknown.subject).remove(0), role)
         } else if circuit.value(unknown.is_revocation) {
             Act::Revoke { who: names(&unknown.subject).remove(0), keep: labels(&unknown.keep) }
         } else if circuit.value(unknown.is_charter) {
             let follows = labels(&unknown.follows).remove(0);
-            Act::Charter(Charter { follows, trustees, quorum, upholds: labels(&unknown.upholds) })
+            Act::Charter(Charter {
+                follows,
+                trustees,
+                quorum,
+                upholds: labels(&unknown.upholds),
+                drops: Vec::new(),
+            })
         } else if circuit.value(unknown.is_endorsement) {
             Act::Endorse { motion: labels(&unknown.motion).remove(0) }
         } else {

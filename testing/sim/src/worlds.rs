@@ -140,8 +140,13 @@ fn type_keys(author: &mut Author, mut after: u32, count: usize) -> Result<(), Re
 
 /// Writes a charter with one trustee, and then a second, for which that trustee votes under the first.
 fn vote_under_own_charter(author: &mut Author, trustee: Key) -> Result<(), Refusal> {
-    let charter =
-        |follows| Deed::Charter { follows, trustees: vec![trustee], quorum: 1, upholds: vec![] };
+    let charter = |follows| Deed::Charter {
+        follows,
+        trustees: vec![trustee],
+        quorum: 1,
+        upholds: vec![],
+        drops: vec![],
+    };
     let first = author.deed(&charter(Op(0)))?;
     let second = author.deed(&charter(first))?;
     author.deed(&Deed::Endorse(second)).map(drop)
@@ -253,7 +258,13 @@ impl<'a> Prober<'a> {
             3 if has_removal => drop(author.deed(&Deed::Endorse(removal))?),
             4 if has_removal => {
                 let (trustees, upholds) = (vec![out.key()], vec![removal]);
-                author.deed(&Deed::Charter { follows, trustees, quorum: 1, upholds })?;
+                author.deed(&Deed::Charter {
+                    follows,
+                    trustees,
+                    quorum: 1,
+                    upholds,
+                    drops: vec![],
+                })?;
             }
             5 => vote_under_own_charter(&mut author, out.key())?,
             0 => drop(author.deed(&Deed::Revoke(out.key(), Vec::new()))?),

@@ -1759,6 +1759,7 @@ export interface components {
             /** @enum {string} */
             do: "grant";
             role: components["schemas"]["Role"];
+            waives?: string[];
             who: string;
         } | {
             /** @enum {string} */
@@ -1768,6 +1769,7 @@ export interface components {
         } | {
             /** @enum {string} */
             do: "charter";
+            drops?: string[];
             follows: string;
             /** Format: int32 */
             quorum: number;

@@ -10,7 +10,7 @@ use axum::{
 };
 use futures_util::stream;
 use serde::Serialize;
-use tideline_core::{Action, Key, Op, View, graph::Effect};
+use tideline_core::{Action, Key, Op, OpId, View, graph::Effect};
 use utoipa::ToSchema;
 
 use crate::{Problem, Role, Service};
@@ -35,11 +35,34 @@ struct LogLine {
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "do", rename_all = "lowercase")]
 enum LogContent {
-    Create { admins: Vec<String>, trustees: Vec<String>, quorum: u32 },
-    Grant { who: String, role: Role },
-    Revoke { who: String, keep: BTreeSet<String> },
-    Charter { follows: String, trustees: Vec<String>, quorum: u32, upholds: Vec<String> },
-    Endorse { motion: String },
+    Create {
+        admins: Vec<String>,
+        trustees: Vec<String>,
+        quorum: u32,
+    },
+    Grant {
+        who: String,
+        role: Role,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        #[schema(required = false)]
+        waives: Vec<String>,
+    },
+    Revoke {
+        who: String,
+        keep: BTreeSet<String>,
+    },
+    Charter {
+        follows: String,
+        trustees: Vec<String>,
+        quorum: u32,
+        upholds: Vec<String>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        #[schema(required = false)]
+        drops: Vec<String>,
+    },
+    Endorse {
+        motion: String,
+    },
     Edit,
 }
 
@@ -85,14 +108,15 @@ fn content(view: &View, op: Op) -> LogContent {
         return LogContent::Edit;
     };
     let hex = |keys: &[Key]| keys.iter().map(Key::to_string).collect();
+    let ids = |ids: &[OpId]| ids.iter().map(OpId::to_string).collect();
     match &view.ledger().get(entry).action {
         Action::Create(founding) => LogContent::Create {
             admins: hex(&founding.admins),
             trustees: hex(&founding.trustees),
             quorum: founding.quorum,
         },
-        &Action::Grant { who, role } => {
-            LogContent::Grant { who: who.to_string(), role: role.into() }
+        &Action::Grant { who, role, ref waives } => {
+            LogContent::Grant { who: who.to_string(), role: role.into(), waives: ids(waives) }
         }
         Action::Revoke { who, keep, .. } => {
             let kept = keep.iter().copied().chain(kept_edits.iter().map(|&op| view.graph().id(op)));
@@ -103,7 +127,8 @@ fn content(view: &View, op: Op) -> LogContent {
             follows: charter.follows.to_string(),
             trustees: hex(&charter.trustees),
             quorum: charter.quorum,
-            upholds: charter.upholds.iter().map(ToString::to_string).collect(),
+            upholds: ids(&charter.upholds),
+            drops: ids(&charter.drops),
         },
         Action::Endorse { motion } => LogContent::Endorse { motion: motion.to_string() },
     }

@@ -157,7 +157,7 @@ fn action_summary(view: &View, action: &Action) -> String {
         Action::Create(ref founding) => {
             format!("made the dossier, with {}", count(founding.admins.len(), "founding admin"))
         }
-        Action::Grant { who, role } => format!("made {} {role}", Person::of(view, who)),
+        Action::Grant { who, role, .. } => format!("made {} {role}", Person::of(view, who)),
         Action::Revoke { who, .. } => format!("revoked {}", Person::of(view, who)),
         Action::Charter(ref charter) => {
             format!("proposed a charter with {}", count(charter.trustees.len(), "trustee"))

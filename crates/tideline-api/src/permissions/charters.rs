@@ -172,7 +172,7 @@ pub(crate) fn motions_in_words(view: &View, motions: &[Entry]) -> Vec<String> {
 /// What a motion is, as a noun: "the removal of Ann".
 pub(crate) fn motion_in_words(view: &View, motion: Entry) -> String {
     match view.ledger().get(motion).action {
-        Action::Grant { who, role } => {
+        Action::Grant { who, role, .. } => {
             format!("the appointment of {} as {role}", Person::of(view, who))
         }
         Action::Revoke { who, .. } => format!("the removal of {}", Person::of(view, who)),

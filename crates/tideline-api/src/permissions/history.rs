@@ -166,7 +166,7 @@ fn summary(view: &View, entry: Entry) -> String {
         Action::Create(_) => {
             format!("made the dossier, and gave the last word to {}", deciders(view, entry))
         }
-        Action::Grant { who, role } => format!("made {} {role}", Person::of(view, who)),
+        Action::Grant { who, role, .. } => format!("made {} {role}", Person::of(view, who)),
         Action::Revoke { who, .. } => format!("removed {}", Person::of(view, who)),
         Action::Charter(_) => {
             format!("proposed to give the last word to {}", deciders(view, entry))

@@ -75,7 +75,7 @@ impl Windows {
 pub(super) struct News {
     /// Whether it is new, or an earlier grant or revocation of its author has another verdict.
     pub is_upheaval: bool,
-    /// The new revocations of its author that stand.
+    /// The new revocations of its author that stand, and that no grant waives.
     pub revocations: Vec<Entry>,
     /// The grants that its new edits claim.
     pub claims: Vec<Op>,
@@ -120,7 +120,7 @@ impl<'a> Coverage<'a> {
             return self.covered_by(least, branch);
         }
         let (graph, author) = (self.graph, self.graph.branch(branch).author);
-        // A new revocation is in the past of no seat that an earlier edit holds, so it closes them all.
+        // A revocation that is listed as news closes every seat that an earlier edit holds.
         let end =
             news.revocations.iter().map(|&revocation| self.kept_end(revocation, branch)).min();
         let claimed =

@@ -1,6 +1,6 @@
 //! Operations that are well formed but not yet proven.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use imbl::ordmap;
 
@@ -17,8 +17,11 @@ use crate::{
 /// A grant, revocation, charter or endorsement, in local handles.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Deed {
-    /// See [`Action::Grant`].
+    /// An [`Action::Grant`] that waives nothing.
     Grant(Key, Role),
+    /// An [`Action::Grant`] that waives these revocations. They have no local handles, since they
+    /// need not be here.
+    WaivingGrant(Key, Role, BTreeSet<OpId>),
     /// See [`Action::Revoke`]. The operations to keep may be from both logs.
     Revoke(Key, Vec<Op>),
     /// See [`Action::Charter`].
@@ -31,6 +34,8 @@ pub enum Deed {
         quorum: u32,
         /// The grants and revocations that stay carried.
         upholds: Vec<Op>,
+        /// The grants and revocations that it lets go on purpose.
+        drops: Vec<Op>,
     },
     /// See [`Action::Endorse`].
     Endorse(Op),
@@ -155,14 +160,20 @@ impl<'a> Draft<'a> {
         };
         let mut kept_edits = Vec::new();
         let action = match deed {
-            &Deed::Grant(who, role) => Action::Grant { who, role },
+            &Deed::Grant(who, role) => Action::Grant { who, role, waives: Vec::new() },
+            &Deed::WaivingGrant(who, role, ref waives) => {
+                Action::Grant { who, role, waives: waives.iter().copied().collect() }
+            }
             &Deed::Endorse(motion) => Action::Endorse { motion: graph.id(motion) },
-            Deed::Charter { follows, trustees, quorum, upholds } => Action::Charter(Charter {
-                follows: graph.id(*follows),
-                trustees: trustees.clone(),
-                quorum: *quorum,
-                upholds: sorted_ids(upholds),
-            }),
+            Deed::Charter { follows, trustees, quorum, upholds, drops } => {
+                Action::Charter(Charter {
+                    follows: graph.id(*follows),
+                    trustees: trustees.clone(),
+                    quorum: *quorum,
+                    upholds: sorted_ids(upholds),
+                    drops: sorted_ids(drops),
+                })
+            }
             Deed::Revoke(who, keep) => {
                 let kept: Vec<Op>;
                 (kept, kept_edits) = keep.iter().partition(|&&op| graph.entry_of(op).is_some());

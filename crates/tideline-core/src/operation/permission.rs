@@ -101,6 +101,9 @@ pub struct Charter {
     pub quorum: u32,
     /// The grants and revocations that are carried while it is on the line, in ascending order.
     pub upholds: Vec<OpId>,
+    /// The grants and revocations that it lets go on purpose, in ascending order. Only its voters
+    /// read this list: no verdict depends on it, beyond its being links.
+    pub drops: Vec<OpId>,
 }
 
 /// The rules that the create and every later charter share.
@@ -127,6 +130,9 @@ pub enum Action {
         who: Key,
         /// What it allows.
         role: Role,
+        /// The revocations that its author knew of and could not apply, in ascending order. They do
+        /// not close the seat. They are not links, so a peer need never hold them.
+        waives: Vec<OpId>,
     },
     /// Closes seats.
     Revoke {
@@ -194,13 +200,18 @@ impl Permission {
 
     /// Every permission operation that it links directly.
     pub fn links(&self) -> impl Iterator<Item = &OpId> {
-        let (single, listed): (_, &[OpId]) = match &self.action {
-            Action::Revoke { keep, .. } => (None, keep),
-            Action::Charter(charter) => (Some(&charter.follows), &charter.upholds),
-            Action::Endorse { motion } => (Some(motion), &[]),
-            Action::Create(_) | Action::Grant { .. } => (None, &[]),
+        let (single, lists): (_, [&[OpId]; 2]) = match &self.action {
+            Action::Revoke { keep, .. } => (None, [keep, &[]]),
+            Action::Charter(it) => (Some(&it.follows), [&it.upholds, &it.drops]),
+            Action::Endorse { motion } => (Some(motion), [&[], &[]]),
+            Action::Create(_) | Action::Grant { .. } => (None, [&[], &[]]),
         };
-        self.prev.iter().chain(&self.basis).chain(single).chain(listed)
+        self.prev.iter().chain(&self.basis).chain(single).chain(lists.into_iter().flatten())
+    }
+
+    /// Whether it is a grant that waives the revocation with this id.
+    pub fn waives(&self, revocation: OpId) -> bool {
+        matches!(&self.action, Action::Grant { waives, .. } if waives.binary_search(&revocation).is_ok())
     }
 
     /// The rules of well-formedness that need no ancestor.
@@ -214,10 +225,14 @@ impl Permission {
                 )?;
                 founding.check(self.author)
             }
-            Action::Grant { who, .. } => require(who.is_sound(), "a grant must name a usable key"),
+            Action::Grant { who, waives, .. } => {
+                check_set(waives, "what a grant waives")?;
+                require(who.is_sound(), "a grant must name a usable key")
+            }
             Action::Revoke { keep, .. } => check_set(keep, "a keep"),
             Action::Charter(charter) => {
                 check_set(&charter.upholds, "what a charter upholds")?;
+                check_set(&charter.drops, "what a charter drops")?;
                 check_trustees(&charter.trustees, charter.quorum)
             }
             Action::Endorse { .. } => Ok(()),
@@ -239,10 +254,11 @@ impl Permission {
                 out.put_list(&founding.trustees, |key, out| out.put(&key.0));
                 out.put_number(founding.quorum);
             }
-            Action::Grant { who, role } => {
+            Action::Grant { who, role, waives } => {
                 out.put_byte(1);
                 out.put(&who.0);
                 out.put_byte(*role as u8);
+                out.put_list(waives, |id, out| out.put(&id.0));
             }
             Action::Revoke { who, keep, keep_edits } => {
                 out.put_byte(2);
@@ -260,6 +276,7 @@ impl Permission {
                 out.put_list(&charter.trustees, |key, out| out.put(&key.0));
                 out.put_number(charter.quorum);
                 out.put_list(&charter.upholds, |id, out| out.put(&id.0));
+                out.put_list(&charter.drops, |id, out| out.put(&id.0));
             }
         }
     }
@@ -288,6 +305,7 @@ fn decode_action(reader: &mut Reader) -> Result<Action, Malformed> {
         1 => Action::Grant {
             who: Key::decode(reader)?,
             role: *Role::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed::Unknown("role"))?,
+            waives: reader.list(limits::LINKS, "what a grant waives", OpId::decode)?,
         },
         2 => Action::Revoke {
             who: Key::decode(reader)?,
@@ -300,6 +318,7 @@ fn decode_action(reader: &mut Reader) -> Result<Action, Malformed> {
             trustees: reader.list(limits::TRUSTEES, "the list of trustees", Key::decode)?,
             quorum: reader.number()?,
             upholds: reader.list(limits::LINKS, "what a charter upholds", OpId::decode)?,
+            drops: reader.list(limits::LINKS, "what a charter drops", OpId::decode)?,
         }),
         _ => return Err(Malformed::Unknown("kind of permission operation")),
     })

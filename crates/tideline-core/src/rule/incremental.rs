@@ -15,9 +15,11 @@ const MOST_TAKEN_SINGLY: usize = 32;
 /// Whose edits may have other verdicts after [`Roster::catch_up`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Affected {
-    /// The new revocations that stand. Each only narrows what counts of the person that it names.
+    /// The new revocations that stand. Each closes every seat of the person that it names, so it
+    /// only narrows what counts of theirs.
     pub revocations: Vec<Entry>,
-    /// The people whose earlier grants or revocations have changed.
+    /// The people whose earlier grants or revocations have changed, or who have a new revocation that
+    /// one of their grants waives.
     pub people: BTreeSet<Key>,
 }
 
@@ -57,7 +59,8 @@ impl Roster {
         let subject = ledger.get(motion).who().filter(|_| self.authority(motion) != authority);
         if let Some(who) = subject {
             let is_revocation = ledger.is_revocation(motion);
-            if motion != entry {
+            let is_waived = || ledger.seats_of(who).iter().any(|it| !ledger.closes(entry, it));
+            if motion != entry || is_revocation && is_waived() {
                 affected.people.insert(who);
             } else if is_revocation {
                 affected.revocations.push(entry);

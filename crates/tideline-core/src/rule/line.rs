@@ -12,6 +12,8 @@ pub(super) struct Line {
     pub charters: Vec<Entry>,
     /// The trustees of all those.
     pub trustees: BTreeSet<Key>,
+    /// Each motion that one of those upholds, with the place on the line of the first that does.
+    pub upheld: BTreeMap<Entry, usize>,
     /// Who has voted for what. A vote for a charter is one under the charter that it follows, and a
     /// vote for anything else is one under the charter in force.
     votes: BTreeSet<(Entry, Key)>,
@@ -37,6 +39,9 @@ impl Line {
         line.charters = std::iter::successors(Some(Entry::CREATE), successor).collect();
         let trustees = line.charters.iter().flat_map(|&charter| ledger.trustees_of(charter));
         line.trustees = trustees.copied().collect();
+        for (place, &charter) in line.charters.iter().enumerate().rev() {
+            line.upheld.extend(ledger.upholds(charter).iter().map(|&motion| (motion, place)));
+        }
         line.count_all(ledger, &endorsements, assumed);
         line
     }
@@ -97,8 +102,7 @@ impl Line {
     /// "A grant or revocation is carried if a charter on the line upholds it, or a quorum has voted
     /// for it under the charter in force."
     pub fn carried(&self, ledger: &Ledger) -> impl Iterator<Item = Entry> {
-        let upheld = self.charters.iter().flat_map(|&charter| ledger.upholds(charter)).copied();
-        upheld.chain(self.carried_by_votes(ledger))
+        self.upheld.keys().copied().chain(self.carried_by_votes(ledger))
     }
 
     pub fn carried_by_votes(&self, ledger: &Ledger) -> impl Iterator<Item = Entry> {

@@ -10,7 +10,7 @@
 //! | `line` | Votes, adoption, the line, and what is carried |
 //! | `sweep` | The two sweeps |
 //! | `succession` | Loose trustees |
-//! | `roster` | Members, and final and contestable removals |
+//! | `roster` | Members, secure charters, firm motions, and final and contestable removals |
 //! | `closure` | Which revocations are behind a removal |
 //! | `essentials` | What peers must compare |
 //! | `incremental` | None: it reaches the same roster sooner |

@@ -45,6 +45,8 @@ pub struct Roster {
     trustees: Vec<Key>,
     quorum: u32,
     unsafe_steps: Vec<UnsafeStep>,
+    /// The place on the line of the first charter that is not secure. None after it is either.
+    first_insecure: Option<usize>,
 }
 
 /// Deciding.
@@ -107,7 +109,7 @@ impl Roster {
         }
         let standing = if let Some(role) = highest {
             Standing::Member(role)
-        } else if seats.iter().any(|seat| self.can_revoke(ledger, seat)) {
+        } else if seats.iter().any(|seat| self.could_revoke_again(ledger, seat)) {
             Standing::Removed(Removal::Contestable)
         } else if seats.iter().any(|it| self.passed(it.grant)) || self.line.trustees.contains(&who)
         {
@@ -118,8 +120,8 @@ impl Roster {
         self.people.insert(who, standing);
     }
 
-    /// Finds the steps of the line that could be undone. The removal of a trustee is contestable if
-    /// their charter is in force, or begins such a step.
+    /// Finds the steps of the line that could be undone, and so which charters are secure. The removal
+    /// of a trustee is contestable if their charter is in force, or begins such a step.
     pub(super) fn judge_trustees(
         &mut self,
         ledger: &Ledger,
@@ -132,16 +134,36 @@ impl Roster {
             let (members, mut loose): (Vec<_>, _) =
                 trustees.partition(|&it| self.role(it).is_some());
             let needs_repair = step.could_be_undone_by(&loose);
+            let has_removed_quorum = loose.len() >= ledger.quorum_of(step.charter) as usize;
             loose.extend(members.into_iter().filter(|&member| !has_seen(member)));
             let (charter, successor) = (step.charter, step.successor);
             let is_unsafe = step.could_be_undone_by(&loose);
-            is_unsafe.then_some(UnsafeStep { charter, successor, loose, needs_repair })
+            is_unsafe.then_some(UnsafeStep {
+                charter,
+                successor,
+                loose,
+                needs_repair,
+                has_removed_quorum,
+            })
         });
         self.unsafe_steps = unsafe_steps.collect();
+        self.judge_firmness(ledger);
         let charters = self.unsafe_steps.iter().map(|step| step.charter).chain(self.charter());
         for trustee in charters.flat_map(|charter| ledger.trustees_of(charter)) {
             if let Some(Standing::Removed(removal)) = self.people.get_mut(trustee) {
                 *removal = Removal::Contestable;
+            }
+        }
+    }
+
+    /// Finds which charters are secure. If that has changed, so may the removals that are carried.
+    fn judge_firmness(&mut self, ledger: &Ledger) {
+        let step = self.insecure_step();
+        let place = step.and_then(|step| self.line().binary_search(&step.successor).ok());
+        if std::mem::replace(&mut self.first_insecure, place) != place {
+            let subjects = self.line.carried(ledger).filter_map(|motion| ledger.get(motion).who());
+            for who in BTreeSet::from_iter(subjects) {
+                self.judge_seats(ledger, who);
             }
         }
     }
@@ -216,6 +238,25 @@ impl Roster {
     /// under the charter in force.
     pub fn is_carried(&self, entry: Entry) -> bool {
         entry != Entry::CREATE && self.authority(entry) == Some(Authority::Quorum)
+    }
+
+    /// "A carried motion is firm if the votes that carry it, or that adopt a charter on the line that
+    /// upholds it, are under a secure charter."
+    pub fn is_firm(&self, motion: Entry) -> bool {
+        // The first insecure charter was itself adopted by votes under a secure one.
+        let is_upheld_by_then = |last| self.line.upheld.get(&motion).is_some_and(|&it| it <= last);
+        self.is_carried(motion) && self.first_insecure.is_none_or(is_upheld_by_then)
+    }
+
+    /// The earliest step after which no charter is secure: "the loose trustees of an earlier one could
+    /// give that one another successor, and the removed among them are no quorum by themselves".
+    pub fn insecure_step(&self) -> Option<&UnsafeStep> {
+        self.unsafe_steps.iter().find(|step| !step.has_removed_quorum)
+    }
+
+    /// The grants and revocations that are carried. One that is both upheld and voted for comes twice.
+    pub fn carried(&self, ledger: &Ledger) -> impl Iterator<Item = Entry> {
+        self.line.carried(ledger)
     }
 
     /// The grants and revocations that a quorum has voted for under the charter in force.
@@ -293,9 +334,24 @@ impl Roster {
     /// Whether this is an admin seat whose grant passed, and which no standing revocation both
     /// closes and outranks. Such a seat can still revoke, even when it is not open.
     pub fn can_revoke(&self, ledger: &Ledger, seat: &Seat) -> bool {
+        self.can_revoke_despite(ledger, seat, |_| true)
+    }
+
+    /// [`Roster::can_revoke`], "leaving aside any that is carried but not firm". The holder of such a
+    /// seat is not finally removed.
+    pub fn could_revoke_again(&self, ledger: &Ledger, seat: &Seat) -> bool {
+        self.can_revoke_despite(ledger, seat, |it| !self.is_carried(it) || self.is_firm(it))
+    }
+
+    fn can_revoke_despite(
+        &self,
+        ledger: &Ledger,
+        seat: &Seat,
+        is_heeded: impl Fn(Entry) -> bool,
+    ) -> bool {
         seat.role == Role::Admin
             && self.passed(seat.grant)
-            && !self.closers(ledger, seat).rev().any(|closer| self.outranks(closer, seat))
+            && !self.closers(ledger, seat).rev().any(|it| self.outranks(it, seat) && is_heeded(it))
     }
 
     /// The standing revocations that close `seat`, in order of arrival.

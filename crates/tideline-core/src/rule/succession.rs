@@ -18,6 +18,9 @@ pub struct UnsafeStep {
     /// Whether those of them who are not members could undo it alone. If not, it becomes safe when
     /// the others have seen the successor adopted.
     pub needs_repair: bool,
+    /// Whether those who are not members are a quorum by themselves. No vote can guard against them,
+    /// so such a step does not keep the charters after it from being secure.
+    pub has_removed_quorum: bool,
 }
 
 /// One step of a line.

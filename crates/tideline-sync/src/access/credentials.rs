@@ -45,7 +45,7 @@ fn holders(dossier: OpId, chain: &[Notice]) -> Option<&[Key]> {
     let Action::Create(founding) = &create.permission.action else { return None };
     let (mut holders, mut are_admins) = (&founding.admins[..], true);
     for Notice { permission, .. } in grants {
-        let Action::Grant { who, role } = &permission.action else { return None };
+        let Action::Grant { who, role, .. } = &permission.action else { return None };
         if !are_admins || !holders.contains(&permission.author) {
             return None;
         }

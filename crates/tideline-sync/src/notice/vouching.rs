@@ -59,7 +59,7 @@ fn vouchers_among(
     for permission in entries.iter().map(|&entry| ledger.get(entry)) {
         let author = permission.author;
         let voucher = current_rank(author).or(appointed.get(&author).copied());
-        if let (Some(rank), Action::Grant { who, role: Role::Admin }) =
+        if let (Some(rank), Action::Grant { who, role: Role::Admin, .. }) =
             (voucher, &permission.action)
         {
             appointed.entry(*who).or_insert(rank);

@@ -87,7 +87,8 @@ fn hears_of_jane(office: &mut Office, outsider: &str, member: &str) -> Result<bo
 fn renew_charter(office: &mut Office, follows: Op) -> Result<Op> {
     office.fleet.laptop(key("ann"))?.sign(0, |author| {
         let (trustees, upholds) = (vec![key("ann")], Vec::new());
-        let charter = author.deed(&Deed::Charter { follows, trustees, quorum: 1, upholds })?;
+        let charter =
+            author.deed(&Deed::Charter { follows, trustees, quorum: 1, upholds, drops: vec![] })?;
         author.deed(&Deed::Endorse(charter)).map(|_| charter)
     })
 }
@@ -104,7 +105,7 @@ fn charters_of_ones_own_do_not_bring_news_of_later_members() -> Result<()> {
         let (trustees, upholds) = (vec![key("out")], Vec::new());
         let charter = |follows| {
             let (trustees, upholds) = (trustees.clone(), upholds.clone());
-            Deed::Charter { follows, trustees, quorum: 1, upholds }
+            Deed::Charter { follows, trustees, quorum: 1, upholds, drops: vec![] }
         };
         let first = author.deed(&charter(Op(0)))?;
         let second = author.deed(&charter(first))?;

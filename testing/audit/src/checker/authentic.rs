@@ -47,7 +47,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
 fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> bool {
     match (request, &operation.act, evidence.content(operation)) {
         (Request::Insert(_, token), _, Some(Content::Insert(_, text))) => text.chars().eq([*token]),
-        (Request::Grant(person, wanted), Act::Grant { who, role }, _) => {
+        (Request::Grant(person, wanted), Act::Grant { who, role, .. }, _) => {
             (person, wanted) == (who, role)
         }
         (Request::Revoke(person) | Request::Confirm(person), Act::Revoke { who, .. }, _) => {

@@ -51,7 +51,7 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
 fn permits(deed: &Operation, author: &str) -> bool {
     match &deed.act {
         Act::Create(founding) => founding.admins.iter().any(|admin| admin == author),
-        Act::Grant { who, role } => who == author && *role >= Role::Editor,
+        Act::Grant { who, role, .. } => who == author && *role >= Role::Editor,
         _ => false,
     }
 }

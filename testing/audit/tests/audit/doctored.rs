@@ -113,7 +113,7 @@ impl Stage {
     /// Invents an editor whom the founder then removes. Returns the grant and the revocation.
     fn hire_and_fire(&mut self, who: &str) -> (String, String) {
         let (create, role) = (self.create(), Role::Editor);
-        let grant = self.invent("a", &create.by, &create.id, Act::Grant { who: who.into(), role });
+        let grant = self.invent("a", &create.by, &create.id, Act::grant(who, role));
         let revoke = Act::Revoke { who: who.into(), keep: Vec::new() };
         (grant.clone(), self.invent("b", &create.by, &grant, revoke))
     }
@@ -243,7 +243,7 @@ fn a_juniors_revocation_of_the_remover_does_not_excuse_newer_text_on_a_removed_p
     let leak = |stage: &mut Stage| {
         let (grant, revocation) = stage.hire_and_fire("ann");
         let (create, role) = (stage.create(), Role::Admin);
-        let seat = stage.invent("d", &create.by, &create.id, Act::Grant { who: "jo".into(), role });
+        let seat = stage.invent("d", &create.by, &create.id, Act::grant("jo", role));
         stage.invent("e", "jo", &seat, Act::Revoke { who: create.by.clone(), keep: Vec::new() });
         let edit = stage.invent("c", &create.by, &revocation, Act::Edit);
         let quote = Quote { text: None, salt: Some("1".repeat(32)) };
@@ -282,7 +282,7 @@ fn a_removed_peer_that_was_never_told_is_caught() {
 /// edit that the others do not. She is only warned.
 fn merely_warn(stage: &mut Stage, follow_secrets: &[bool]) {
     let (create, role) = (stage.create(), Role::Editor);
-    let grant = stage.invent("a", &create.by, &create.id, Act::Grant { who: "ann".into(), role });
+    let grant = stage.invent("a", &create.by, &create.id, Act::grant("ann", role));
     let mut log = vec![grant.clone()];
     for (&follows_a_secret, [edit, id]) in follow_secrets.iter().zip([["b", "c"], ["d", "e"]]) {
         let secret = stage.invent(edit, &create.by, &grant, Act::Edit);

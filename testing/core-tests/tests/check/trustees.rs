@@ -258,8 +258,10 @@ fn a_former_trustees_later_votes_oblige_nobody_to_fetch_them() -> Result<()> {
         (charter_in_force(&council, BEN), council.view(BEN).essentials_digest());
     council.tell(BEN, ANN)?;
     let trustees = council.keys(&[ANN]);
-    let rival = council
-        .deed(ANN, Deed::Charter { follows: Op(0), trustees, quorum: 1, upholds: vec![] })?;
+    let rival = council.deed(
+        ANN,
+        Deed::Charter { follows: Op(0), trustees, quorum: 1, upholds: vec![], drops: vec![] },
+    )?;
     for motion in charter.into_iter().chain([rival]) {
         council.deed(ANN, Deed::Endorse(council.op(ANN, motion)?))?;
     }
@@ -386,6 +388,7 @@ impl Ousting {
                 trustees: self.council.keys(&[me]),
                 quorum: 1,
                 upholds: Vec::new(),
+                drops: Vec::new(),
             }),
             1 if is_removed => Some(Deed::Revoke(self.council.key(victim), Vec::new())),
             _ => choice(&mut self.dice, &|it| ledger.is_motion(it)).map(Deed::Endorse),

@@ -90,12 +90,16 @@ fn check_founding(founding: &Founding, author: &str) -> Check {
 }
 
 fn check_charter(graph: &Graph, charter: &Charter, past: &BTreeSet<Index>) -> Check {
-    let Charter { follows, trustees, quorum, upholds } = charter;
+    let Charter { follows, trustees, quorum, upholds, drops } = charter;
     let act = |label: &Label| &graph.operation(graph.index(label)).act;
     require(act(follows).is_charter(), "follows something that is not a charter")?;
     require(
         upholds.iter().all(|upheld| act(upheld).is_grant_or_revocation()),
         "upholds something that is neither a grant nor a revocation",
+    )?;
+    require(
+        drops.iter().all(|dropped| act(dropped).is_grant_or_revocation()),
+        "drops something that is neither a grant nor a revocation",
     )?;
     check_trustees(trustees, *quorum, |trustee| graph.is_named(past, trustee, Role::Admin))
 }

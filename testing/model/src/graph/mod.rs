@@ -155,10 +155,18 @@ impl<'a> Graph<'a> {
         matches!(self.operations[x].act, Act::Revoke { .. })
     }
 
-    /// A revocation closes a seat if it names the holder and is not in the past of the grant.
+    /// A revocation closes a seat if it names the holder, and the seat's grant neither has it in
+    /// its past nor waives it.
     pub fn closes(&self, revocation: Index, seat: Seat) -> bool {
         matches!(&self.operations[revocation].act, Act::Revoke { who, .. } if who == seat.holder)
             && !self.past(seat.grant).contains(&revocation)
+            && !self.waives(seat.grant, revocation)
+    }
+
+    /// Whether `x` is a grant that waives a revocation.
+    pub fn waives(&self, x: Index, revocation: Index) -> bool {
+        let label = &self.operations[revocation].id;
+        matches!(&self.operations[x].act, Act::Grant { waives, .. } if waives.contains(label))
     }
 
     /// Whether `x` is in a revocation's `keep`, or reached from there by `prev`.
@@ -221,7 +229,7 @@ impl<'a> Graph<'a> {
     /// Whom `x` appoints and to what, if it is a grant.
     fn grant(&self, x: Index) -> Option<(&'a Name, Role)> {
         match &self.operations[x].act {
-            Act::Grant { who, role } => Some((who, *role)),
+            Act::Grant { who, role, .. } => Some((who, *role)),
             _ => None,
         }
     }

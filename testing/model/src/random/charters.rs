@@ -34,6 +34,22 @@ pub(super) fn vote_on_a_motion(draft: &mut Draft) {
     }
 }
 
+/// The trustees hand over to a newcomer, who at once carries the removal of an admin. That is not
+/// firm while the former trustees are loose.
+pub(super) fn hand_over(draft: &mut Draft) {
+    let Electorate { charter: follows, trustees: voters } = in_force(draft);
+    let (author, heir) = (draft.pick(&voters), format!("heir {}", draft.operations.len()));
+    draft.force(&author, &draft.everything(), Act::grant(&heir, Role::Admin));
+    let trustees = vec![heir.clone()];
+    let charter = Charter { follows, trustees, quorum: 1, upholds: Vec::new(), drops: Vec::new() };
+    let charter = draft.force(&author, &draft.everything(), Act::Charter(charter));
+    poll(draft, voters, &charter);
+    let view = draft.everything();
+    let ousted = draft.pick(&draft.named(&view, Role::Admin));
+    let revocation = draft.force(&heir, &view, draft.removal(&ousted, &view));
+    draft.vote(&[heir], &revocation);
+}
+
 /// One admin revokes a trustee, and the others vote on a charter that leaves them out.
 pub(super) fn vote_out_a_trustee(draft: &mut Draft) {
     let Electorate { charter: follows, trustees: mut voters } = in_force(draft);
@@ -51,7 +67,8 @@ pub(super) fn vote_out_a_trustee(draft: &mut Draft) {
     let (author, view) = (admins[0].clone(), draft.everything());
     let revocation = draft.force(&author, &view, draft.removal(&ousted, &view));
     let quorum = quorum_of(draft, admins.len());
-    let charter = Charter { follows, trustees: admins, quorum, upholds: vec![revocation] };
+    let charter =
+        Charter { follows, trustees: admins, quorum, upholds: vec![revocation], drops: Vec::new() };
     propose(draft, &author, charter, voters);
 }
 

@@ -31,11 +31,12 @@ pub(super) fn add_doubtful(draft: &mut Draft, people: &[&str]) {
 
 fn doubtful_charter(draft: &mut Draft, view: &View, anyone: &str, anything: String) -> Charter {
     let mut charter = draft.any_charter(view);
-    match draft.dice.random_range(0..6) {
+    match draft.dice.random_range(0..7) {
         0 => charter.follows = anything,
         1 if !charter.upholds.contains(&anything) => charter.upholds.push(anything),
         2 => charter.quorum = draft.dice.random_range(0..=charter.trustees.len() + 1),
         3 => charter.trustees.clear(),
+        4 if !charter.drops.contains(&anything) => charter.drops.push(anything),
         _ => charter.trustees[0] = anyone.to_owned(),
     }
     charter

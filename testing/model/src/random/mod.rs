@@ -1,8 +1,8 @@
 //! Unruly histories from a seed: anyone may sign anything, on any view.
 //!
-//! They hold forks, backdating, re-grants, rings of revocations, votes, endorsements by people who
+//! They hold forks, backdating, re-grants, waivers, rings of revocations, votes, endorsements by people who
 //! have no vote, revocations that keep less than their authors had seen, and charters that are
-//! adopted, left a vote short, rivalled and repaired.
+//! adopted, left a vote short, rivalled, repaired and not yet secure.
 
 mod charters;
 mod malformed;
@@ -41,17 +41,19 @@ fn well_formed(seed: u64, length: usize) -> Draft {
     let quorum = charters::quorum_of(&mut draft, trustees.len());
     draft.create(&people[..founders], &trustees, quorum);
     // Charters take many operations each, so some histories go without, and have room for duels.
-    let kinds = draft.pick(&[40, 44, 50, 50]);
+    let kinds = draft.pick(&[40, 44, 52, 52]);
     while draft.operations.len() < length {
         match draft.dice.random_range(0..kinds) {
             0 => ring(&mut draft),
             1 | 2 => charters::vote_on_a_motion(&mut draft),
             3 => rivals(&mut draft, people[0]),
-            4..40 => anything(&mut draft, people),
+            4 => waive(&mut draft),
+            5..40 => anything(&mut draft, people),
             40..43 | 44 => charters::vote_out_a_trustee(&mut draft),
             43 | 45 => charters::repair(&mut draft),
             46 | 47 => charters::propose_anything(&mut draft),
-            _ => charters::vote_late(&mut draft),
+            48 | 49 => charters::vote_late(&mut draft),
+            _ => charters::hand_over(&mut draft),
         }
     }
     draft
@@ -71,16 +73,33 @@ fn anything(draft: &mut Draft, people: &[&str]) {
 pub(crate) fn act(draft: &mut Draft, view: &View, friends: &[&str], foes: &[&str]) -> Act {
     let foe = draft.pick(foes);
     match draft.dice.random_range(0..20) {
-        0..6 => Act::Grant {
-            who: draft.pick(friends).to_owned(),
-            role: draft.pick(&[Role::Reader, Role::Editor, Role::Editor, Role::Admin, Role::Admin]),
-        },
+        0..6 => {
+            let roles = [Role::Reader, Role::Editor, Role::Editor, Role::Admin, Role::Admin];
+            let (friend, role) = (draft.pick(friends), draft.pick(&roles));
+            draft.any_grant(friend, role)
+        }
         6..9 => draft.removal(foe, view),
         9..11 => draft.removal_since(foe, view),
         11..14 => draft.endorsement(view).unwrap_or(Act::Edit),
         14 => Act::Charter(draft.any_charter(view)),
         _ => Act::Edit,
     }
+}
+
+/// An admin who lacks the latest revocation lets its subject back in by waiving it, and they work.
+fn waive(draft: &mut Draft) {
+    let revocation =
+        draft.operations.iter().enumerate().rev().find_map(|(place, x)| match &x.act {
+            Act::Revoke { who, .. } => Some((place, who.clone(), x.id.clone())),
+            _ => None,
+        });
+    let Some((place, who, revocation)) = revocation else { return };
+    let view = draft.view_from(draft.operations[..place].iter().map(|x| x.id.clone()));
+    let author = draft.pick(&draft.named(&view, Role::Admin));
+    let role = draft.pick(&[Role::Editor, Role::Admin]);
+    let grant = Act::Grant { who: who.clone(), role, waives: vec![revocation] };
+    let grant = draft.force(&author, &view, grant);
+    draft.sign(&who, &draft.view_from([grant]), Act::Edit);
 }
 
 /// Some admins each remove the next, all on one view. A ring of two is a duel.
@@ -99,7 +118,7 @@ fn rivals(draft: &mut Draft, sponsor: &str) {
     let rivals = ["left", "right"].map(|side| format!("{side} {}", draft.operations.len()));
     let views = [draft.lagging_view(sponsor), draft.backdated_view()];
     for (who, view) in rivals.iter().zip(&views) {
-        draft.sign(sponsor, view, Act::Grant { who: who.clone(), role: Role::Admin });
+        draft.sign(sponsor, view, Act::grant(who, Role::Admin));
     }
     let view = draft.everything();
     for (author, other) in rivals.iter().zip(rivals.iter().rev()) {

@@ -244,6 +244,7 @@ impl View<'_> {
             trustees: terms.trustees.into_iter().collect(),
             quorum: terms.quorum,
             upholds: terms.upholds.into_iter().map(|motion| graph.op_of(motion)).collect(),
+            drops: Vec::new(),
         };
         let endorses = self.ledger().trustees_of(terms.follows).contains(&by);
         Ok(Act { deeds: vec![charter], endorses })

@@ -104,7 +104,12 @@ impl View<'_> {
             obstacles.push(Obstacle::StillTrustee { proposal: self.op_of(proposal), ballot });
         }
         let steps = roster.unsafe_steps().iter();
-        let steps = steps.filter(|step| ledger.trustees_of(step.charter).contains(&who));
+        let awaits_firmness =
+            |seat| roster.could_revoke_again(ledger, seat) && !roster.can_revoke(ledger, seat);
+        let insecure =
+            roster.insecure_step().filter(|_| ledger.seats_of(who).iter().any(awaits_firmness));
+        let steps = steps
+            .filter(|&it| Some(it) == insecure || ledger.trustees_of(it.charter).contains(&who));
         let (broken, unseen): (Vec<_>, Vec<_>) = steps.partition(|step| step.needs_repair);
         obstacles.extend(unseen.into_iter().map(|step| self.unseen_adoption(step)));
         // The earliest break is repaired first, whoever's it is, and that replaces all after it.

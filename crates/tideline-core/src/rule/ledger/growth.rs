@@ -86,6 +86,9 @@ impl Ledger {
                 require(follows_charter, "a charter must follow the create or another charter")?;
                 let upholds_motions = links.listed.iter().all(|&it| self.get(it).who().is_some());
                 require(upholds_motions, "a charter can uphold only grants and revocations")?;
+                let dropped = self.resolve(&charter.drops)?;
+                let drops_motions = dropped.iter().all(|&it| self.get(it).who().is_some());
+                require(drops_motions, "a charter can drop only grants and revocations")?;
             }
             Action::Endorse { motion } => {
                 links.motion = self.resolve([motion])?.pop();
@@ -185,7 +188,7 @@ impl Record {
                 };
                 founding.admins.iter().enumerate().map(seat).collect()
             }
-            Action::Grant { who, role } => {
+            Action::Grant { who, role, .. } => {
                 let rank = Rank::Appointed { depth: self.depth, grant: self.id };
                 vec![Seat { holder: who, role, grant, rank }]
             }

@@ -181,6 +181,15 @@ impl Ledger {
         if self.is_charter(charter) { &self.record(charter).links.listed } else { &[] }
     }
 
+    /// The grants and revocations that a charter lets go on purpose.
+    pub fn drops(&self, charter: Entry) -> impl Iterator<Item = Entry> {
+        let ids = match &self.get(charter).action {
+            Action::Charter(charter) => &charter.drops[..],
+            _ => &[],
+        };
+        ids.iter().filter_map(|&id| self.find(id))
+    }
+
     /// A key by which the later of two charters is the greater: "the greatest height, and then the
     /// lowest id".
     pub fn lateness(&self, charter: Entry) -> impl Ord + Copy + use<> {
@@ -253,9 +262,10 @@ impl Ledger {
         history
     }
 
-    /// Whether a revocation that names the holder of `seat` closes it.
+    /// Whether a revocation that names the holder of `seat` closes it: "the seat's grant neither has
+    /// it in its past nor waives it".
     pub fn closes(&self, revocation: Entry, seat: &Seat) -> bool {
-        !self.in_past(revocation, seat.grant)
+        !self.in_past(revocation, seat.grant) && !self.get(seat.grant).waives(self.id(revocation))
     }
 
     /// Whether the `keep` of a revocation that names the author of `entry` reaches it.

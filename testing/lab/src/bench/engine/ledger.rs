@@ -181,8 +181,13 @@ impl Forger {
     fn charters(&mut self, count: usize, is_chain: bool) {
         let (mut follows, mut last) = (self.create, self.create);
         for _ in 0..count {
-            let charter =
-                Charter { follows, trustees: vec![self.attacker], quorum: 1, upholds: Vec::new() };
+            let charter = Charter {
+                follows,
+                trustees: vec![self.attacker],
+                quorum: 1,
+                upholds: Vec::new(),
+                drops: Vec::new(),
+            };
             let motion = self.sign(self.attacker, None, &[last], Action::Charter(charter));
             last = self.sign(self.attacker, Some(motion), &[], Action::Endorse { motion });
             if is_chain {
@@ -212,7 +217,7 @@ fn person(number: u64) -> Key {
 }
 
 fn appointment(who: Key) -> Action {
-    Action::Grant { who, role: Role::Admin }
+    Action::Grant { who, role: Role::Admin, waives: Vec::new() }
 }
 
 fn revocation(who: Key, keep: Option<OpId>) -> Action {
