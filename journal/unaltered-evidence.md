@@ -17,6 +17,10 @@ Formatting now only adds a style, and its marks stay on the screen, in grey, on 
 to show only on the cursor's line. Someone who wants a fair copy of their own writing asks for it by name. The exporter has one
 paragraph for each line, so a test can say that what comes out is what went in, character for character.
 
+Asking by name was not enough. A fair copy turned "> 50%" into "50%", since one document holds both its author's headings and
+other people's evidence. No better guess can be right, so the user is now shown each line that would change, with the characters that
+would go, and ticks those that may. Marks beside a number start unticked.
+
 ## A file is read for sure, or refused
 
 A dropped PDF was inserted as bytes, and Windows-1252 lost its accents. The browser could decode files by itself, but the command

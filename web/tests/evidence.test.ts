@@ -59,7 +59,11 @@ const WESTERN = Buffer.from("Caf\xe9 \x93\xa3400\x94\r\n", "latin1");
 
 async function wordText(page: Page, choice: string): Promise<string> {
   await press(page, "File");
-  const xml = strFromU8(unzipSync(await downloaded(page, choice))["word/document.xml"]);
+  return textOfWord(await downloaded(page, choice));
+}
+
+function textOfWord(file: Buffer): string {
+  const xml = strFromU8(unzipSync(file)["word/document.xml"]);
   const text = xml
     .replaceAll("<w:tab/>", "\t")
     .replaceAll("</w:p><w:p>", "\n")
@@ -86,13 +90,17 @@ test("pasted text is saved, shown, printed and exported with every character", a
   expect((await page.locator("#printed > *").allTextContents()).join("\n")).toBe(AWKWARD);
 });
 
-test("marks are left out of a Word file only on request, and never from inside a word", async ({
+test("marks are left out of a Word file only where the user has seen and ticked them", async ({
   office,
 }) => {
-  const [ann] = await office.found("# Title\n**Account** 12**34**56\x0c");
+  const evidence = "a *2*3*4\n\n> 50%\n\n> $4m\n\n# 5 on the list\n**REDACTED**";
+  const [ann] = await office.found(`# Title\n**Account** 12**34**56\x0c\n\n${evidence}`);
   const page = await office.open(ann);
-  expect(await wordText(page, "Export for Word, without * and # marks")).toBe(
-    "Title\nAccount 12**34**56␌",
+  await press(page, "File");
+  await press(page, "Export for Word, without * and # marks…");
+  await page.getByRole("checkbox", { name: "REDACTED" }).uncheck();
+  expect(textOfWord(await downloaded(page, "Export"))).toBe(
+    `Title\nAccount 12**34**56␌\n\n${evidence}`,
   );
 });
 

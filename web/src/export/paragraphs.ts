@@ -32,9 +32,9 @@ export function paragraphsOf(text: string): Paragraph[] {
   });
 }
 
-/** For someone who asks for a fair copy, and knows that their stars and hashes are all formatting. */
-export function withoutMarks(paragraphs: Paragraph[]): Paragraph[] {
-  return paragraphs.map((it) => ({ ...it, runs: it.runs.filter(({ isMark }) => !isMark) }));
+/** For a line of which the user has said that its stars and hashes are all formatting. */
+export function withoutMarks(paragraph: Paragraph): Paragraph {
+  return { ...paragraph, runs: paragraph.runs.filter(({ isMark }) => !isMark) };
 }
 
 function formatBits(text: string): Uint16Array {

@@ -8,8 +8,9 @@ import { Editor } from "../editor/editor";
 import { describeReach } from "../editor/marks";
 import { toDocx } from "../export/docx";
 import { download, fileName } from "../export/download";
-import { paragraphsOf, withoutMarks } from "../export/paragraphs";
+import { paragraphsOf } from "../export/paragraphs";
 import { offerToPrint } from "../export/print";
+import { openDialog } from "../parts/Dialog";
 import { type Choice, Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
@@ -18,6 +19,7 @@ import { Outbox } from "../text/outbox";
 import { count, tint } from "../words";
 import { Collisions } from "./Collisions";
 import { Comments } from "./Comments";
+import { FairCopy } from "./FairCopy";
 import { deleteDocument, Gone, renameDocument } from "./Filing";
 import type { Within } from "./Shell";
 
@@ -140,16 +142,18 @@ function FormatMenu({ editor }: AtDesk) {
 
 function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
   const [canEdit, word] = [dossier.canEdit.value, fileName(document.name, "docx")];
+  const offerFairCopy = () =>
+    openDialog(
+      "Export without marks",
+      <FairCopy paragraphs={paragraphsOf(editor.text)} save={(it) => download(word, toDocx(it))} />,
+    );
   return (
     <Menu
       label="File"
       choices={[
         ["Export as Markdown", () => download(fileName(document.name, "md"), editor.text)],
         ["Export for Word", () => download(word, toDocx(paragraphsOf(editor.text)))],
-        [
-          "Export for Word, without * and # marks",
-          () => download(word, toDocx(withoutMarks(paragraphsOf(editor.text)))),
-        ],
+        ["Export for Word, without * and # marks…", offerFairCopy],
         ["Print…", () => print()],
         canEdit && ["Rename…", () => renameDocument(dossier, document)],
         canEdit && ["Delete…", () => deleteDocument(dossier, document)],
