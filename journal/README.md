@@ -32,6 +32,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Two deletions of one character are concurrent; a choice is an edit, and can itself collide |
 | [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest, and a figure is changed whole |
+| [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |
 | [Unaltered evidence](unaltered-evidence.md) | Formatting hides no character, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
 
@@ -56,6 +57,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Checks that could not fail](checks-that-could-not-fail.md) | An attack must be shown to have arrived, and a promise to have been tested |
 | [The cost fuzzer](cost-fuzzer.md) | Small programs of attack are bred for the growth of their cost, in every stage and route |
 | [Simulation](simulation.md) | The real protocol lives through faults and attacks on a virtual clock, from a seed |
+| [Two failing seeds](failing-seeds.md) | In both, the checker asked for what nobody had promised |
 | [Running scripts](running-scripts.md) | Three hundred real processes on one machine, in a lab that can fail |
 | [The fleet](fleet.md) | How many machines stand in for the cooperative |
 | [The audit](audit.md) | The promises are checked from outside, from a record of what clients saw |

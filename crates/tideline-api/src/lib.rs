@@ -39,6 +39,7 @@ pub use content::{
     decoding::Decoded,
     documents::{Character, Document, DocumentText, Edit, Import, Imported},
     excluded::{Excluded, Passage, PassageCount, PassageFilter},
+    unfinished::{AcceptUnfinished, Unfinished},
 };
 pub use damage::{AcceptLoss, Damage};
 pub use dossiers::{Created, Identity, NewDossier, Summary};

@@ -23,7 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     Access, Kind, Problem, Service,
-    content::{changes, collisions, decoding, documents, excluded},
+    content::{changes, collisions, decoding, documents, excluded, unfinished},
     damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
     metrics, network,
@@ -57,6 +57,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(documents::texts))
         .routes(routes!(documents::edit))
         .routes(routes!(documents::import))
+        .routes(routes!(unfinished::unfinished, unfinished::accept_unfinished))
         .routes(routes!(decoding::decode))
         .routes(routes!(excluded::excluded))
         .routes(routes!(excluded::restore))

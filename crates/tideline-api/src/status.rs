@@ -11,7 +11,7 @@ use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Damage, Person, Service, Standing,
+    Alert, Answer, Damage, Person, Service, Standing, Unfinished,
     content::{collisions, dismissed::Dismissed, excluded},
     permissions::{alerts::Alerts, room},
     service::Desk,
@@ -32,6 +32,8 @@ pub struct Status {
     pub held: usize,
     /// What in the text is waiting for a person. It is given only on request.
     pub review: Option<Review>,
+    /// The large changes of which only a part is here.
+    pub unfinished: Vec<Unfinished>,
     /// The dossier's id.
     pub dossier: String,
     /// Its name.
@@ -200,6 +202,7 @@ fn survey(
             collisions: collisions::find(dossier).len(),
             excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
         }),
+        unfinished: Unfinished::all(&view),
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
         standing: standing.map(Standing::from),

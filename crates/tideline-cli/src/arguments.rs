@@ -154,6 +154,12 @@ pub enum Request {
     Cat { dossier: String, document: String },
     /// Bring in a folder of Markdown files, each named by its path without `.md`
     Import { dossier: String, folder: PathBuf },
+    /// Accept a large change of which only a part will ever arrive, and end the warning for everyone
+    AcceptPart {
+        dossier: String,
+        /// The change's author
+        who: String,
+    },
     /// Write every document to a folder, as Markdown
     Export {
         dossier: String,

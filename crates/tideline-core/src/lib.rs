@@ -88,6 +88,7 @@ pub use dossier::{
     Document, Dossier, Draft, Load, NameChange, NextLinks, Obstacle, Passage, Preview, Proposal,
     Reason, Remark, Restoration, Restore, Splice, Thread, Update, View, Wording,
 };
+pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{

@@ -86,6 +86,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("preview-dismissal", json!({"who": colleague})),
         ("room", json!({"who": colleague})),
         ("choose", json!({"collision": "", "wording": 0})),
+        ("unfinished", json!({"who": attacker})),
         ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
         ("contest", json!({})),

@@ -454,7 +454,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Brings in whole texts. Of a document that exists, only the stretch that differs is replaced. */
+        /** Brings in whole texts. Of a document that exists, only the words that differ are replaced. */
         post: operations["import"];
         delete?: never;
         options?: never;
@@ -934,6 +934,24 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/unfinished": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The large changes of which only a part is here. */
+        get: operations["unfinished"];
+        put?: never;
+        /** Ends the warning about an unfinished change, for everyone. It changes no text. */
+        post: operations["accept_unfinished"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/verify": {
         parameters: {
             query?: never;
@@ -1174,6 +1192,11 @@ export interface components {
              * @default false
              */
             readmit?: boolean;
+        };
+        /** @description Says that an unfinished change has been looked at, and is to stay as it is. */
+        AcceptUnfinished: {
+            /** @description Its author: their key, the start of it, or their name. */
+            who: string;
         };
         /** @description An act that is durable. */
         Acted: components["schemas"]["Signed"] & {
@@ -2261,6 +2284,8 @@ export interface components {
             /** @description How many of the excluded are set aside on the disk, and cost nothing else until they are read. */
             set_aside: number;
             standing?: components["schemas"]["Standing"] | null;
+            /** @description The large changes of which only a part is here. */
+            unfinished: components["schemas"]["Unfinished"][];
         };
         /** @description Changes how this peer finds company. It does these in the order listed. */
         Steering: {
@@ -2376,6 +2401,17 @@ export interface components {
             /** @description Its trustees. */
             trustees: string[];
         };
+        /** @description An import or a paste of which this peer shows only the start. */
+        Unfinished: {
+            /** @description Who was making it. */
+            author: components["schemas"]["Person"];
+            /** @description The name of the document in which it stops. */
+            document: string;
+            /** @description Whether the rest would count if it came. It would not once its author may no longer edit. */
+            is_expected: boolean;
+            /** @description All this, in words. */
+            message: string;
+        };
         /** @description A history in which every hash and signature is good. */
         Verified: {
             /** @description Who signed them. */
@@ -2447,6 +2483,7 @@ export interface components {
     pathItems: never;
 }
 export type AcceptLoss = components['schemas']['AcceptLoss'];
+export type AcceptUnfinished = components['schemas']['AcceptUnfinished'];
 export type Acted = components['schemas']['Acted'];
 export type Alert = components['schemas']['Alert'];
 export type Await = components['schemas']['Await'];
@@ -2558,6 +2595,7 @@ export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
 export type Token = components['schemas']['Token'];
 export type Trustees = components['schemas']['Trustees'];
+export type Unfinished = components['schemas']['Unfinished'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
 export type Vote = components['schemas']['Vote'];
@@ -4446,6 +4484,70 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Trustees"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    unfinished: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Unfinished"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    accept_unfinished: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["AcceptUnfinished"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -10,6 +10,7 @@ import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
 import { hasBanner, ShortOfRoom } from "./Attention";
 import { Damaged } from "./Damaged";
+import { UnfinishedChanges } from "./Unfinished";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { catchStrayFiles, importDocuments, newDocument } from "./Filing";
@@ -54,6 +55,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         <Failure message={dossier.failure.value} />
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
+        <UnfinishedChanges dossier={dossier} />
         {damage && <Damaged dossier={dossier} damage={damage} />}
         <ShortOfRoom dossier={dossier} />
         <Content dossier={dossier} />

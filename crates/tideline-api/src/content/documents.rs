@@ -1,6 +1,6 @@
 //! Reading and changing text. Positions count Unicode code points.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use axum::{
     Json,
@@ -8,9 +8,10 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{ActError, Anchor, Author, Char, Dossier, Op, Refusal, Role, Splice};
+use tideline_core::{ActError, Char, Dossier, Op, Revision, Role};
 use utoipa::ToSchema;
 
+use super::diff;
 use crate::{Answer, Kind, Problem, Service, Signed, lookup, service::Desk, sharing::Limit};
 
 /// A document that is shown.
@@ -148,13 +149,17 @@ pub(crate) async fn edit(
             let hint = "give some text to insert, or a number of characters to delete";
             return Err(Kind::Invalid.because("the edit would change nothing", hint));
         };
-        let op = desk.sign(|author| plan.sign(author))?;
+        // A revocation *since* the operation that is returned must take the whole edit, but need
+        // not take the making of the document.
+        let fills_new_document = matches!(&plan, Revision::Make { text, .. } if !text.is_empty());
+        let op = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
+        desk.sign(|author| author.revise(&[plan]))?;
         Ok(Json(desk.signed(op)))
     };
     service.with(&dossier, carry_out).await
 }
 
-/// Brings in whole texts. Of a document that exists, only the stretch that differs is replaced.
+/// Brings in whole texts. Of a document that exists, only the words that differ are replaced.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/import",
     request_body = Import, responses((status = OK, body = Imported)))]
 pub(crate) async fn import(
@@ -162,29 +167,49 @@ pub(crate) async fn import(
     Path(dossier): Path<String>,
     Json(request): Json<Import>,
 ) -> Answer<Imported> {
-    let sign = |desk: &mut Desk, (plans, imported): (Vec<Plan>, Imported)| {
-        desk.sign(|author| plans.iter().try_for_each(|plan| plan.sign(author).map(drop)))?;
+    let sign = |desk: &mut Desk, (plans, imported): (Vec<Revision>, Imported)| {
+        desk.sign(|author| author.revise(&plans))?;
         Ok(Json(imported))
     };
     service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
 }
 
 impl Import {
-    fn plan(self, dossier: &Dossier) -> Result<(Vec<Plan>, Imported), Problem> {
+    fn plan(self, dossier: &Dossier) -> Result<(Vec<Revision>, Imported), Problem> {
         let (view, total) = (dossier.now(), self.documents.len());
         let roots = BTreeMap::from_iter(view.documents().into_iter().map(|it| (it.name, it.root)));
         let (mut plans, mut changed) = (Vec::new(), Vec::new());
         for (name, text) in self.documents {
-            let root = roots.get(&name).copied();
-            let old = root.map(|root| view.text(root)).unwrap_or_default();
-            let edit = Edit::between(name.clone(), &old, &text);
-            if let Some(plan) = edit.plan(dossier, root)? {
+            let plan = match roots.get(&name) {
+                Some(&root) => revision_to(dossier, root, &text)?,
+                None => Some(new_document(name.clone(), text)?),
+            };
+            if let Some(plan) = plan {
                 plans.push(plan);
                 changed.push(name);
             }
         }
         Ok((plans, Imported { unchanged: total - changed.len(), changed }))
     }
+}
+
+fn new_document(name: String, text: String) -> Result<Revision, Problem> {
+    lookup::new_name(&name)?;
+    Ok(Revision::Make { name, text })
+}
+
+/// The revision that gives a document this text, unless it has it already.
+fn revision_to(dossier: &Dossier, root: Char, new: &str) -> Result<Option<Revision>, Problem> {
+    let old = dossier.now().text(root);
+    let length = |bytes: Range<usize>| old[bytes].chars().count() as u32;
+    let (mut replacements, mut byte, mut position) = (Vec::new(), 0, 0);
+    for hunk in diff::hunks(&old, new) {
+        position += length(byte..hunk.old.start);
+        byte = hunk.old.start;
+        let splice = dossier.splice(root, position, length(hunk.old))?;
+        replacements.push((splice, new[hunk.new].to_owned()));
+    }
+    Ok((!replacements.is_empty()).then_some(Revision::Replace { root, replacements }))
 }
 
 impl Character {
@@ -204,59 +229,18 @@ impl Character {
 }
 
 impl Edit {
-    /// The shortest single edit that turns `old` into `new` and cuts no figure in two.
-    /// Changes by two people to different digits of a figure then overlap, and are a collision.
-    fn between(document: String, old: &str, new: &str) -> Self {
-        let (old, new) = (Vec::from_iter(old.chars()), Vec::from_iter(new.chars()));
-        let is_same = |(one, other): &(&char, &char)| one == other;
-        let start = old.iter().zip(&new).take_while(is_same).count();
-        let (old_rest, new_rest) = (old[start..].iter().rev(), new[start..].iter().rev());
-        let end = old_rest.zip(new_rest).take_while(is_same).count();
-        let changed = [&old, &new].map(|text| &text[start..text.len() - end]);
-        let has_digit = changed.iter().copied().flatten().any(|char| char.is_numeric());
-        let is_figure = |char: &&char| has_digit && (char.is_numeric() || ".,:/-".contains(**char));
-        let end = end - old[old.len() - end..].iter().take_while(is_figure).count();
-        let start = start - old[..start].iter().rev().take_while(is_figure).count();
-        let (old, new) = (&old[start..], &new[start..]);
-        let insert = new[..new.len() - end].iter().collect();
-        Self { document, at: start as u32, from: None, delete: (old.len() - end) as u32, insert }
-    }
-
     /// Checks everything before anything is signed. There is no plan if nothing would change.
-    fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Plan>, Problem> {
+    fn plan(self, dossier: &Dossier, root: Option<Char>) -> Result<Option<Revision>, Problem> {
         let Self { document, at, from, delete, insert } = self;
         let Some(root) = root else {
-            lookup::new_name(&document)?;
             if (at, delete) != (0, 0) {
                 return Err(ActError::OutOfRange { at, delete, length: 0 }.into());
             }
-            return Ok(Some(Plan::Make { name: document, text: insert }));
+            return new_document(document, insert).map(Some);
         };
         let at = from.map_or(Ok(at), |from| from.position(dossier, root, at))?;
         let splice = dossier.splice(root, at, delete)?;
-        Ok((delete > 0 || !insert.is_empty()).then_some(Plan::Replace { splice, text: insert }))
-    }
-}
-
-enum Plan {
-    Make { name: String, text: String },
-    Replace { splice: Splice, text: String },
-}
-
-impl Plan {
-    /// Returns the first operation that changes text, so that a revocation *since* it takes the
-    /// whole edit; or failing that, the one that makes the document.
-    fn sign(&self, author: &mut Author) -> Result<Op, Refusal> {
-        let first = author.graph().end();
-        match self {
-            Self::Make { name, text } if text.is_empty() => {
-                author.new_document(name).map(|_| first)
-            }
-            Self::Make { name, text } => {
-                let root = author.new_document(name)?;
-                author.insert(Anchor::after(root), text).map(|_| Op(first.0 + 1))
-            }
-            Self::Replace { splice, text } => author.replace(splice, text).map(|_| first),
-        }
+        let is_change = delete > 0 || !insert.is_empty();
+        Ok(is_change.then(|| Revision::Replace { root, replacements: vec![(splice, insert)] }))
     }
 }

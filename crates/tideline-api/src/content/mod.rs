@@ -3,7 +3,9 @@
 pub(crate) mod changes;
 pub(crate) mod collisions;
 pub(crate) mod decoding;
+mod diff;
 pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;
 mod surroundings;
+pub(crate) mod unfinished;

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex, PoisonError, Weak},
 };
 
-use tideline_core::{Char, Document, Dossier, Key, Role};
+use tideline_core::{Char, Document, Dossier, Key, Revision, Role};
 use tideline_node::Event;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
@@ -185,12 +185,11 @@ impl Session {
     fn save(&mut self, desk: &mut Desk, steps: &[Step]) -> Result<Moment, Problem> {
         desk.require(Role::Editor)?;
         let root = self.document.root;
-        let splices = steps.iter().map(|it| desk.dossier().splice(root, it.at, it.delete));
-        let splices = splices.collect::<Result<Vec<_>, _>>()?;
-        desk.sign(|author| {
-            let mut edits = splices.iter().zip(steps);
-            edits.try_for_each(|(splice, step)| author.replace(splice, &step.insert).map(drop))
-        })?;
+        let replacement = |step: &Step| {
+            desk.dossier().splice(root, step.at, step.delete).map(|it| (it, step.insert.clone()))
+        };
+        let replacements = steps.iter().map(replacement).collect::<Result<_, _>>()?;
+        desk.sign(|author| author.revise(&[Revision::Replace { root, replacements }]))?;
         // The only news is the edit itself, which the editor has.
         self.read_events();
         Ok(self.start_afresh(desk.dossier()))

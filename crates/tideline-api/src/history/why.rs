@@ -147,6 +147,8 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::DocumentName(_, name) => format!("renamed a document {}", excerpt(name.chars())),
         Setting::DocumentDeleted(op, true) => format!("deleted the document {}", document(*op)),
         Setting::DocumentDeleted(op, false) => format!("brought back {}", document(*op)),
+        Setting::Unfinished(_, Some(op)) => format!("began a large change to {}", document(*op)),
+        Setting::Unfinished(_, None) => "marked a large change as finished".into(),
         Setting::Resolved(_, true) => "resolved a comment".into(),
         Setting::Resolved(_, false) => "reopened a comment".into(),
     }

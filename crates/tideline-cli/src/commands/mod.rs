@@ -107,6 +107,7 @@ impl Context {
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,
             Request::Import { dossier, folder } => self.import(&dossier, &folder).await,
+            Request::AcceptPart { dossier, who } => self.accept_part(&dossier, who).await,
             Request::Export { dossier, folder, force } => {
                 self.export(&dossier, &folder, force).await
             }

@@ -1,6 +1,6 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
-use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, count};
+use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, Unfinished, count};
 
 use super::{Context, Outcome, acts::command_for};
 use crate::client::within;
@@ -40,6 +40,11 @@ fn saved(status: &Status) -> Vec<String> {
     }
     if status.disk_full {
         lines.push("Disk     full, so nothing more can be saved; free some space".into());
+    }
+    for Unfinished { author, message, .. } in &status.unfinished {
+        lines.push(format!("Partial  {message}"));
+        let command = format!("tideline accept-part {:.12} {:.16}", status.dossier, author.key);
+        lines.push(format!("         To keep it as it is and end this warning: {command}"));
     }
     lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
     lines

@@ -1,6 +1,9 @@
 //! Commands that read and change text, excluded text included.
 
-use tideline_api::{self as api, Document, Excluded, Passage, PassageCount, PassageFilter, count};
+use tideline_api::{
+    self as api, AcceptUnfinished, Document, Excluded, Passage, PassageCount, PassageFilter,
+    Unfinished, count,
+};
 
 use super::{Context, Outcome};
 use crate::{
@@ -30,7 +33,19 @@ impl Context {
     }
 
     pub async fn cat(&self, dossier: &str, document: &str) -> Outcome {
+        self.warn_of_unfinished(dossier).await?;
         self.console.write_text(&self.client.get_bytes(&document_path(dossier, document)).await?)
+    }
+
+    /// Says on standard error which large changes are here only in part.
+    pub async fn warn_of_unfinished(&self, dossier: &str) -> Outcome {
+        let changes: Vec<Unfinished> = self.client.get(&within(dossier, "unfinished")).await?;
+        changes.iter().for_each(|change| self.console.warn(&change.message));
+        Ok(())
+    }
+
+    pub async fn accept_part(&self, dossier: &str, who: String) -> Outcome {
+        self.sign(&within(dossier, "unfinished"), &AcceptUnfinished { who }).await
     }
 
     pub async fn excluded(&self, dossier: &str, by: Option<String>, skip: usize) -> Outcome {

@@ -8,6 +8,7 @@ mod damage;
 mod evidence;
 mod files;
 mod hostile;
+mod imports;
 mod log;
 mod names;
 mod never_stopped;

@@ -55,6 +55,16 @@ impl<'a> Author<'a> {
         self.draft.graph()
     }
 
+    /// Who is signing.
+    pub fn key(&self) -> Key {
+        self.signer.key()
+    }
+
+    /// The dossier, which shows nothing of this draft.
+    pub(super) fn dossier(&self) -> &Dossier {
+        self.draft.dossier
+    }
+
     /// Signs an edit.
     pub fn edit(&mut self, edit: &Edit) -> Result<Op, Refusal> {
         if !self.lapsed.is_empty() {

@@ -12,6 +12,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Title,
+    Unfinished(Key),
     PersonName(Key),
     DocumentName(Op),
     DocumentDeleted(Op),
@@ -23,6 +24,7 @@ impl Subject {
     pub fn of(setting: &Setting) -> Self {
         match *setting {
             Setting::Title(_) => Self::Title,
+            Setting::Unfinished(who, _) => Self::Unfinished(who),
             Setting::PersonName(who, _) => Self::PersonName(who),
             Setting::DocumentName(document, _) => Self::DocumentName(document),
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),

@@ -188,7 +188,10 @@ impl Graph {
                 !name.is_empty() && !name.contains(char::is_control),
                 "a person's name must be one line of text",
             ),
-            Setting::DocumentName(document, _) | Setting::DocumentDeleted(document, _) => {
+            Setting::Unfinished(_, None) => Ok(()),
+            Setting::DocumentName(document, _)
+            | Setting::DocumentDeleted(document, _)
+            | Setting::Unfinished(_, Some(document)) => {
                 let is_document =
                     matches!(self.piece(document).effect(), Effect::NewDocument { .. });
                 require(is_document, "expected a link to a document")

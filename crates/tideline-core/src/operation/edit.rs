@@ -71,6 +71,8 @@ pub enum Setting {
     DocumentDeleted(Op, bool),
     /// Whether this comment is resolved.
     Resolved(Op, bool),
+    /// The document that this person's large change has reached, or none once it is finished.
+    Unfinished(Key, Option<Op>),
     /// How many MiB of a person's edits colleagues take from them, which only an admin can give. It
     /// is for admission, and has no say in what counts.
     Room(Key, u32),
@@ -282,6 +284,11 @@ impl Setting {
                 links.op(*document, out);
                 out.put_byte((*is_deleted).into());
             }
+            Self::Unfinished(who, document) => {
+                out.put_byte(8);
+                out.put(&who.0);
+                out.put_option(*document, |document, out| links.op(document, out));
+            }
             Self::Resolved(comment, is_resolved) => {
                 out.put_byte(4);
                 links.op(*comment, out);
@@ -303,6 +310,7 @@ impl Setting {
             3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
             4 => Self::Resolved(links.op(from)?, from.flag()?),
             5 => Self::Room(Key::decode(from)?, from.number()?),
+            8 => Self::Unfinished(Key::decode(from)?, from.option(|from| links.op(from))?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

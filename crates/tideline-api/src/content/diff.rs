@@ -1,0 +1,181 @@
+//! What an import changes in a text: first the lines that differ, then the words within those.
+//!
+//! Whatever is left alone keeps its characters, and with them its authors, its comments and any
+//! edit that a colleague is making there meanwhile.
+
+use std::ops::Range;
+
+use imara_diff::{Algorithm, Diff, InternedInput};
+
+/// Words in common between two changes are left alone if they are at least this long, or as long
+/// as the shorter change. Fewer are a coincidence, and keeping them would shred a rewritten passage.
+const MEANINGFUL_BYTES: usize = 40;
+/// Comparing words takes more than linear time where little is in common, so a longer run of
+/// changed lines is compared in about this many bytes at a time.
+const COMPARED_BYTES: usize = 256 << 10;
+
+/// A stretch of the old text and the stretch of the new that takes its place, both in bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Hunk {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
+}
+
+impl Hunk {
+    fn size(&self) -> usize {
+        self.old.len().max(self.new.len())
+    }
+}
+
+/// The hunks that turn `old` into `new`, in order. None of them cuts a word or a figure.
+pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
+    let whole = Hunk { old: 0..old.len(), new: 0..new.len() };
+    let changed_lines = compare(old, new, &whole, |text| text.split_inclusive('\n').collect());
+    let parts = changed_lines.iter().flat_map(|lines| divide(old, new, lines));
+    parts.flat_map(|part| join_close(compare(old, new, &part, words))).collect()
+}
+
+/// The hunks within one, when both its sides are cut into tokens.
+fn compare(old: &str, new: &str, within: &Hunk, tokens: fn(&str) -> Vec<&str>) -> Vec<Hunk> {
+    let (old, new) = (tokens(&old[within.old.clone()]), tokens(&new[within.new.clone()]));
+    let mut input = InternedInput::default();
+    input.update_before(old.iter().copied());
+    input.update_after(new.iter().copied());
+    let mut diff = Diff::compute(Algorithm::Myers, &input);
+    diff.postprocess_no_heuristic(&input);
+    let (old, new) = (offsets(within.old.start, &old), offsets(within.new.start, &new));
+    let bytes = |offsets: &[usize], tokens: Range<u32>| {
+        offsets[tokens.start as usize]..offsets[tokens.end as usize]
+    };
+    diff.hunks()
+        .map(|it| Hunk { old: bytes(&old, it.before), new: bytes(&new, it.after) })
+        .collect()
+}
+
+/// Where each token starts, and where the last ends.
+fn offsets(start: usize, tokens: &[&str]) -> Vec<usize> {
+    let mut offsets = vec![start];
+    offsets.extend(tokens.iter().scan(start, |end, token| {
+        *end += token.len();
+        Some(*end)
+    }));
+    offsets
+}
+
+/// Cuts both sides of a long hunk into equal shares, at spaces.
+fn divide(old: &str, new: &str, hunk: &Hunk) -> Vec<Hunk> {
+    let shares = if hunk.old.is_empty() || hunk.new.is_empty() {
+        1
+    } else {
+        hunk.size().div_ceil(COMPARED_BYTES)
+    };
+    let cut = |text: &str, side: &Range<usize>, nth: usize| {
+        let near = side.start + side.len() * nth / shares;
+        let mut rest = text.as_bytes()[near..side.end].iter();
+        let space = rest.position(u8::is_ascii_whitespace).map_or(side.end, |it| near + it);
+        if nth == 0 { side.start } else { space }
+    };
+    let share = |text, side, nth| cut(text, side, nth)..cut(text, side, nth + 1);
+    let part = |nth| Hunk { old: share(old, &hunk.old, nth), new: share(new, &hunk.new, nth) };
+    (0..shares).map(part).collect()
+}
+
+/// Cuts a text into words, figures such as 1,200.50 or 12/03/2024, and single other characters.
+fn words(text: &str) -> Vec<&str> {
+    let (mut words, mut start) = (Vec::new(), 0);
+    let mut chars = text.char_indices().peekable();
+    let mut previous = ' ';
+    while let Some((at, char)) = chars.next() {
+        let next = chars.peek().map_or(' ', |&(_, next)| next);
+        let is_in_figure = previous.is_numeric() && ".,:/-".contains(char) && next.is_numeric();
+        let starts_figure_mark = char.is_numeric()
+            && ".,:/-".contains(next)
+            && text[at + char.len_utf8() + 1..].starts_with(char::is_numeric);
+        let goes_on = is_in_figure || starts_figure_mark || (is_letter(char) && is_letter(next));
+        if !goes_on {
+            let end = at + char.len_utf8();
+            words.push(&text[start..end]);
+            start = end;
+        }
+        previous = char;
+    }
+    words
+}
+
+/// Whether a character is part of a word. Scripts of East Asia put no space between words, so each
+/// of their characters stands alone.
+fn is_letter(char: char) -> bool {
+    char.is_alphanumeric() && !('\u{2e80}'..='\u{9fff}').contains(&char)
+}
+
+/// Joins hunks that have too little in common between them.
+fn join_close(hunks: Vec<Hunk>) -> Vec<Hunk> {
+    let mut joined = Vec::<Hunk>::new();
+    for mut hunk in hunks {
+        while let Some(earlier) = joined.pop_if(|earlier| {
+            let common = hunk.old.start - earlier.old.end;
+            common < MEANINGFUL_BYTES.min(earlier.size()).min(hunk.size())
+        }) {
+            hunk.old.start = earlier.old.start;
+            hunk.new.start = earlier.new.start;
+        }
+        joined.push(hunk);
+    }
+    joined
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn changes<'a>(old: &'a str, new: &'a str) -> Vec<(&'a str, &'a str)> {
+        hunks(old, new).into_iter().map(|hunk| (&old[hunk.old], &new[hunk.new])).collect()
+    }
+
+    fn apply(old: &str, new: &str) -> String {
+        let (mut result, mut done) = (String::new(), 0);
+        for hunk in hunks(old, new) {
+            result.extend([&old[done..hunk.old.start], &new[hunk.new]]);
+            done = hunk.old.end;
+        }
+        result + &old[done..]
+    }
+
+    #[test]
+    fn only_the_words_that_differ_are_replaced() {
+        let (old, new) = ("Day 1\nThe tide.\nEnd 1", "Day 2\nThe tide.\nEnd 2");
+        assert_eq!(changes(old, new), [("1", "2"), ("1", "2")]);
+        let (old, new) = ("Ben shall repair the roof for 400.", "Ben may repair the roof for 900.");
+        assert_eq!(changes(old, new), [("shall", "may"), ("400", "900")]);
+        assert_eq!(changes("租金是四百元。", "租金是九百元。"), [("四", "九")]);
+    }
+
+    #[test]
+    fn a_figure_is_replaced_whole() {
+        assert_eq!(changes("It cost 1,400.50.", "It cost 1,900.50."), [("1,400.50", "1,900.50")]);
+        assert_eq!(changes("By 12/03/2024", "By 12/04/2024"), [("12/03/2024", "12/04/2024")]);
+    }
+
+    #[test]
+    fn a_rewritten_sentence_is_not_shredded_at_its_spaces() {
+        let (old, new) = ("Nobody saw any ship leave", "Three witnesses heard those engines");
+        assert_eq!(changes(old, new), [(old, new)]);
+    }
+
+    #[test]
+    fn the_hunks_of_any_two_texts_turn_one_into_the_other() {
+        let pieces = ["", " ", "\n", "tide", "1", ",", "é", "🌊", "潮", ". ", "\r\n"];
+        let text = |seed: usize, length: usize| {
+            let mut random = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+            let mut choices = vec![0; length];
+            random.fill(&mut choices);
+            String::from_iter(choices.iter().map(|&it| pieces[usize::from(it) % pieces.len()]))
+        };
+        for seed in 0..2000 {
+            let (old, new) = (text(seed, seed % 40), text(seed + 1, seed % 31));
+            assert_eq!(apply(&old, &new), new, "from {old:?}");
+        }
+        let [old, new] = [(0, 200_000), (1, 3000)].map(|it| text(it.0, it.1).replace('\n', ""));
+        assert!(old.len() > COMPARED_BYTES && apply(&old, &new) == new);
+    }
+}

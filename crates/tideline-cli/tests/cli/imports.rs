@@ -1,0 +1,103 @@
+//! An import changes only what differs, and one that has arrived in part says so.
+
+use anyhow::{Context, Result};
+use tideline_api::bundle::{Bundle, Extent};
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{colleague, copy_of, founder};
+
+fn import(sandbox: &Sandbox, laptop: &Laptop, text: &str) -> Result<()> {
+    let folder = sandbox.path().join("folder");
+    std::fs::create_dir_all(&folder)?;
+    std::fs::write(folder.join("transcript.md"), text)?;
+    laptop.run(&format!("import d {}", folder.display())).map(drop)
+}
+
+/// So many numbered lines that say the same.
+fn lines(count: usize, words: &str) -> String {
+    (0..count).map(|nth| format!("{words} {nth}.\n")).collect()
+}
+
+fn warning_of_cat(laptop: &Laptop) -> Result<String> {
+    Ok(String::from_utf8(laptop.command("cat d transcript")?.output()?.stderr)?)
+}
+
+/// The packs of what `author` has and `reader` lacks.
+fn missing_packs(sandbox: &Sandbox, author: &Laptop, reader: &Laptop) -> Result<Vec<Vec<u8>>> {
+    let (theirs, ours) = (copy_of(sandbox, author)?, copy_of(sandbox, reader)?);
+    let (graph, held) = (theirs.graph(), ours.graph());
+    let tips = held.whole().tips(held).into_iter().filter_map(|tip| graph.locate(&held.name(tip)));
+    let mut have = graph.history(tips);
+    Ok(graph.packs(&mut have, &graph.whole())?)
+}
+
+fn hand_over(sandbox: &Sandbox, reader: &Laptop, pack: &[u8]) -> Result<()> {
+    let dossier = reader.field("status d", "dossier")?.parse()?;
+    let bundle = Bundle { dossier, extent: Extent::Part, packs: vec![pack] };
+    std::fs::write(sandbox.path().join("part"), bundle.encode())?;
+    reader.run("bundle read part").map(drop)
+}
+
+#[test]
+fn a_colleagues_note_stays_in_lines_that_an_import_did_not_change() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, body) = (founder(&sandbox)?, lines(40, "The witness said nothing of item"));
+    import(&sandbox, &ann, &format!("Day 1\n{body}End 1"))?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.run("edit d transcript --at 500 --insert '[NOT TRUE]'")?;
+    let expected = ann.run("cat d transcript")?.replace("Day 1", "Day 2").replace("End 1", "End 2");
+
+    import(&sandbox, &dee, &format!("Day 2\n{body}End 2"))?;
+    ann.receive("d", &dee)?;
+    assert_eq!(ann.run("cat d transcript")?, expected);
+    assert_eq!(ann.json("collisions d")?["total"], 0);
+    Ok(())
+}
+
+#[test]
+fn every_part_of_a_large_import_says_so_and_has_lost_no_text() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (old, new) = ("old ".repeat(100_000), "NEW".repeat(700_000));
+    let ann = founder(&sandbox)?;
+    import(&sandbox, &ann, &old)?;
+    let rob = colleague(&sandbox, &ann, "Rob", "reader")?;
+    assert_eq!(warning_of_cat(&rob)?, "");
+
+    import(&sandbox, &ann, &new)?;
+    let packs = missing_packs(&sandbox, &ann, &rob)?;
+    let (last, earlier) = packs.split_last().context("no packs")?;
+    assert!(earlier.len() >= 2);
+    for pack in earlier {
+        hand_over(&sandbox, &rob, pack)?;
+        let text = rob.run("cat d transcript")?;
+        assert!(text.contains(&old) || text.contains(&new));
+        assert!(warning_of_cat(&rob)?.contains("Only part of a large change by Ann"));
+        assert_eq!(rob.json("status d")?["unfinished"][0]["document"], "transcript");
+    }
+    hand_over(&sandbox, &rob, last)?;
+    assert!(rob.run("cat d transcript")? == new);
+    assert_eq!(warning_of_cat(&rob)?, "");
+    Ok(())
+}
+
+#[test]
+fn an_import_that_a_removal_cuts_short_is_flagged_until_an_editor_accepts_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let rob = colleague(&sandbox, &ann, "Rob", "reader")?;
+    import(&sandbox, &dee, &lines(40_000, "The harbour master signed page"))?;
+    hand_over(&sandbox, &ann, &missing_packs(&sandbox, &dee, &ann)?[0])?;
+    ann.run("revoke d Dee --yes")?;
+
+    rob.receive("d", &dee)?;
+    assert_eq!(warning_of_cat(&rob)?, "");
+    rob.receive("d", &ann)?;
+    let warning = warning_of_cat(&rob)?;
+    assert!(warning.contains("The rest does not count"), "{warning}");
+
+    ann.run("accept-part d Dee")?;
+    rob.receive("d", &ann)?;
+    assert_eq!(warning_of_cat(&rob)?, "");
+    Ok(())
+}
