@@ -25,6 +25,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The lane](lane.md) | An admin's revocation is enforced before its content comes, but only against seats that it had seen |
 | [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
+| [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
 | [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and is shown what their vote and a quorum would change |

@@ -10,7 +10,6 @@ use iroh::{
         presets,
     },
 };
-use iroh_mdns_address_lookup::MdnsAddressLookup;
 use tokio::{
     sync::{Mutex, mpsc},
     task::JoinSet,
@@ -18,9 +17,9 @@ use tokio::{
 };
 
 use crate::{
-    BindError, Connection, DialError, Key, Neighbours,
+    BindError, Connection, DialError, Discovery, Key,
     addressee::{self, Addressee},
-    discovery, limits, lobby,
+    limits, lobby,
     pinned::{self, PinnedSocket},
 };
 
@@ -69,7 +68,7 @@ struct Shared {
     advertise: Option<SocketAddr>,
     relay: Option<RelayUrl>,
     is_pinned: bool,
-    discovery: Option<MdnsAddressLookup>,
+    discovers: bool,
     arrivals: Mutex<mpsc::Receiver<Connection>>,
     /// Held so that the lobby stops when the endpoint is dropped.
     _lobby: JoinSet<()>,
@@ -94,7 +93,7 @@ impl Endpoint {
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
         lobby.spawn(lobby::run(own, Arc::new(narrow.build()), arrived));
         let shared = Shared {
-            discovery: config.discovers().then(|| discovery::start(&quic)).flatten(),
+            discovers: config.discovers(),
             quic,
             listen,
             advertise: config.advertise,
@@ -126,7 +125,7 @@ impl Endpoint {
     }
 
     /// Connects to the holder of `key`, in one round trip. It tries all of `addresses` at once,
-    /// and the relay and the local network too if those are on.
+    /// and the relay too if there is one.
     pub async fn dial(&self, key: Key, addresses: &[SocketAddr]) -> Result<Connection, DialError> {
         self.dial_naming(key, addresses, &[]).await
     }
@@ -164,9 +163,10 @@ impl Endpoint {
         self.shared.arrivals.lock().await.recv().await
     }
 
-    /// Reports the peers that appear on the local network from now on.
-    pub async fn neighbours(&self) -> Neighbours {
-        Neighbours::subscribe(self.shared.discovery.as_ref()).await
+    /// Starts a search of the local network, unless discovery is off.
+    pub fn discover(&self) -> Option<Discovery> {
+        let quic = &self.shared.quic;
+        self.shared.discovers.then(|| Discovery::start(quic.clone(), quic.secret_key().to_bytes()))
     }
 
     /// Closes every connection, and waits a moment for the peers to hear of it.

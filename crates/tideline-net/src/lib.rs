@@ -48,7 +48,7 @@ mod lobby;
 mod pinned;
 
 pub use connection::{Connection, Traffic};
-pub use discovery::{Neighbour, Neighbours};
+pub use discovery::{Circle, Discovery, Neighbour};
 pub use endpoint::{Config, Endpoint};
 pub use error::{BindError, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};

@@ -46,6 +46,25 @@ pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A lost first packet is sent again after three times this.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 
+/// How many colleagues one packet of a call seeks. That just fits IPv6's least MTU.
+pub(crate) const TAGS_PER_CALL: usize = 296;
+/// A call is repeated after this long, and each pause is twice the last.
+pub(crate) const CALL_PAUSE_SHORTEST: Duration = Duration::from_millis(250);
+/// The most that the pause between a call's repeats grows to.
+pub(crate) const CALL_PAUSE_LONGEST: Duration = Duration::from_secs(15);
+/// A call is made afresh after this long, so a listener can link a laptop's calls for no longer.
+pub(crate) const CALL_LIFETIME: Duration = Duration::from_secs(600);
+/// The least time between calls sent back to new callers, whose addresses may be forged.
+pub(crate) const CALL_BACK_PAUSE: Duration = Duration::from_millis(100);
+/// The rest after reading a call, which keeps a flood of them to a tenth of a core.
+pub(crate) const CALL_REST: Duration = Duration::from_millis(1);
+/// How many packets of discovery may wait to be read.
+pub(crate) const WAITING_CALLS: usize = 256;
+/// How often discovery looks for a change of network, or of colleagues.
+pub(crate) const NETWORK_REVIEW: Duration = Duration::from_millis(200);
+/// A gap of this long between two such looks means that the laptop slept, and may have moved.
+pub(crate) const SLEEP_NOTICED: Duration = Duration::from_secs(5);
+
 /// The kernel's queue must absorb a burst while this process waits for a core.
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
 

@@ -98,5 +98,5 @@ pub const GOSSIP_RECORDS: usize = 32;
 pub const GOSSIP_BURST: u32 = 32;
 /// The most addresses kept for one peer.
 pub const ADDRESSES: usize = 8;
-/// The most peers heard of on the local network whose addresses are kept.
-pub const NEIGHBOURS: usize = 4096;
+/// How often the colleagues who are sought on the local network are brought up to date.
+pub const NEIGHBOUR_REVIEW: Duration = Duration::from_millis(500);

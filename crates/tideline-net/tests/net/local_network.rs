@@ -3,14 +3,14 @@
 
 use std::{
     env, fs,
-    io::{self, Write},
+    io::{self, Read, Write},
     process::Command,
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use tideline_net::{Config, Endpoint};
+use tideline_net::{Circle, Config, Discovery, Endpoint, Key, Neighbour};
 use tokio::time::{sleep, timeout};
 
 use crate::{carries_a_frame, connect, loopback};
@@ -60,20 +60,81 @@ fn on_every_interface(name: u8) -> Config {
     Config { listen: ([0, 0, 0, 0], 0).into(), ..loopback(name) }
 }
 
+/// An endpoint that searches for `colleagues`, in the one dossier that all of these share.
+async fn searching(config: Config, colleagues: &[Key]) -> Result<(Endpoint, Discovery)> {
+    let endpoint = Endpoint::bind(Config { discovery: true, ..config }).await?;
+    let discovery = endpoint.discover().context("discovery is off")?;
+    discovery.seek(vec![Circle { dossier: [9; 32], colleagues: colleagues.into() }]);
+    Ok((endpoint, discovery))
+}
+
+/// Waits until a search finds a colleague at `ip`.
+async fn found_at(discovery: &mut Discovery, ip: &str) -> Result<Neighbour> {
+    loop {
+        let found = timeout(Duration::from_secs(30), discovery.next()).await?.context("ended")?;
+        if found.addresses.iter().any(|address| address.ip().to_string() == ip) {
+            return Ok(found);
+        }
+    }
+}
+
+fn run(script: &str) -> Result<()> {
+    ensure!(Command::new("sh").args(["-c", script]).status()?.success(), "{script} failed");
+    Ok(())
+}
+
 #[tokio::test]
-async fn neighbours_find_each_other_and_connect_by_key_alone() -> Result<()> {
+async fn a_colleague_is_found_and_dialled_and_a_listener_hears_neither_key() -> Result<()> {
     if !enter_namespace()? {
         return Ok(());
     }
-    let ana = Endpoint::bind(Config { discovery: true, ..on_every_interface(1) }).await?;
-    let mut neighbours = ana.neighbours().await;
-    let ben = Endpoint::bind(Config { discovery: true, ..on_every_interface(2) }).await?;
-    let neighbour = timeout(Duration::from_secs(30), neighbours.next()).await?.context("off")?;
-    assert_eq!((neighbour.key, neighbour.addresses), (ben.key(), ben.addresses()));
+    let (ana, _answering) = searching(on_every_interface(1), &[[0; 32]]).await?;
+    let listener = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None)?;
+    listener.set_reuse_address(true)?;
+    listener.bind(&std::net::SocketAddr::from(([0, 0, 0, 0], 7346)).into())?;
+    listener.set_nonblocking(true)?;
+    let (ben, mut discovery) = searching(on_every_interface(2), &[ana.key()]).await?;
 
-    let to_ben = ana.dial(ben.key(), &[]).await?;
-    carries_a_frame(&to_ben, &ben.accept().await.context("closed")?).await?;
-    assert!(packets_sent_on_the_link()? > 0);
+    let neighbour = found_at(&mut discovery, "192.0.2.1").await?;
+    let to_ana = ben.dial(neighbour.key, &neighbour.addresses).await?;
+    carries_a_frame(&to_ana, &ana.accept().await.context("closed")?).await?;
+
+    let (mut heard, mut buffer) = (Vec::<u8>::new(), [0; 1500]);
+    while let Ok(length) = (&listener).read(&mut buffer) {
+        heard.extend(&buffer[..length]);
+    }
+    assert!(!heard.is_empty());
+    assert!(!heard.windows(8).any(|it| it == &ana.key()[..8] || it == &ben.key()[..8]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn discovery_works_if_started_before_the_network_and_after_a_change_of_it() -> Result<()> {
+    if !enter_namespace()? {
+        return Ok(());
+    }
+    run("ip address flush dev lan")?;
+    let (ana, _answering) = searching(on_every_interface(1), &[]).await?;
+    let (_ben, mut discovery) = searching(on_every_interface(2), &[ana.key()]).await?;
+    for ip in ["192.0.2.1", "198.51.100.1"] {
+        sleep(Duration::from_millis(500)).await;
+        run(&format!("ip address flush dev lan && ip address add {ip}/24 dev lan"))?;
+        assert_eq!(found_at(&mut discovery, ip).await?.key, ana.key());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn discovery_works_on_ipv6_alone() -> Result<()> {
+    if !enter_namespace()? {
+        return Ok(());
+    }
+    run("ip address flush dev lan && echo 0 > /proc/sys/net/ipv6/conf/lan/disable_ipv6 \
+        && ip address add 2001:db8::1/64 dev lan nodad")?;
+    let on_ipv6 = |name| Config { listen: ([0_u16; 8], 0).into(), ..loopback(name) };
+    let (ana, _answering) = searching(on_ipv6(1), &[]).await?;
+    let (_ben, mut discovery) = searching(on_ipv6(2), &[ana.key()]).await?;
+    assert_eq!(found_at(&mut discovery, "2001:db8::1").await?.key, ana.key());
     Ok(())
 }
 
@@ -83,6 +144,7 @@ async fn by_default_an_endpoint_has_one_socket_and_contacts_nobody() -> Result<(
         return Ok(());
     }
     let ana = Endpoint::bind(Config { discovery: true, ..loopback(1) }).await?;
+    assert!(ana.discover().is_none());
     let ben = Endpoint::bind(loopback(2)).await?;
     let cy = Endpoint::bind(on_every_interface(3)).await?;
     let (to_ben, to_ana) = connect(&ana, &ben).await?;

@@ -65,7 +65,7 @@ pub(crate) struct AddressBook {
     edition: watch::Sender<u64>,
     /// From the user, a ticket, or a connection that worked.
     hints: BTreeMap<Key, Vec<SocketAddr>>,
-    /// From the local network, where anyone can say anything. Never saved.
+    /// From colleagues who answered on the local network. Never saved.
     neighbours: BTreeMap<Key, Vec<SocketAddr>>,
     pub is_unsaved: bool,
 }
@@ -99,9 +99,6 @@ impl AddressBook {
     }
 
     pub fn neighbour(&mut self, key: Key, mut addresses: Vec<SocketAddr>) {
-        if self.neighbours.len() >= limits::NEIGHBOURS {
-            self.neighbours.clear();
-        }
         addresses.truncate(limits::ADDRESSES);
         self.neighbours.insert(key, addresses);
     }

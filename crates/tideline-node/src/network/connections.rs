@@ -6,7 +6,7 @@ use tideline_core::Key;
 use tideline_net::{Config, Connection, Endpoint, Traffic};
 use tokio::time::sleep;
 
-use super::{partners, stream};
+use super::{neighbours, partners, stream};
 use crate::{Error, Peer, limits, peer::unix_seconds};
 
 /// How to go online.
@@ -93,7 +93,7 @@ impl Peer {
                 .await?;
         let endpoint = self.0.endpoint.get_or_init(|| bound);
         tokio::spawn(self.clone().answer_calls(endpoint.clone()));
-        tokio::spawn(self.clone().meet_neighbours(endpoint.clone()));
+        tokio::spawn(neighbours::search(self.clone(), endpoint.clone()));
         tokio::spawn(partners::keep_company(self.clone()));
         Ok(endpoint.listen_address())
     }
@@ -252,14 +252,6 @@ impl Peer {
         contact.close("ended", |known| known.since == link.since);
         if !is_known && contact.connections.is_empty() {
             state.contacts.remove(&key);
-        }
-    }
-
-    async fn meet_neighbours(self, endpoint: Endpoint) {
-        let mut neighbours = endpoint.neighbours().await;
-        while let Some(neighbour) = neighbours.next().await {
-            self.state().book.neighbour(Key(neighbour.key), neighbour.addresses);
-            self.reconsider_partners();
         }
     }
 }

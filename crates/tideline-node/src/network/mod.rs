@@ -5,6 +5,7 @@ pub(crate) mod connections;
 mod gossip;
 mod greeting;
 mod lane;
+mod neighbours;
 pub(crate) mod partners;
 mod request;
 pub(crate) mod send_queues;
