@@ -9,6 +9,7 @@ mod evidence;
 mod files;
 mod hostile;
 mod imports;
+mod local_network;
 mod log;
 mod names;
 mod never_stopped;
@@ -105,6 +106,16 @@ fn await_agreement(laptop: &Laptop, other: &Laptop) -> Result<()> {
     while laptop.field("status d", "digest")? != other.field("status d", "digest")? {
         ensure!(began.elapsed().as_secs() < 60, "{} and {} never agreed", laptop.name, other.name);
         sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+/// Waits until `laptop` shows this digest, for a minute at most.
+fn await_digest(laptop: &Laptop, digest: &str) -> Result<()> {
+    let began = Instant::now();
+    while laptop.field("status d", "digest")? != digest {
+        ensure!(began.elapsed().as_secs() < 60, "{} never caught up", laptop.name);
+        sleep(Duration::from_millis(20));
     }
     Ok(())
 }

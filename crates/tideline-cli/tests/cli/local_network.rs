@@ -1,0 +1,40 @@
+//! Laptops on one local network with no way out, which have never been told each other's address.
+
+use std::process::Command;
+
+use anyhow::Result;
+use tideline_harness::{Laptop, Process, Sandbox, process};
+use tideline_netns::{Host, Internet, Router};
+
+use crate::{await_digest, colleague, founder};
+
+/// Starts a peer inside `host`, with discovery on as it is by default.
+fn up(sandbox: &Sandbox, laptop: &Laptop, host: &Host) -> Result<Process> {
+    let mut command = Command::new(process::program()?);
+    command.arg("--home").arg(laptop.home()).args(["--json", "up", "--no-open"]);
+    let log = laptop.home().with_extension("log");
+    host.enter(|| Process::start(sandbox.enclose(&mut command), &log))
+}
+
+#[test]
+fn members_meet_on_each_new_network_though_one_has_never_heard_of_the_other() -> Result<()> {
+    let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let (mut bens, mut cys) = (Host::new()?, Host::new()?);
+    let _peers = [up(&sandbox, &ben, &bens)?, up(&sandbox, &cy, &cys)?];
+
+    let networks = [("office", Router::isolated()?), ("station", Router::isolated()?)];
+    for (place, network) in &networks {
+        bens.leave()?;
+        cys.join(network)?;
+        cys.enter(|| cy.run(&format!("edit d notes --at 0 --insert {place}")))?;
+        let arrival = bens.join(network)?;
+        let digest = cys.enter(|| cy.field("status d", "digest"))?;
+        bens.enter(|| await_digest(&ben, &digest))?;
+        println!("in the {place}, Ben caught up after {:?}", arrival.elapsed());
+    }
+    Ok(())
+}
