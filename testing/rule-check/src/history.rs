@@ -59,10 +59,13 @@ pub(crate) struct Operation {
     /// Whether a grant is of the role of editor or a higher one.
     pub(crate) grants_editor: Bit,
     pub(crate) grants_admin: Bit,
+    /// The revocations that a grant waives. They are not links, so they may be listed later.
+    pub(crate) waives: Operations,
     pub(crate) keep: Operations,
     pub(crate) motion: Operations,
     pub(crate) follows: Operations,
     pub(crate) upholds: Operations,
+    pub(crate) drops: Operations,
     pub(crate) trustees: Trustees,
 }
 
@@ -88,6 +91,7 @@ impl UnknownHistory {
         let everything = history.everything(circuit);
         for x in history.after_create() {
             history.require_sound_links(circuit, x);
+            history.require_possible_waivers(circuit, x);
             circuit.require(history.is_signed_by_named_key(circuit, x, &everything));
             circuit.require(history.has_named_trustees(circuit, x, &everything));
         }
@@ -191,11 +195,38 @@ impl UnknownHistory {
                     circuit.any([earlier.is_charter, circuit.constant(y == CREATE)]),
                 ),
                 (operation.upholds[y], circuit.all([operation.is_charter, is_grant_or_revocation])),
+                (operation.drops[y], circuit.all([operation.is_charter, is_grant_or_revocation])),
             ] {
                 circuit.require_if(link, operation.past[y]);
                 circuit.require_if(link, is_fit);
             }
+            circuit.require_if(operation.drops[y], !operation.upholds[y]);
         }
+    }
+
+    /// A grant waives a revocation by its hash, so the revocation cannot have the grant in its past.
+    fn require_possible_waivers(&self, circuit: &Circuit, x: Index) {
+        let operation = &self.operations[x];
+        for (other, &is_waived) in self.operations.iter().zip(&operation.waives) {
+            let is_fit = circuit.all([operation.is_grant, other.is_revocation, !other.past[x]]);
+            circuit.require_if(is_waived, is_fit);
+        }
+    }
+
+    /// Whether a charter, or one that it follows at any remove, upholds a motion.
+    pub(crate) fn is_upheld_at(&self, circuit: &Circuit, charter: Index, motion: Index) -> Bit {
+        let mut is_upheld = Vec::new();
+        for operation in &self.operations[..=charter] {
+            let is_inherited = circuit.overlap(&operation.follows, &is_upheld);
+            is_upheld.push(circuit.any([operation.upholds[motion], is_inherited]));
+        }
+        is_upheld[charter]
+    }
+
+    /// Whether any of some charters upholds a motion.
+    pub(crate) fn is_upheld_by(&self, circuit: &Circuit, charters: &[Bit], motion: Index) -> Bit {
+        let upholders = Vec::from_iter(self.operations.iter().map(|it| it.upholds[motion]));
+        circuit.overlap(&upholders, charters)
     }
 }
 
@@ -223,10 +254,16 @@ impl Operation {
             subject: circuit.choice(size.people, circuit.any([is_grant, is_revocation])),
             grants_editor,
             grants_admin,
+            waives: if x == CREATE {
+                only_earlier(Vec::new())
+            } else {
+                circuit.free_bits(size.operations)
+            },
             keep: only_earlier(circuit.free_bits(x)),
             motion: only_earlier(circuit.choice(x, is_endorsement)),
             follows: only_earlier(circuit.choice(x, is_charter)),
             upholds: only_earlier(circuit.free_bits(x)),
+            drops: only_earlier(circuit.free_bits(x)),
             trustees: unknown_trustees(circuit, size.people, has_trustees),
         }
     }

@@ -22,10 +22,18 @@ pub(crate) struct Line {
     pub(crate) is_on_line: Operations,
     pub(crate) is_in_force: Operations,
     pub(crate) trustees_in_force: Trustees,
+    /// For each motion, those who have endorsed it with the charter in force in their past.
+    pub(crate) endorsers: Vec<People>,
+    pub(crate) is_carried_by_votes: Operations,
     pub(crate) is_carried: Operations,
 }
 
-impl World<'_> {
+impl<'a> World<'a> {
+    /// What the author of `x` held on signing it.
+    pub(crate) fn view(self, x: Index) -> World<'a> {
+        World { present: &self.history.operations[x].past, ..self }
+    }
+
     pub(crate) fn line(self) -> Line {
         let World { circuit, history, present, .. } = self;
         let mut is_on_line = vec![circuit.constant(true)];
@@ -42,17 +50,25 @@ impl World<'_> {
             circuit.all([present[x], circuit.overlap(&history.operations[x].past, &is_in_force)])
         });
         let has_seen_the_charter = Vec::from_iter(has_seen_the_charter);
-        let is_carried = history.all().map(|x| {
+        let under_the_charter = World { present: &has_seen_the_charter, ..self };
+        let endorsers = Vec::from_iter(history.all().map(|x| under_the_charter.endorsers(x)));
+        let is_carried_by_votes = Vec::from_iter(history.all().map(|x| {
             let operation = &history.operations[x];
-            let upholders = Vec::from_iter(history.operations.iter().map(|it| it.upholds[x]));
-            let voters = World { present: &has_seen_the_charter, ..self }.endorsers(x);
-            let is_upheld = circuit.overlap(&upholders, &is_on_line);
-            let is_voted = trustees_in_force.have_quorum(circuit, &voters);
             let is_grant_or_revocation = circuit.any([operation.is_grant, operation.is_revocation]);
-            circuit.all([present[x], is_grant_or_revocation, circuit.any([is_upheld, is_voted])])
-        });
-        let is_carried = is_carried.collect();
-        Line { is_on_line, is_in_force, trustees_in_force, is_carried }
+            let has_quorum = trustees_in_force.have_quorum(circuit, &endorsers[x]);
+            circuit.all([present[x], is_grant_or_revocation, has_quorum])
+        }));
+        let is_carried = Vec::from_iter(history.all().map(|x| {
+            circuit.any([is_carried_by_votes[x], history.is_upheld_by(circuit, &is_on_line, x)])
+        }));
+        Line {
+            is_on_line,
+            is_in_force,
+            trustees_in_force,
+            endorsers,
+            is_carried_by_votes,
+            is_carried,
+        }
     }
 
     /// Whether `x` is the latest adopted follower of the charter that it follows.
@@ -118,7 +134,7 @@ impl World<'_> {
         ])
     }
 
-    fn endorsers(self, motion: Index) -> People {
+    pub(crate) fn endorsers(self, motion: Index) -> People {
         let World { circuit, history, present, .. } = self;
         let is_for_it = |x: Index| circuit.all([present[x], history.operations[x].motion[motion]]);
         history.authors(circuit, &Vec::from_iter(history.all().map(is_for_it)))

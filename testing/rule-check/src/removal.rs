@@ -2,13 +2,15 @@
 
 use tideline_model::graph::{CREATE, Index};
 
-use crate::{circuit::Bit, history::People, line::World, sweeps::Decision};
+use crate::{circuit::Bit, history::{Operations, People}, line::World, sweeps::Decision};
 
 /// When a removal is called final: as the rule says, or sooner, to see that the check notices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Finality {
     /// As the rule says.
     #[default]
+    Version3,
+    /// As version 2 said, in which every carried motion passed for firm.
     Version2,
     /// As version 1 said, which had no charters: a trustee is finally removed by a carried revocation.
     Version1,
@@ -22,6 +24,46 @@ pub enum Finality {
     DespiteLaterRival,
     /// As if no member were ever loose, whatever they had seen.
     DespiteLooseMembers,
+}
+
+/// How safe from replacement each step of a line is, and so which motions are firm.
+pub(crate) struct Firmness {
+    /// The charters on the line that the loose trustees of the one before could not replace.
+    pub(crate) is_settled: Operations,
+    /// The charters on the line that the removed trustees of the one before could replace alone.
+    pub(crate) has_removed_quorum: Operations,
+    pub(crate) is_secure: Operations,
+    pub(crate) is_firm: Operations,
+}
+
+impl Firmness {
+    pub(crate) fn of(decision: &Decision, finality: Finality) -> Self {
+        let (world @ World { circuit, history, .. }, line) = (decision.world, &decision.line);
+        let [members, ..] = decision.roles();
+        let outsiders = Vec::from_iter(members.iter().map(|&member| !member));
+        let [mut is_settled, mut has_removed_quorum, mut follows_a_secure_one] =
+            [(); 3].map(|()| vec![circuit.constant(false)]);
+        let mut is_secure = vec![circuit.constant(true)];
+        for x in history.after_create() {
+            let on_line_and = |condition| circuit.all([line.is_on_line[x], condition]);
+            is_settled.push(on_line_and(!decision.could_be_replaced(x, &members, finality)));
+            has_removed_quorum
+                .push(on_line_and(world.electors(x).have_quorum(circuit, &outsiders)));
+            follows_a_secure_one
+                .push(on_line_and(circuit.overlap(&history.operations[x].follows, &is_secure)));
+            let is_unchecked = circuit.constant(finality == Finality::Version2);
+            let is_safe = circuit.any([is_settled[x], has_removed_quorum[x], is_unchecked]);
+            is_secure.push(circuit.all([follows_a_secure_one[x], is_safe]));
+        }
+        let secure_is_in_force = circuit.overlap(&is_secure, &line.is_in_force);
+        let is_firm = Vec::from_iter(history.all().map(|x| {
+            circuit.any([
+                circuit.all([secure_is_in_force, line.is_carried_by_votes[x]]),
+                history.is_upheld_by(circuit, &follows_a_secure_one, x),
+            ])
+        }));
+        Firmness { is_settled, has_removed_quorum, is_secure, is_firm }
+    }
 }
 
 impl Decision<'_> {
@@ -43,7 +85,10 @@ impl Decision<'_> {
         let [members, ..] = self.roles();
         let mut grounds = Vec::new();
         if finality != Finality::DespiteSeat {
-            grounds.push(self.can_still_revoke());
+            let is_firm = Firmness::of(self, finality).is_firm;
+            let motions = self.line.is_carried.iter().zip(is_firm);
+            let infirm = motions.map(|(&is_carried, is_firm)| circuit.all([is_carried, !is_firm]));
+            grounds.push(self.can_still_revoke(&Vec::from_iter(infirm)));
         }
         if finality == Finality::Version1 {
             grounds.push(self.trustees_not_voted_out(&members));

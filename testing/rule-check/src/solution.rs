@@ -15,7 +15,7 @@ fn name(person: usize) -> Name {
 }
 
 /// Labels ascend as listed, and so break ties as the real orders were told to.
-fn label(x: Index) -> Label {
+pub(crate) fn label(x: Index) -> Label {
     format!("o{x:03}")
 }
 

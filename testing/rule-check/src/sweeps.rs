@@ -83,11 +83,15 @@ impl<'a> Decision<'a> {
     }
 
     /// Those with an admin seat whose grant passed, and that no standing revocation both closes and
-    /// outranks. A revocation outranks exactly the seats that are taken after it has passed.
-    pub(crate) fn can_still_revoke(&self) -> People {
+    /// outranks, leaving some revocations `aside`. A revocation outranks exactly the seats that are
+    /// taken after it has passed.
+    pub(crate) fn can_still_revoke(&self, aside: &[Bit]) -> People {
+        let circuit = self.world.circuit;
         self.holders(|rank, seat| {
-            let is_outranked = self.is_closed(seat, &self.passed_so_far[rank]);
-            self.world.circuit.all([seat.is_admin, self.passed()[seat.grant], !is_outranked])
+            let passed = self.passed_so_far[rank].iter().zip(aside);
+            let heeded = passed.map(|(&passed, &is_aside)| circuit.all([passed, !is_aside]));
+            let is_outranked = self.is_closed(seat, &Vec::from_iter(heeded));
+            circuit.all([seat.is_admin, self.passed()[seat.grant], !is_outranked])
         })
     }
 
@@ -172,6 +176,7 @@ impl<'a> Decision<'a> {
                 operation.is_revocation,
                 names_the_holder,
                 !history.operations[seat.grant].past[x],
+                !history.operations[seat.grant].waives[x],
             ])
         });
         closers.collect()

@@ -33,7 +33,7 @@ fn the_circuit_gives_every_vector_its_expected_outcome() {
     {
         let people = alike.iter().map(|(history, _)| cast(history).len()).max().unwrap();
         let size = Size { operations: alike[0].0.operations.len(), people };
-        with_judge(size, Finality::Version2, |judge| {
+        with_judge(size, Finality::Version3, |judge| {
             for (history, expect) in alike {
                 let expect = Outcome { refused: Vec::new(), ..expect.clone() };
                 assert_eq!(sorted(judge(history)), sorted(expect), "{}", history.name);
@@ -45,7 +45,7 @@ fn the_circuit_gives_every_vector_its_expected_outcome() {
 #[test]
 fn the_circuit_decides_random_histories_as_the_model_does() {
     let size = Size { operations: 22, people: 9 };
-    with_judge(size, Finality::Version2, |judge| {
+    with_judge(size, Finality::Version3, |judge| {
         for history in random_histories(size).take(200) {
             let graph = Graph::with_ids(&history, |label| place(&history, label)).unwrap();
             assert_eq!(judge(&history), decide(&graph).outcome(), "{}", history.name);

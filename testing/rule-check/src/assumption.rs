@@ -1,0 +1,34 @@
+//! The names of what the guarantee assumes.
+
+/// One thing that the guarantee assumes of what follows a firm removal. The check finds a breach
+/// if it is told to do without any one of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Assumption {
+    /// Honest trustees vote as the rule says. This is the five assumptions after it, together.
+    VotingRules,
+    /// A charter that one votes for upholds or drops each motion that one has voted for.
+    BackingByVote,
+    /// A charter that one votes for upholds or drops what a rival that one voted for upholds.
+    BackingByRival,
+    /// Whoever has voted for a follower of the charter in force endorses no grant or revocation.
+    NoEndorsingAfterVote,
+    /// A charter that one votes for is later than each rival that one has voted for.
+    LaterThanRivals,
+    /// Nobody votes to make a removed person a trustee.
+    TrusteesAreMembers,
+    /// No charter that drops the revocation comes onto the line.
+    NoDrop,
+    /// Nobody forgets what they have signed, as by restoring a backup.
+    NoFork,
+    /// Nobody who has seen a settled successor adopted votes for a rival to it.
+    NoRepair,
+    /// A charter whose removed trustees are a quorum gets no other successor.
+    NoRemovedQuorum,
+    /// The trustees whose votes carry the revocation are honest.
+    HonestVoters,
+    /// No grant to the removed person passes that has the revocation in its past.
+    NoFreshAppointment,
+    /// No grant to the removed person passes that waives the revocation.
+    NoWaiver,
+}
+
