@@ -42,6 +42,8 @@ pub struct Summary {
     pub id: String,
     /// Its name.
     pub name: Option<String>,
+    /// The id of the dossier that an admin says it has moved to.
+    pub moved_to: Option<String>,
     /// This person's role, if they are a member.
     pub role: Option<Role>,
     /// How many operations are here.
@@ -140,6 +142,7 @@ impl Service {
         let describe = |summary: tideline_node::Summary| Summary {
             id: summary.id.to_string(),
             name: summary.title,
+            moved_to: summary.moved_to.map(|id| id.to_string()),
             role: summary.role.map(Role::from),
             operations: summary.operations,
             complete: summary.complete,

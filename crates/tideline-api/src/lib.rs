@@ -11,7 +11,7 @@
 //! | Modules | Are |
 //! |---|---|
 //! | `server`, `guard`, `entry`, `metrics` | The routes, who may use them, and how they are doing |
-//! | `dossiers`, `content`, `permissions`, `history`, `network`, `status`, `damage` | The subjects |
+//! | `dossiers`, `content`, `permissions`, `history`, `moving`, `network`, `status`, `damage` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
 //! | `service`, `lookup`, `sharing`, `terms`, `fingerprint`, `problem` | What every handler works with |
 
@@ -25,6 +25,7 @@ mod guard;
 mod history;
 mod lookup;
 mod metrics;
+mod moving;
 mod network;
 mod permissions;
 mod problem;
@@ -51,6 +52,7 @@ pub use history::{
     verify::{Contribution, LackedRevocation, Omissions, Verified},
     why::{Explanation, Ground},
 };
+pub use moving::{Follow, Move, MovePreview, Moved};
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
 pub use permissions::{
     acts::{Acted, Granted},

@@ -161,6 +161,15 @@ impl Service {
         self.go_online(Network::on((ip, 0).into())).await.map(drop)
     }
 
+    /// Fetches a first copy from one of a ticket's peers.
+    pub(crate) async fn join(&self, ticket: &Ticket) -> Result<Created, Problem> {
+        self.reach_for(&ticket.addresses()).await?;
+        match self.peer.join(ticket, self.activity.observer()).await {
+            Err(Error::Dial(_)) if ticket.addresses().is_empty() => Err(leads_nowhere(ticket)),
+            joined => Ok(Created { dossier: joined?.to_string() }),
+        }
+    }
+
     pub(crate) fn contacts(&self) -> Contacts {
         let connected = self.peer.connected();
         let peers = self.peer.traffic().into_iter().map(|(key, traffic)| {
@@ -191,11 +200,7 @@ pub(crate) async fn join(
 ) -> Answer<Created> {
     let hint = "copy the whole of it, or ask a member to run `tideline ticket`";
     let ticket: Ticket = invitation.ticket.parse().map_err(|it| Kind::Invalid.because(it, hint))?;
-    service.reach_for(&ticket.addresses()).await?;
-    match service.peer.join(&ticket, service.activity.observer()).await {
-        Err(Error::Dial(_)) if ticket.addresses().is_empty() => Err(leads_nowhere(&ticket)),
-        joined => Ok(Json(Created { dossier: joined?.to_string() })),
-    }
+    service.join(&ticket).await.map(Json)
 }
 
 fn leads_nowhere(ticket: &Ticket) -> Problem {

@@ -26,7 +26,7 @@ use crate::{
     content::{changes, collisions, decoding, documents, excluded, unfinished},
     damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
-    metrics, network,
+    metrics, moving, network,
     permissions::{acts, charters, dismissal, history, names, people, room},
     problem, service, status,
 };
@@ -85,6 +85,10 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(charters::charters))
         .routes(routes!(history::permissions))
         .routes(routes!(dismissal::preview_dismissal))
+        .routes(routes!(moving::preview_move))
+        .routes(routes!(moving::move_dossier))
+        .routes(routes!(moving::follow))
+        .routes(routes!(moving::call_off_move))
         .routes(routes!(log::log))
         .routes(routes!(why::why))
         .routes(routes!(verify::verify_dossier))

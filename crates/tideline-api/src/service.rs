@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Role, graph::Name};
-use tideline_node::{Error, OpenDossier, Peer};
+use tideline_node::{Error, OpenDossier, Peer, Summary};
 use tideline_store::Records;
 use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
@@ -52,7 +52,17 @@ impl Service {
             return Ok(id);
         }
         let summaries = self.peer.summaries().await?;
-        lookup::dossier(typed, summaries.iter().map(|it| (it.id, it.title.as_deref())))
+        // A name passes to the dossier that its bearer has moved to, once that is here.
+        let keeps_its_name = |old: &Summary| {
+            let has_taken_it = |new: &Summary| {
+                let is_the_latest = new.complete && new.moved_to != Some(old.id);
+                old.moved_to == Some(new.id) && new.title == old.title && is_the_latest
+            };
+            !summaries.iter().any(has_taken_it)
+        };
+        let named =
+            summaries.iter().map(|it| (it.id, it.title.as_deref().filter(|_| keeps_its_name(it))));
+        lookup::dossier(typed, named)
     }
 
     /// As [`Service::find`], but a whole id may be of a dossier that has yet to arrive.

@@ -6,12 +6,12 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, View, rule};
-use tideline_node::{Access, Decline, Progress, Report};
+use tideline_node::{Access, Decline, Peer, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Damage, Person, Service, Standing, Unfinished,
+    Alert, Answer, Damage, Moved, Person, Service, Standing, Unfinished,
     content::{collisions, dismissed::Dismissed, excluded},
     permissions::{alerts::Alerts, room},
     service::Desk,
@@ -38,6 +38,8 @@ pub struct Status {
     pub dossier: String,
     /// Its name.
     pub name: Option<String>,
+    /// Where its work has moved to, if an admin has moved it.
+    pub moved: Option<Moved>,
     /// Where this person stands in it.
     pub standing: Option<Standing>,
     /// Whether the first copy is complete. Until it is, nothing can be signed.
@@ -131,6 +133,7 @@ pub(crate) async fn status(
 ) -> Answer<Status> {
     let (me, online) = (service.peer.key(), service.activity.is_online());
     let records = service.records(&dossier).await?;
+    let peer = service.peer.clone();
     let observe = move |desk: &mut Desk| {
         let is_removal_expected = desk.open.is_removal_expected();
         let is_removal_confirmed = desk.open.is_removal_confirmed();
@@ -145,6 +148,7 @@ pub(crate) async fn status(
                 suspended,
                 report,
                 records,
+                peer,
             },
         ))
     };
@@ -161,6 +165,7 @@ struct Circumstances {
     suspended: Vec<Key>,
     report: Report,
     records: Records,
+    peer: Peer,
 }
 
 fn survey(
@@ -177,6 +182,7 @@ fn survey(
         suspended,
         report,
         records,
+        peer,
     } = circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
@@ -205,6 +211,7 @@ fn survey(
         unfinished: Unfinished::all(&view),
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
+        moved: Moved::of(&view, &peer),
         standing: standing.map(Standing::from),
         complete: report.complete,
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),

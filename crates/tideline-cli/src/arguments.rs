@@ -146,6 +146,16 @@ pub enum Request {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Copy the documents, comments and people to a new dossier, and point the members at it
+    ///
+    /// This is the way out when a removal can never be final. The old dossier stays, with its history.
+    Move(Move),
+    /// Join the dossier that this one has moved to
+    Follow {
+        dossier: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// List the changes of roles, trustees and names, oldest first
     Permissions { dossier: String },
     /// Change a document, making it if need be; positions count Unicode code points
@@ -281,6 +291,22 @@ pub struct New {
     /// How many trustees carry a motion [default: a majority]
     #[arg(long, value_name = "N")]
     pub quorum: Option<u32>,
+}
+
+#[derive(Args)]
+pub struct Move {
+    pub dossier: String,
+    /// An admin who is to be a trustee there; list them all [default: those here who are members]
+    #[arg(long = "trustee", value_name = "WHO")]
+    pub trustees: Vec<String>,
+    /// A member who is not to come along
+    #[arg(long, value_name = "WHO")]
+    pub without: Vec<String>,
+    /// Instead, stop pointing the members at the dossier that this one was moved to
+    #[arg(long, conflicts_with_all = ["trustees", "without"])]
+    pub call_off: bool,
+    #[command(flatten)]
+    pub consent: Consent,
 }
 
 #[derive(Args)]

@@ -138,6 +138,11 @@ impl Peer {
         ids.into_iter().filter(|id| self.home().log_path(&id.0).exists()).collect()
     }
 
+    /// Whether a dossier's first copy is known to be complete. This loads nothing.
+    pub fn has_complete_copy(&self, id: OpId) -> bool {
+        self.state().summary(id).is_some_and(|summary| summary.complete)
+    }
+
     /// The ids of those that are in memory.
     pub fn open_dossiers(&self) -> Vec<OpId> {
         self.state()

@@ -31,4 +31,3 @@ pub enum Assumption {
     /// No grant to the removed person passes that waives the revocation.
     NoWaiver,
 }
-

@@ -54,7 +54,10 @@ impl Breach {
                 effects(&breach.whole)? != effects(&breach.without_attack)?
             }
         };
-        ensure!(is_confirmed, "the encoding is wrong, as the naive model sees no breach in\n{breach}");
+        ensure!(
+            is_confirmed,
+            "the encoding is wrong, as the naive model sees no breach in\n{breach}"
+        );
         Ok(breach)
     }
 
@@ -65,10 +68,12 @@ impl Breach {
         let known_line = decide(&known).line().charters().to_vec();
         let graph = Graph::well_formed(history)?;
         let line = decide(&graph).line().clone();
-        let is_new =
-            |&&x: &&Index| known_line.iter().all(|&y| known.operation(y).id != graph.operation(x).id);
-        let new_trustees =
-            Vec::from_iter(line.charters().iter().filter(is_new).flat_map(|&x| graph.trustees(x).0));
+        let is_new = |&&x: &&Index| {
+            known_line.iter().all(|&y| known.operation(y).id != graph.operation(x).id)
+        };
+        let new_trustees = Vec::from_iter(
+            line.charters().iter().filter(is_new).flat_map(|&x| graph.trustees(x).0),
+        );
         Ok(graph.all().all(|x| match graph.operation(x) {
             Operation { id, act: Act::Revoke { who, .. }, .. } if self.revocations.contains(id) => {
                 line.is_carried(x) && !new_trustees.contains(&who)

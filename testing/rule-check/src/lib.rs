@@ -42,8 +42,8 @@ mod sweeps;
 mod validation;
 mod voting;
 
+pub use assumption::Assumption;
 pub use breach::Breach;
 pub use history::Size;
-pub use assumption::Assumption;
 pub use question::{Claim, Question};
 pub use removal::Finality;

@@ -108,7 +108,8 @@ impl Question {
         lemmas::prove_that_removals_last(&sequel, whole.world);
 
         let is_undone = !circuit.overlap(&sequel.chosen, &whole.line.is_carried);
-        circuit.require_any(history.after_create().map(|x| sequel.reinstates(x)).chain([is_undone]));
+        circuit
+            .require_any(history.after_create().map(|x| sequel.reinstates(x)).chain([is_undone]));
         Ok(sequel.chosen)
     }
 

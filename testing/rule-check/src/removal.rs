@@ -2,7 +2,12 @@
 
 use tideline_model::graph::{CREATE, Index};
 
-use crate::{circuit::Bit, history::{Operations, People}, line::World, sweeps::Decision};
+use crate::{
+    circuit::Bit,
+    history::{Operations, People},
+    line::World,
+    sweeps::Decision,
+};
 
 /// When a removal is called final: as the rule says, or sooner, to see that the check notices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]

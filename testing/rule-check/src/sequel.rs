@@ -131,7 +131,11 @@ impl<'a> Sequel<'a> {
             circuit.require_any([is_excused, !is_hostile_trustee, !members[person]]);
             let voted_for = history.all().map(|charter| {
                 let is_elector = world.electors(charter).people[person];
-                circuit.all([line.is_on_line[charter], is_elector, world.endorsers(charter)[person]])
+                circuit.all([
+                    line.is_on_line[charter],
+                    is_elector,
+                    world.endorsers(charter)[person],
+                ])
             });
             let voted_for = Vec::from_iter(voted_for);
             for r in history.after_create() {
@@ -188,7 +192,11 @@ impl<'a> Sequel<'a> {
             for charter in 1..x {
                 let rivals = (1..x).filter(|&rival| rival != charter).map(|rival| {
                     let is_settled = self.firmness.is_settled[rival];
-                    circuit.all([is_settled, view.are_rivals(rival, charter), view.is_adopted(rival)])
+                    circuit.all([
+                        is_settled,
+                        view.are_rivals(rival, charter),
+                        view.is_adopted(rival),
+                    ])
                 });
                 circuit.require_any([
                     self.is_left_out(Assumption::NoRepair),

@@ -99,10 +99,11 @@ impl Voter<'_> {
     fn endorsements(&self, motion: Index) -> Operations {
         let World { circuit, history, .. } = self.sequel.later.world;
         let operation = &history.operations[self.x];
-        let is_theirs = history.operations.iter().zip(&operation.past).map(|(earlier, &is_seen)| {
-            let is_own = circuit.overlap(&earlier.author, &operation.author);
-            circuit.all([is_seen, is_own, earlier.motion[motion]])
-        });
+        let is_theirs =
+            history.operations.iter().zip(&operation.past).map(|(earlier, &is_seen)| {
+                let is_own = circuit.overlap(&earlier.author, &operation.author);
+                circuit.all([is_seen, is_own, earlier.motion[motion]])
+            });
         is_theirs.collect()
     }
 

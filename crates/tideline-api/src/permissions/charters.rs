@@ -146,7 +146,7 @@ pub(crate) fn deciders(view: &View, charter: Entry) -> String {
     }
 }
 
-fn weakness(trustees: usize, quorum: usize) -> Option<&'static str> {
+pub(crate) fn weakness(trustees: usize, quorum: usize) -> Option<&'static str> {
     if trustees == 1 {
         Some(
             "A sole trustee owns the dossier for ever, even once replaced, and so does whoever takes \

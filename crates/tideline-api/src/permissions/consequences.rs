@@ -172,7 +172,8 @@ fn last_seen(view: &View, who: Key) -> LastSeen {
     LastSeen { person: Person::of(view, who), last_edit_at_s: times.max() }
 }
 
-fn by_author(view: &View, edits: &Edits) -> Vec<Work> {
+/// Sums up some edits for each of their authors.
+pub(crate) fn by_author(view: &View, edits: &Edits) -> Vec<Work> {
     let mut authors = BTreeMap::<Key, Vec<_>>::new();
     for stretch in edits {
         authors.entry(view.graph().branch(stretch.0).author).or_default().push(stretch.clone());

@@ -107,7 +107,7 @@ impl Context {
     }
 
     /// Work that has not arrived is about to be excluded, so whoever is at hand is asked for theirs.
-    async fn refresh(&self, dossier: &str) -> Outcome {
+    pub async fn refresh(&self, dossier: &str) -> Outcome {
         self.client.post::<Refreshed>(&within(dossier, "refresh"), &()).await.map(drop)
     }
 

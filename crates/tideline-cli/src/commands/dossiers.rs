@@ -33,6 +33,7 @@ impl Context {
                 match (summary.damaged, summary.complete) {
                     (true, _) => "damaged",
                     (false, false) => "first copy incomplete",
+                    (false, true) if summary.moved_to.is_some() => "moved",
                     (false, true) => "",
                 }
                 .into(),

@@ -8,6 +8,7 @@ mod damage;
 mod dossiers;
 mod folders;
 mod history;
+mod moving;
 mod people;
 mod status;
 mod text;
@@ -103,6 +104,8 @@ impl Context {
             Request::Repair { dossier, undo, consent } => {
                 self.act(&dossier, Intention::Repair(Repair { undo }), consent).await
             }
+            Request::Move(request) => self.move_dossier(request).await,
+            Request::Follow { dossier, consent } => self.follow(&dossier, consent).await,
             Request::Permissions { dossier } => self.permission_history(&dossier).await,
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,

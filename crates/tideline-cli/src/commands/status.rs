@@ -2,15 +2,16 @@
 
 use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, Unfinished, count};
 
-use super::{Context, Outcome, acts::command_for};
+use super::{Context, Outcome, acts::command_for, moving};
 use crate::client::within;
 
 impl Context {
     pub async fn status(&self, dossier: &str, review: bool) -> Outcome {
         let path = format!("status?review={}", review || !self.console.json);
         let status = self.client.get(&within(dossier, &path)).await?;
-        self.console
-            .report(&status, |status| [saved(status), peers(status), alerts(status)].concat())
+        self.console.report(&status, |status| {
+            [saved(status), peers(status), moving::notice(status), alerts(status)].concat()
+        })
     }
 }
 

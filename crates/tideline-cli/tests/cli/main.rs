@@ -11,6 +11,7 @@ mod hostile;
 mod imports;
 mod local_network;
 mod log;
+mod moving;
 mod names;
 mod never_stopped;
 mod old_formats;

@@ -88,6 +88,13 @@ impl<'a> Author<'a> {
         Ok(op)
     }
 
+    /// Gives the next edit these edits in its past. Otherwise it has only those that it refers to.
+    pub fn put_after(&mut self, edits: Vec<Op>) {
+        self.claim_lapsed(edits.clone());
+        let after = BTreeSet::from_iter(self.links.after.iter().copied().chain(edits));
+        self.links.after = self.graph().fair_share(Vec::from_iter(after));
+    }
+
     /// Inserts text of any length, in as few operations as the limit allows, and returns the last.
     pub fn insert(&mut self, mut anchor: Anchor, mut text: &str) -> Result<Op, Refusal> {
         loop {

@@ -18,6 +18,7 @@ pub(super) enum Subject {
     DocumentDeleted(Op),
     Resolved(Op),
     Room(Key),
+    MovedTo,
 }
 
 impl Subject {
@@ -30,6 +31,7 @@ impl Subject {
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
             Setting::Room(who, _) => Self::Room(who),
+            Setting::MovedTo(_) => Self::MovedTo,
         }
     }
 }

@@ -186,6 +186,14 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The dossier that an admin says this one has moved to, with the edit that says so.
+    pub fn moved_to(&self) -> Option<(Op, OpId)> {
+        match self.in_force(Subject::MovedTo)? {
+            (op, &Edit::Set { setting: Setting::MovedTo(dossier), .. }) => Some((op, dossier?)),
+            _ => None,
+        }
+    }
+
     /// The edit that gives a setting a new value in place of the one in force.
     pub fn set(&self, setting: Setting) -> Edit {
         Edit::Set { replaces: self.in_force(Subject::of(&setting)).map(|(op, _)| op), setting }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::Key;
+use super::{Key, OpId};
 use crate::{
     Malformed, Refusal,
     codec::{Put, Reader},
@@ -76,6 +76,8 @@ pub enum Setting {
     /// How many MiB of a person's edits colleagues take from them, which only an admin can give. It
     /// is for admission, and has no say in what counts.
     Room(Key, u32),
+    /// The dossier that this one has moved to, if any, which only an admin can say.
+    MovedTo(Option<OpId>),
 }
 
 /// A change to content.
@@ -260,7 +262,7 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..) | Self::Room(..))
+        matches!(self, Self::PersonName(..) | Self::Room(..) | Self::MovedTo(_))
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -299,6 +301,10 @@ impl Setting {
                 out.put(&who.0);
                 out.put_number(*mib);
             }
+            Self::MovedTo(dossier) => {
+                out.put_byte(7);
+                out.put_option(*dossier, |dossier, out| out.put(&dossier.0));
+            }
         }
     }
 
@@ -310,6 +316,7 @@ impl Setting {
             3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
             4 => Self::Resolved(links.op(from)?, from.flag()?),
             5 => Self::Room(Key::decode(from)?, from.number()?),
+            7 => Self::MovedTo(from.option(OpId::decode)?),
             8 => Self::Unfinished(Key::decode(from)?, from.option(|from| links.op(from))?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })

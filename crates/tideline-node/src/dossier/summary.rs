@@ -19,6 +19,8 @@ pub struct Summary {
     pub id: OpId,
     /// Its name.
     pub title: Option<String>,
+    /// The dossier that an admin says it has moved to.
+    pub moved_to: Option<OpId>,
     /// This peer's role, unless it is no member.
     pub role: Option<Role>,
     /// How many operations are here.
@@ -46,6 +48,7 @@ impl Summary {
         Self {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
+            moved_to: dossier.now().moved_to().map(|(_, id)| id),
             role: dossier.roster().role(me),
             operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
             complete: replica.is_complete(),
@@ -77,6 +80,7 @@ impl Summary {
         out.put_bytes(&stamp(&home.log_path(&self.id.0)));
         out.put_bytes(&Message::Hello(self.hello.clone()).encode());
         out.put_option(self.title.as_ref(), |title, out| out.put_bytes(title.as_bytes()));
+        out.put_option(self.moved_to, |id, out| out.put(&id.0));
         out.put_option(self.role, |role, out| out.put_bytes(role.as_str().as_bytes()));
         out.put_number(self.operations);
         out.put_byte(self.complete.into());
@@ -107,6 +111,7 @@ impl Summary {
             id,
             hello: Hello::decode(from.bytes(usize::MAX, WHAT)?)?,
             title: from.option(|from| from.text(usize::MAX, WHAT).map(String::from))?,
+            moved_to: from.option(OpId::decode)?,
             role: from.option(|from| from.text(usize::MAX, WHAT)?.parse())?,
             operations: from.number()?,
             complete: from.flag()?,

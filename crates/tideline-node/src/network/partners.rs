@@ -282,6 +282,7 @@ mod tests {
         Summary {
             id,
             title: None,
+            moved_to: None,
             role: None,
             operations: 1,
             complete: true,

@@ -122,6 +122,15 @@ impl Peer {
         Ticket { dossier: id, peers }
     }
 
+    /// A ticket to the dossier `new`, to which `mover` has moved the work of `old`. It lists them,
+    /// and then the members of `old` at hand, who may have followed already.
+    pub fn ticket_after_move(&self, old: OpId, new: OpId, mover: Key) -> Ticket {
+        let mut ticket = Ticket { dossier: new, ..self.ticket(old) };
+        ticket.peers.retain(|&(key, _)| key != self.key() && key != mover);
+        ticket.peers.insert(0, (mover, self.state().book.of(mover)));
+        ticket
+    }
+
     /// Believes the user about where a peer is, over a connection that leads elsewhere.
     fn redirect(&self, key: Key, addresses: &[SocketAddr]) {
         let mut state = self.state();

@@ -23,7 +23,13 @@ pub(super) fn a_known_view_stays_on_the_known_line(sequel: &Sequel) -> Vec<Lemma
                 let was_on_line = views[earlier].is_on_line[charter];
                 lemmas.push(vec![!is_seen, !was_adopted, is_adopted(charter)]);
                 let is_on_known_line = line.is_on_line[charter];
-                lemmas.push(vec![!is_known[x], !is_seen, !is_on_known_line, !was_on_line, is_on_line]);
+                lemmas.push(vec![
+                    !is_known[x],
+                    !is_seen,
+                    !is_on_known_line,
+                    !was_on_line,
+                    is_on_line,
+                ]);
             }
         }
         for charter in 0..x {
@@ -63,7 +69,8 @@ pub(super) fn no_charter_that_omits_the_revocation_is_adopted(
         let follows_the_last = circuit.overlap(&charter.follows, &line.is_in_force);
         let overtaken = Vec::from_iter(history.all().map(|x| {
             let is_other = x != y && x != 0;
-            let is_later = if is_other { whole.is_later_rival(y, x) } else { circuit.constant(false) };
+            let is_later =
+                if is_other { whole.is_later_rival(y, x) } else { circuit.constant(false) };
             circuit.all([line.is_on_line[x], is_later])
         }));
         let their_voters = Vec::from_iter(history.people().map(|person| {
@@ -71,14 +78,18 @@ pub(super) fn no_charter_that_omits_the_revocation_is_adopted(
             circuit.overlap(&overtaken, &Vec::from_iter(has_voted))
         }));
         let electors = whole.electors(y);
-        lemmas.push(vec![!circuit.any(overtaken.clone()), electors.have_quorum(circuit, &their_voters)]);
+        lemmas.push(vec![
+            !circuit.any(overtaken.clone()),
+            electors.have_quorum(circuit, &their_voters),
+        ]);
         for r in history.after_create() {
             let is_at_risk = circuit.all([sequel.chosen[r], !sequel.is_securely_upheld(r)]);
             let is_omitted =
                 circuit.all([is_at_risk, !history.is_upheld_at(circuit, y, r), !charter.drops[r]]);
             let by_votes = circuit.all([follows_the_last, line.is_carried_by_votes[r]]);
             let by_charter = history.is_upheld_by(circuit, &overtaken, r);
-            for (applies, backers) in [(by_votes, &line.endorsers[r]), (by_charter, &their_voters)] {
+            for (applies, backers) in [(by_votes, &line.endorsers[r]), (by_charter, &their_voters)]
+            {
                 let is_a_threat = circuit.all([is_omitted, applies]);
                 lemmas.push(vec![!is_a_threat, electors.have_quorum(circuit, backers)]);
                 for x in y + 1..history.operations.len() {

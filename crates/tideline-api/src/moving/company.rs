@@ -1,0 +1,93 @@
+//! Who comes along to a new dossier, and with what role and name.
+
+use std::cmp::Reverse;
+
+use serde_json::json;
+use tideline_core::{Author, Deed, Edit, Founding, Key, Refusal, Role, Setting, View};
+
+use super::Move;
+use crate::{Kind, Person, Problem, lookup};
+
+/// The people of a new dossier.
+pub(super) struct Company {
+    /// The mover first, and then the other admins from senior to junior, the editors and the readers.
+    pub members: Vec<Member>,
+    pub left_out: Vec<Key>,
+    pub trustees: Vec<Key>,
+    pub quorum: u32,
+}
+
+pub(super) struct Member {
+    pub key: Key,
+    role: Role,
+    name: Option<String>,
+}
+
+impl Company {
+    /// The members of a dossier, but for those whom the request leaves out and the `suspended`, of
+    /// whose removal word has come.
+    pub fn of(view: &View, me: Key, request: &Move, suspended: Vec<Key>) -> Result<Self, Problem> {
+        let (ledger, roster) = (view.ledger(), view.roster());
+        let find = |typed: &[String]| {
+            typed.iter().map(|it| lookup::person(view, it)).collect::<Result<Vec<_>, _>>()
+        };
+        let unwanted = [find(&request.without)?, suspended].concat();
+        let (left_out, mut coming): (Vec<_>, Vec<_>) =
+            roster.members().partition(|(key, _)| unwanted.contains(key) && *key != me);
+        coming.sort_by_cached_key(|&(key, role)| {
+            let seats = ledger.seats_of(key).iter();
+            let held = seats.filter(|seat| seat.role == role && roster.is_open(ledger, seat));
+            (key != me, Reverse(role), held.map(|seat| seat.rank).min())
+        });
+
+        let admins = coming.iter().filter(|(_, role)| *role == Role::Admin).map(|&(key, _)| key);
+        let admins = Vec::from_iter(admins);
+        let chosen = find(&request.trustees)?;
+        if let Some(&unfit) = chosen.iter().find(|key| !admins.contains(key)) {
+            let cause = format!("{} cannot be a trustee there", Person::of(view, unfit));
+            return Err(Kind::Invalid.because(cause, "choose among the admins who come along"));
+        }
+        let wanted = if chosen.is_empty() { roster.trustees() } else { &chosen };
+        let mut trustees = Vec::from_iter(admins.into_iter().filter(|key| wanted.contains(key)));
+        if trustees.is_empty() {
+            trustees.push(me);
+        }
+        let member =
+            |(key, role)| Member { key, role, name: view.person_name(key).map(String::from) };
+        Ok(Self {
+            members: coming.into_iter().map(member).collect(),
+            left_out: left_out.into_iter().map(|(key, _)| key).collect(),
+            quorum: trustees.len() as u32 / 2 + 1,
+            trustees,
+        })
+    }
+
+    /// A digest of all that gives anyone power in the new dossier.
+    pub fn outline(&self) -> String {
+        let members = self.members.iter().map(|it| format!("{} {}", it.key, it.role));
+        let trustees = self.trustees.iter().map(Key::to_string);
+        let outline = json!([Vec::from_iter(members), Vec::from_iter(trustees)]);
+        blake3::hash(outline.to_string().as_bytes()).to_string()
+    }
+
+    /// The admins are the founders, so that they keep their order of seniority after the mover.
+    pub fn founding(&self, salt: [u8; 32]) -> Founding {
+        let admins = self.members.iter().filter(|it| it.role == Role::Admin).map(|it| it.key);
+        let (trustees, quorum) = (self.trustees.clone(), self.quorum);
+        Founding { salt, admins: admins.collect(), trustees, quorum }
+    }
+
+    /// Gives those who are not founders their roles, and everyone their names.
+    pub fn admit(&self, author: &mut Author) -> Result<(), Refusal> {
+        for Member { key, role, .. } in self.members.iter().filter(|it| it.role != Role::Admin) {
+            author.deed(&Deed::Grant(*key, *role))?;
+        }
+        for Member { key, name, .. } in &self.members {
+            if let Some(name) = name {
+                let setting = Setting::PersonName(*key, name.clone());
+                author.edit(&Edit::Set { setting, replaces: None })?;
+            }
+        }
+        Ok(())
+    }
+}

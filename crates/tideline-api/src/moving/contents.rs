@@ -1,0 +1,128 @@
+//! What is copied to a new dossier: the documents and comments as they read now, with no history.
+//!
+//! A signature is good for one dossier only, so all of it becomes the work of whoever moves it. Each
+//! remark therefore begins with the name of the person who made it.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tideline_core::{
+    Anchor, Author, Char, Dossier, Edit, Op, Refusal, Remark, Setting, Thread, View, limits,
+};
+
+use crate::Person;
+
+/// The content of a dossier, apart from the dossier.
+pub(super) struct Contents {
+    settings: Vec<Setting>,
+    documents: BTreeMap<Op, Document>,
+}
+
+struct Document {
+    name: String,
+    text: String,
+    comments: Vec<Comment>,
+}
+
+struct Comment {
+    /// The positions commented on. There are none if all of that text has gone since.
+    positions: Range<u32>,
+    remarks: Vec<String>,
+    is_resolved: bool,
+}
+
+impl Contents {
+    pub fn of(dossier: &Dossier) -> Self {
+        let view = dossier.now();
+        let copy = |it: tideline_core::Document| {
+            (it.op, Document { text: view.text(it.root), name: it.name, comments: Vec::new() })
+        };
+        let mut documents = BTreeMap::from_iter(view.documents().into_iter().map(copy));
+        for thread in view.threads() {
+            if let Some(document) = documents.get_mut(&thread.document) {
+                document.comments.push(Comment::of(dossier, &view, &thread));
+            }
+        }
+        let settings = Vec::from_iter(view.title().map(|title| Setting::Title(title.into())));
+        Self { settings, documents }
+    }
+
+    pub fn documents(&self) -> usize {
+        self.documents.len()
+    }
+
+    pub fn comments(&self) -> usize {
+        self.documents.values().map(|document| document.comments.len()).sum()
+    }
+
+    /// Signs all of it in a dossier that has nothing yet.
+    pub fn write(self, author: &mut Author) -> Result<(), Refusal> {
+        for setting in self.settings {
+            author.edit(&Edit::Set { setting, replaces: None })?;
+        }
+        self.documents.values().try_for_each(|document| document.write(author))
+    }
+}
+
+impl Document {
+    fn write(&self, author: &mut Author) -> Result<(), Refusal> {
+        let root = author.new_document(&self.name)?;
+        // Characters are numbered in order of arrival, so the text's come straight after the root.
+        let text = root + 1..root + 1 + self.text.chars().count() as Char;
+        if !text.is_empty() {
+            author.insert(Anchor::after(root), &self.text)?;
+        }
+        self.comments.iter().try_for_each(|comment| comment.write(author, root, &text))
+    }
+}
+
+impl Comment {
+    fn of(dossier: &Dossier, view: &View, thread: &Thread) -> Self {
+        let end = dossier.position_of(thread.last) + u32::from(view.shows(thread.last));
+        let attributed = |remark: &Remark| {
+            let Person { key, name, .. } = Person::of(view, remark.author);
+            format!("{} wrote: {}", name.unwrap_or_else(|| format!("{key:.8}")), remark.text)
+        };
+        Self {
+            positions: dossier.position_of(thread.first)..end,
+            remarks: thread.remarks.iter().map(attributed).flat_map(within_the_limit).collect(),
+            is_resolved: thread.resolved,
+        }
+    }
+
+    fn write(&self, author: &mut Author, root: Char, text: &Range<Char>) -> Result<(), Refusal> {
+        let Some((opening, replies)) = self.remarks.split_first() else { return Ok(()) };
+        let (first, last) = match self.positions.clone() {
+            Range { start, end } if start < end => (text.start + start, text.start + end - 1),
+            gone => hidden_char(author, root, text, gone.start).map(|char| (char, char))?,
+        };
+        let comment = author.edit(&Edit::Comment { first, last, text: opening.clone() })?;
+        let reply = |to, text: &String| author.edit(&Edit::Reply { to, text: text.clone() });
+        replies.iter().try_fold(comment, reply)?;
+        if self.is_resolved {
+            author
+                .edit(&Edit::Set { setting: Setting::Resolved(comment, true), replaces: None })?;
+        }
+        Ok(())
+    }
+}
+
+/// Inserts a character at a position and deletes it, for a comment whose text has gone to hang on.
+fn hidden_char(
+    author: &mut Author,
+    root: Char,
+    text: &Range<Char>,
+    position: u32,
+) -> Result<Char, Refusal> {
+    let next = Some(text.start + position).filter(|next| text.contains(next));
+    let anchor = next.map_or(Anchor::after(root + text.len() as Char), Anchor::before);
+    let insertion = author.insert(anchor, " ")?;
+    let chars = author.graph().chars_of(insertion);
+    author.edit(&Edit::Delete { ranges: vec![chars.clone()] })?;
+    Ok(chars.start)
+}
+
+/// Splits a remark that its author's name has made too long.
+fn within_the_limit(mut remark: String) -> Vec<String> {
+    let rest = remark.split_off(remark.floor_char_boundary(limits::COMMENT_BYTES));
+    [remark, rest].into_iter().filter(|part| !part.is_empty()).collect()
+}

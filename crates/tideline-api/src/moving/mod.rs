@@ -1,0 +1,189 @@
+//! Moving the work to a new dossier, which is the way out when a removal can never be final.
+//!
+//! An admin founds the new dossier, copies into it what counts in the old one, and then signs a
+//! pointer in the old one. No peer follows a pointer unasked, since whoever signed it is the most
+//! senior admin of what it points to, and chose the people and trustees there.
+
+mod company;
+mod contents;
+mod pointer;
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{Dossier, Key, Role, Setting};
+use utoipa::{IntoParams, ToSchema};
+
+pub use self::pointer::Moved;
+use self::{company::Company, contents::Contents, pointer::Pointer};
+use crate::{
+    Answer, Created, Kind, Person, Problem, Service, Signed,
+    permissions::charters::weakness,
+    service::{Desk, random_bytes},
+};
+
+/// Moves the work to a new dossier. People are given by key, the start of one, or name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Move {
+    /// The admins who are to be its trustees, of whom a majority will decide. By default, those of
+    /// the present trustees who come along.
+    #[serde(default)]
+    pub trustees: Vec<String>,
+    /// The members who are not to come along.
+    #[serde(default)]
+    pub without: Vec<String>,
+}
+
+/// What a move would make.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MovePreview {
+    /// How many documents would be copied.
+    pub documents: usize,
+    /// How many comments, not counting replies.
+    pub comments: usize,
+    /// Who would come along, this person first and then the other admins by seniority.
+    pub members: Vec<Person>,
+    /// The members who would not, by request or because word of their removal has come.
+    pub left_out: Vec<Person>,
+    /// The new dossier's trustees.
+    pub trustees: Vec<Person>,
+    /// How many of them carry a motion.
+    pub quorum: u32,
+    /// What is unsafe about so many trustees.
+    pub weakness: Option<String>,
+    /// Stands for the people, their roles and the trustees. Given as `shown` with the move, it keeps
+    /// anyone else from being let in.
+    pub outline: String,
+}
+
+/// Joins the dossier that this one has moved to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Follow {
+    /// The id that the status gave. If the dossier points elsewhere by now, nothing is joined.
+    pub to: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Agreement {
+    /// The `outline` of the preview. If the people would now be different, nothing is made.
+    shown: Option<String>,
+}
+
+/// What a move would make. Nothing is signed.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/preview-move",
+    request_body = Move, responses((status = OK, body = MovePreview)))]
+pub(crate) async fn preview_move(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Move>,
+) -> Answer<MovePreview> {
+    let (old, company) = service.plan_move(&dossier, request).await?;
+    let describe = move || {
+        let view = old.now();
+        let people = |keys: &[Key]| Vec::from_iter(keys.iter().map(|&it| Person::of(&view, it)));
+        let contents = Contents::of(&old);
+        Json(MovePreview {
+            documents: contents.documents(),
+            comments: contents.comments(),
+            members: people(&Vec::from_iter(company.members.iter().map(|it| it.key))),
+            left_out: people(&company.left_out),
+            trustees: people(&company.trustees),
+            quorum: company.quorum,
+            weakness: weakness(company.trustees.len(), company.quorum as usize).map(String::from),
+            outline: company.outline(),
+        })
+    };
+    service.aside(describe).await
+}
+
+/// Makes a new dossier with the documents, comments, people and hubs of this one, and points the
+/// members at it. Only an admin can.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/move",
+    params(("dossier" = String, Path), Agreement),
+    request_body = Move, responses((status = OK, body = Created)))]
+pub(crate) async fn move_dossier(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(agreement): Query<Agreement>,
+    Json(request): Json<Move>,
+) -> Answer<Created> {
+    let (old, company) = service.plan_move(&dossier, request).await?;
+    if agreement.shown.is_some_and(|shown| shown != company.outline()) {
+        return Err(Kind::Conflict.because(
+            "the people have changed, and this would no longer do what you were shown",
+            "nothing was made; ask again to see anew",
+        ));
+    }
+    let old_id = old.id().to_string();
+    let (contents, pointer) =
+        service.aside(move || (Contents::of(&old), Pointer::of(&old))).await?;
+
+    // The pointer comes last, so that a crash leaves at worst a dossier of which nobody has heard.
+    let new = service.peer.create(company.founding(random_bytes()?), Vec::new()).await?;
+    let fill = move |desk: &mut Desk| {
+        desk.sign(|author| company.admit(author).and_then(|()| contents.write(author)))
+    };
+    service.with(&new.to_string(), fill).await?;
+    service.with(&old_id, move |desk| pointer.sign(desk, new)).await?;
+    Ok(Json(Created { dossier: new.to_string() }))
+}
+
+/// Fetches a first copy of the dossier that this one has moved to, and answers once it is complete.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/follow",
+    request_body = Follow, responses((status = OK, body = Created)))]
+pub(crate) async fn follow(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(Follow { to }): Json<Follow>,
+) -> Answer<Created> {
+    let old = service.copy(&dossier).await?;
+    let Some((pointer, new)) = old.now().moved_to().filter(|(_, new)| new.to_string() == to) else {
+        return Err(Kind::Conflict
+            .because("the dossier has not moved there", "`tideline status` says where it points"));
+    };
+    if !service.peer.has_complete_copy(new) {
+        let ticket = service.peer.ticket_after_move(old.id(), new, old.graph().author(pointer));
+        service.join(&ticket).await?;
+    }
+    Ok(Json(Created { dossier: to }))
+}
+
+/// Stops pointing the members at another dossier, which itself is left as it is. Only an admin can.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/call-off-move",
+    responses((status = OK, body = Signed)))]
+pub(crate) async fn call_off_move(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Signed> {
+    let carry_out = |desk: &mut Desk| {
+        desk.require(Role::Admin)?;
+        let view = desk.dossier().now();
+        if view.moved_to().is_none() {
+            let hint = "give the id of the old dossier, which `tideline list` shows";
+            return Err(Kind::Conflict.because("that dossier has not moved", hint));
+        }
+        let edit = view.set(Setting::MovedTo(None));
+        let op = desk.sign(|author| author.edit(&edit))?;
+        Ok(Json(desk.signed(op)))
+    };
+    service.with(&dossier, carry_out).await
+}
+
+impl Service {
+    /// A copy of the dossier that is to be moved, and who would come along.
+    async fn plan_move(&self, dossier: &str, request: Move) -> Result<(Dossier, Company), Problem> {
+        let observe = |desk: &mut Desk| {
+            desk.require(Role::Admin)?;
+            Ok((desk.dossier().clone(), desk.open.suspended()))
+        };
+        let (old, suspended) = self.with(dossier, observe).await?;
+        let me = self.peer.key();
+        let plan = move || Company::of(&old.now(), me, &request, suspended).map(|it| (old, it));
+        self.aside(plan).await?
+    }
+}

@@ -1,0 +1,105 @@
+//! `tideline move` and `tideline follow`: taking the work to a new dossier, and joining it there.
+
+use tideline_api::{
+    self as api, Created, Follow, Kind, MovePreview, Moved, Signed, Status, Work, count, list,
+};
+
+use super::{Context, Outcome};
+use crate::{
+    arguments::{Consent, Move},
+    client::within,
+};
+
+impl Context {
+    pub async fn move_dossier(&mut self, arguments: Move) -> Outcome {
+        let Move { dossier, trustees, without, call_off, consent } = arguments;
+        if call_off {
+            return self.call_off_move(&dossier).await;
+        }
+        self.refresh(&dossier).await?;
+        let request = api::Move { trustees, without };
+        let old = self.brief_status(&dossier).await?.dossier;
+        let preview: MovePreview =
+            self.client.post(&within(&old, "preview-move"), &request).await?;
+        self.console.say(describe(&preview))?;
+        self.ask_to_sign(consent).await?;
+        let path = within(&old, &format!("move?shown={}", preview.outline));
+        let created = self.client.post(&path, &request).await?;
+        self.console.report(&created, |Created { dossier }| {
+            vec![
+                format!("Made {dossier}. The old dossier is still here, as {old:.12}."),
+                "Keep `tideline up` running until the others have run `tideline follow`.".into(),
+            ]
+        })
+    }
+
+    pub async fn follow(&mut self, dossier: &str, consent: Consent) -> Outcome {
+        let status = self.brief_status(dossier).await?;
+        let Some(moved) = status.moved else {
+            let hint =
+                "if it should have, sync it; if you have followed already, there is no more to do";
+            return Err(Kind::Conflict.because("that dossier has not moved", hint));
+        };
+        self.console.say([
+            format!("{} has moved the work to a new dossier, {:.12}.", moved.by, moved.to),
+            "They chose its people and trustees, so follow only if you expected this of them."
+                .into(),
+        ])?;
+        self.console.ask("Join it?", "nothing was joined", consent)?;
+        let (path, follow) = (within(&status.dossier, "follow"), Follow { to: moved.to.clone() });
+        let request = self.client.post(&path, &follow);
+        let joined = self.client.with_progress("Fetching the dossier", request).await?;
+        self.console.report(&joined, |Created { dossier }| {
+            let joined =
+                format!("Joined {dossier}. The old dossier stays, as {:.12}.", status.dossier);
+            [joined].into_iter().chain(left_behind(&moved)).collect()
+        })
+    }
+
+    async fn call_off_move(&self, dossier: &str) -> Outcome {
+        let signed: Signed = self.client.post(&within(dossier, "call-off-move"), &()).await?;
+        self.console.report(&signed, |_| vec!["The members are pointed elsewhere no more.".into()])
+    }
+
+    async fn brief_status(&self, dossier: &str) -> Result<Status, api::Problem> {
+        self.client.get(&within(dossier, "status?digest=false")).await
+    }
+}
+
+/// What `tideline status` says of a dossier that has moved.
+pub fn notice(Status { moved, dossier, .. }: &Status) -> Vec<String> {
+    let Some(moved) = moved else { return Vec::new() };
+    let mut lines = vec![
+        String::new(),
+        format!("! {} has moved the work to a new dossier, {:.12}.", moved.by, moved.to),
+        "  What is written here does not go there.".into(),
+    ];
+    lines.extend(left_behind(moved).map(|line| format!("  {line}")));
+    lines.extend((!moved.is_joined).then(|| format!("  your step: tideline follow {dossier:.12}")));
+    lines
+}
+
+fn left_behind(moved: &Moved) -> impl Iterator<Item = String> {
+    moved.left_behind.iter().map(|Work { author, edits, excerpt, .. }| {
+        let excerpt = excerpt.as_ref().map_or(".".into(), |it| format!(": {it}"));
+        format!("Only the old dossier has {} by {author}{excerpt}", count(*edits, "edit"))
+    })
+}
+
+fn describe(preview: &MovePreview) -> Vec<String> {
+    let MovePreview { documents, comments, members, left_out, trustees, quorum, .. } = preview;
+    let mut lines = vec![
+        format!(
+            "This copies {} and {} to a new dossier, as your work. Their history stays here.",
+            count(*documents, "document"),
+            count(*comments, "comment")
+        ),
+        format!("These keep their roles, with you the most senior: {}.", list(members, "and")),
+        format!("Its trustees are {}, of whom {quorum} must agree.", list(trustees, "and")),
+    ];
+    lines.extend(
+        (!left_out.is_empty()).then(|| format!("It leaves out {}.", list(left_out, "and"))),
+    );
+    lines.extend(preview.weakness.clone());
+    lines
+}
