@@ -4,18 +4,21 @@
 /// if it is told to do without any one of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Assumption {
-    /// Honest trustees vote as the rule says. This is the five assumptions after it, together.
-    VotingRules,
+    /// Trustees look at what a charter upholds and whom it names, as version 2 did not ask them to.
+    /// This is the five assumptions after it, together.
+    Scrutiny,
+    /// A charter that one votes for upholds or drops each motion that one has seen carried.
+    Upholding,
     /// A charter that one votes for upholds or drops each motion that one has voted for.
     BackingByVote,
     /// A charter that one votes for upholds or drops what a rival that one voted for upholds.
     BackingByRival,
     /// Whoever has voted for a follower of the charter in force endorses no grant or revocation.
     NoEndorsingAfterVote,
-    /// A charter that one votes for is later than each rival that one has voted for.
-    LaterThanRivals,
     /// Nobody votes to make a removed person a trustee.
     TrusteesAreMembers,
+    /// A charter that one votes for is later than each rival that one has voted for.
+    LaterThanRivals,
     /// No charter that drops the revocation comes onto the line.
     NoDrop,
     /// Nobody forgets what they have signed, as by restoring a backup.
@@ -30,4 +33,14 @@ pub enum Assumption {
     NoFreshAppointment,
     /// No grant to the removed person passes that waives the revocation.
     NoWaiver,
+}
+
+impl Assumption {
+    /// Whether this is another assumption, or has it as a part.
+    pub(crate) fn includes(self, other: Self) -> bool {
+        use Assumption::*;
+        let parts =
+            [Upholding, BackingByVote, BackingByRival, NoEndorsingAfterVote, TrusteesAreMembers];
+        self == other || (self == Scrutiny && parts.contains(&other))
+    }
 }

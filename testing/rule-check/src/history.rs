@@ -1,12 +1,13 @@
 //! An unknown history: bits that can spell every well-formed history of one size, and nothing else.
 //!
-//! Three choices keep it small, and none leaves a history out.
+//! Four choices keep it small, and none leaves a history out.
 //!
 //! - There are no `prev` links. The rule reads them only to expand a `keep`, so here a revocation
 //!   keeps any set of its subject's operations in its past.
 //! - Grants are listed from senior to junior. Every history can be listed so, as rank agrees with
 //!   the order of the graph.
 //! - People are numbered, and the founders come first, in their order.
+//! - No charter drops what it also upholds, since it is upheld all the same.
 
 use std::ops::Range;
 

@@ -21,7 +21,7 @@
 //!
 //! let question = Question::new(Claim::Lasting, Size { operations: 5, people: 3 });
 //! assert!(question.answer()?.is_none());
-//! assert!(Question { left_out: Some(Assumption::VotingRules), ..question }.answer()?.is_some());
+//! assert!(Question { left_out: Some(Assumption::Scrutiny), ..question }.answer()?.is_some());
 //! # Ok::<(), anyhow::Error>(())
 //! ```
 

@@ -27,7 +27,7 @@ pub(crate) struct Sequel<'a> {
     pub(crate) subjects: People,
     /// Those who sign anything, anywhere, even in what was known.
     pub(crate) hostile: People,
-    pub(crate) left_out: Option<Assumption>,
+    left_out: Option<Assumption>,
 }
 
 impl<'a> Sequel<'a> {
@@ -98,7 +98,7 @@ impl<'a> Sequel<'a> {
 
     /// A switch for a clause: it is false, and so adds nothing, while the assumption is made.
     pub(crate) fn is_left_out(&self, assumption: Assumption) -> Bit {
-        self.known.world.circuit.constant(self.left_out == Some(assumption))
+        self.known.world.circuit.constant(self.left_out.is_some_and(|it| it.includes(assumption)))
     }
 
     /// No grant to a removed person passes that their chosen revocation does not close.

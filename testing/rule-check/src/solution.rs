@@ -45,7 +45,8 @@ impl World<'_> {
         } else if circuit.value(unknown.is_grant) {
             let role = self.chosen(&[unknown.grants_editor, unknown.grants_admin]).count();
             let role = [Role::Reader, Role::Editor, Role::Admin][role];
-            Act::grant(names(&unknown.subject).remove(0), role)
+            let waives = labels(&unknown.waives);
+            Act::Grant { who: names(&unknown.subject).remove(0), role, waives }
         } else if circuit.value(unknown.is_revocation) {
             Act::Revoke { who: names(&unknown.subject).remove(0), keep: labels(&unknown.keep) }
         } else if circuit.value(unknown.is_charter) {
@@ -55,7 +56,7 @@ impl World<'_> {
                 trustees,
                 quorum,
                 upholds: labels(&unknown.upholds),
-                drops: Vec::new(),
+                drops: labels(&unknown.drops),
             })
         } else if circuit.value(unknown.is_endorsement) {
             Act::Endorse { motion: labels(&unknown.motion).remove(0) }

@@ -25,7 +25,6 @@ use crate::{
 fn the_circuit_gives_every_vector_its_expected_outcome() {
     let vectors = include_str!("../../../vectors/rule.jsonl").lines();
     let vectors = vectors.map(|line| serde_json::from_str::<Vector>(line).unwrap());
-    let vectors = vectors.filter(|it| is_within_circuit(&it.history));
     let mut vectors = Vec::from_iter(vectors.map(|it| (by_rank(&it.history), it.expect)));
     vectors.sort_by_key(|(history, _)| history.operations.len());
     for alike in
@@ -70,18 +69,6 @@ fn random_histories(size: Size) -> impl Iterator<Item = History> {
     let histories = (0..).map(move |seed| by_rank(&random::history(seed, size.operations - 4)));
     histories
         .filter(move |it| it.operations.len() <= size.operations && cast(it).len() <= size.people)
-        .filter(is_within_circuit)
-}
-
-/// The circuit has no waivers, and takes every carried motion to be firm.
-fn is_within_circuit(history: &History) -> bool {
-    let graph = Graph::new(history).unwrap();
-    let decision = decide(&graph);
-    let (line, members) = (decision.line(), decision.outcome().members);
-    graph.all().all(|x| {
-        let is_waived = graph.all().any(|grant| graph.waives(grant, x));
-        !is_waived && line.is_carried(x) == line.is_firm(x, &members)
-    })
 }
 
 /// Builds one circuit, and lends out a function that pins it to a history and reads its outcome.
@@ -142,6 +129,9 @@ fn pins(world: World, known: &History, cast: &[Name]) -> Vec<Bit> {
         pin(&unknown.motion, &|y| graph.motion(x) == Some(y));
         pin(&unknown.follows, &|y| graph.follows(x) == Some(y));
         pin(&unknown.upholds, &|y| y < x && graph.upholds(x, y));
+        pin(&unknown.waives, &|y| {
+            graph.all().contains(&y) && graph.is_revocation(y) && graph.waives(x, y)
+        });
         pin(&[unknown.is_revocation], &|_| graph.is_revocation(x));
         pin(&[unknown.is_edit], &|_| operation.act == Act::Edit);
         if let Act::Grant { who, .. } | Act::Revoke { who, .. } = &operation.act {

@@ -12,9 +12,6 @@ use crate::{
 
 /// Requires that every honest endorsement keeps the rule's conditions for a vote.
 pub(crate) fn require_honest_votes(sequel: &Sequel) {
-    if sequel.left_out == Some(Assumption::VotingRules) {
-        return;
-    }
     let world = sequel.later.world;
     for x in world.history.after_create() {
         let voter = Voter { sequel, x, line: world.view(x).line() };
@@ -65,7 +62,7 @@ impl Voter<'_> {
             let operation = &history.operations[motion];
             let is_upheld = history.is_upheld_at(circuit, y, motion);
             let is_named = circuit.any([is_upheld, charter.drops[motion]]);
-            circuit.require_any([!votes, !line.is_carried[motion], is_named]);
+            require(Assumption::Upholding, line.is_carried[motion], is_named);
             let voted = circuit.all([!operation.is_charter, self.has_voted_for(motion, y)]);
             require(Assumption::BackingByVote, voted, is_named);
             let is_in_a_rival = history.is_upheld_by(circuit, &endorsed_rivals, motion);

@@ -69,12 +69,5 @@ pub(crate) fn prove_that_the_attack_changes_nothing(
 }
 
 fn prove(circuit: &Circuit, argument: impl IntoIterator<Item = Vec<Lemma>>) {
-    for (i, step) in argument.into_iter().enumerate() {
-        let t = std::time::Instant::now();
-        let bad = step.iter().position(|lemma| !circuit.try_to_prove(lemma));
-        eprintln!("step {i}: {} lemmas, false {bad:?}, {:?}", step.len(), t.elapsed());
-        if bad.is_some() {
-            return;
-        }
-    }
+    argument.into_iter().flatten().all(|lemma| circuit.try_to_prove(&lemma));
 }
