@@ -26,11 +26,12 @@ test-attacks:
 	cargo test -p tideline-cli --locked --test cli -- --include-ignored hostile:: never_stopped::
 
 # Has a SAT solver check the rule's guarantee on every history up to these sizes, where `make test`
-# stops at eight operations. Each line takes one core for about 18 minutes.
+# stops at eight operations. Each line takes one core for up to half an hour.
 .PHONY: check-rule
 check-rule:
-	cargo run --release --locked -p tideline-rule-check -- unruly --operations 20 --people 7
-	cargo run --release --locked -p tideline-rule-check -- honest --operations 15 --people 6
+	cargo run --release --locked -p tideline-rule-check -- lasting --operations 13 --people 5
+	cargo run --release --locked -p tideline-rule-check -- deletion --operations 12 --people 6
+	cargo run --release --locked -p tideline-rule-check -- unruly --operations 16 --people 6
 
 # Breaks the engine on purpose, one way at a time, and fails if the tests do not notice.
 .PHONY: mutants

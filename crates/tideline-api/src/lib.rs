@@ -63,6 +63,7 @@ pub use permissions::{
     history::{CharterFate, CharterMention, Deed, DeedKind},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
     names::{IdentityCheck, Naming},
+    next_step::{NextStep, StepKind},
     people::{Members, People, Profile},
     room::{Room, RoomGiven, RoomRequest},
 };

@@ -48,7 +48,8 @@ pub enum Request {
     /// Make a dossier
     ///
     /// Trustees are founding admins whose majority can settle any removal for good, even the
-    /// founder's. Name three or five: a sole trustee owns the dossier for ever.
+    /// founder's. Three trustees survive the loss or theft of one of their keys, and five survive
+    /// two. After that the work must move to a new dossier. A sole trustee survives none.
     New(New),
     /// Give someone a role, and print the ticket with which they join
     Grant(Grant),

@@ -1,13 +1,14 @@
 //! The names of what the guarantee assumes.
 
 /// One thing that the guarantee assumes of what follows a firm removal. The check finds a breach
-/// if it is told to do without any one of them.
+/// if it is told to do without any one of them, but for [`Assumption::Upholding`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Assumption {
     /// Trustees look at what a charter upholds and whom it names, as version 2 did not ask them to.
     /// This is the five assumptions after it, together.
     Scrutiny,
     /// A charter that one votes for upholds or drops each motion that one has seen carried.
+    /// The guarantee holds without this, since those who carried the motion have backed it.
     Upholding,
     /// A charter that one votes for upholds or drops each motion that one has voted for.
     BackingByVote,

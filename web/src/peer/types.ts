@@ -111,6 +111,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/call-off-move": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Stops pointing the members at another dossier, which itself is left as it is. Only an admin can. */
+        post: operations["call_off_move"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/changes": {
         parameters: {
             query?: never;
@@ -394,6 +411,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/follow": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Fetches a first copy of the dossier that this one has moved to, and answers once it is complete. */
+        post: operations["follow"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/grant": {
         parameters: {
             query?: never;
@@ -533,6 +567,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/move": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Makes a new dossier with the documents, comments, people and hubs of this one, and points the
+         *     members at it. Only an admin can.
+         */
+        post: operations["move_dossier"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/name": {
         parameters: {
             query?: never;
@@ -629,6 +683,23 @@ export interface paths {
         put?: never;
         /** What an act would change. Nothing is signed. */
         post: operations["preview"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/preview-move": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** What a move would make. Nothing is signed. */
+        post: operations["preview_move"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1215,6 +1286,7 @@ export interface components {
             /** @description Whom it is about. */
             person: components["schemas"]["Person"];
             remedy?: components["schemas"]["Intention"] | null;
+            step?: components["schemas"]["NextStep"] | null;
         };
         Await: components["schemas"]["Names"] & {
             /**
@@ -1393,6 +1465,8 @@ export interface components {
             charter?: components["schemas"]["Charter"] | null;
             /** @description Whose steps would still be missing, in sentences. */
             missing_steps: string[];
+            /** @description Risks that come with any act of this kind, in sentences. */
+            notes: string[];
             /**
              * @description Stands for whose standing and whose work would change, and for the charter. Given as `shown`
              *     with the act, it keeps anything else from being signed. It leaves out how much work, or a
@@ -1401,6 +1475,7 @@ export interface components {
             outline: string;
             /** @description Whom it revokes. Any work of theirs that has not reached this peer will be excluded too. */
             revoked: components["schemas"]["LastSeen"][];
+            step?: components["schemas"]["NextStep"] | null;
             /** @description Whom it names, so that the signer can make sure of them. */
             subjects: components["schemas"]["IdentityCheck"][];
         };
@@ -1648,6 +1723,11 @@ export interface components {
         Fingerprint: {
             fingerprint: string;
         };
+        /** @description Joins the dossier that this one has moved to. */
+        Follow: {
+            /** @description The id that the status gave. If the dossier points elsewhere by now, nothing is joined. */
+            to: string;
+        };
         /** @description Gives someone exactly this role. To lower a role is to revoke, then grant. */
         Grant: {
             /** @description What to call them. */
@@ -1847,6 +1927,52 @@ export interface components {
             /** Format: int32 */
             operations: number;
         };
+        /** @description Moves the work to a new dossier. People are given by key, the start of one, or name. */
+        Move: {
+            /**
+             * @description The admins who are to be its trustees, of whom a majority will decide. By default, those of
+             *     the present trustees who come along.
+             */
+            trustees?: string[];
+            /** @description The members who are not to come along. */
+            without?: string[];
+        };
+        /** @description What a move would make. */
+        MovePreview: {
+            /** @description How many comments, not counting replies. */
+            comments: number;
+            /** @description How many documents would be copied. */
+            documents: number;
+            /** @description The members who would not, by request or because word of their removal has come. */
+            left_out: components["schemas"]["Person"][];
+            /** @description Who would come along, this person first and then the other admins by seniority. */
+            members: components["schemas"]["Person"][];
+            /**
+             * @description Stands for the people, their roles and the trustees. Given as `shown` with the move, it keeps
+             *     anyone else from being let in.
+             */
+            outline: string;
+            /**
+             * Format: int32
+             * @description How many of them carry a motion.
+             */
+            quorum: number;
+            /** @description The new dossier's trustees. */
+            trustees: components["schemas"]["Person"][];
+            /** @description What is unsafe about so many trustees. */
+            weakness?: string | null;
+        };
+        /** @description Where a dossier's work has moved to. */
+        Moved: {
+            /** @description The admin who says so. Following means trusting them. */
+            by: components["schemas"]["Person"];
+            /** @description Whether this peer has a complete copy of the new dossier. */
+            is_joined: boolean;
+            /** @description The work here that was not copied, since it was written later or had not reached the mover. */
+            left_behind: components["schemas"]["Work"][];
+            /** @description The id of the new dossier. */
+            to: string;
+        };
         /**
          * @description Why a reader might mistake who someone is.
          * @enum {string}
@@ -1876,6 +2002,23 @@ export interface components {
             quorum?: number | null;
             /** @description The keys of the trustees, who are thereby admins too. By default, this person alone. */
             trustees?: string[];
+        };
+        /** @description The next thing that must happen for a removal to be final, or a charter adopted. */
+        NextStep: {
+            /** @description Those who can do it. */
+            awaited: components["schemas"]["Person"][];
+            charter?: components["schemas"]["Charter"] | null;
+            /** @description What must happen. */
+            kind: components["schemas"]["StepKind"];
+            /**
+             * Format: int32
+             * @description How many of them must.
+             */
+            needed: number;
+            /** @description The admins who are senior enough to make the votes needless, by confirming the removal. */
+            seniors: components["schemas"]["Person"][];
+            /** @description The trustees who have voted already. */
+            voted: components["schemas"]["Person"][];
         };
         /** @description One message from the peer. */
         Notice: {
@@ -2062,6 +2205,8 @@ export interface components {
             is_repair: boolean;
             /** @description Who has voted for it and who has yet to, in a sentence. */
             progress: string;
+            /** @description The same, as data. */
+            step: components["schemas"]["NextStep"];
         };
         /** @description Writes a new charter, and votes for it. */
         Propose: {
@@ -2269,6 +2414,7 @@ export interface components {
             excluded: number;
             /** @description How many more are held, and not applied, for want of an ancestor. */
             held: number;
+            moved?: components["schemas"]["Moved"] | null;
             /** @description Its name. */
             name?: string | null;
             /** @description Whether this peer is listening for others. */
@@ -2304,6 +2450,11 @@ export interface components {
             delete: number;
             insert: string;
         };
+        /**
+         * @description What a step asks of people.
+         * @enum {string}
+         */
+        StepKind: "vote" | "sync" | "confirm" | "repair" | "move";
         /** @description Consecutive edits, up to the end of a sentence. */
         Stint: {
             /** Format: int32 */
@@ -2328,6 +2479,8 @@ export interface components {
             damaged: boolean;
             /** @description Its id. */
             id: string;
+            /** @description The id of the dossier that an admin says it has moved to. */
+            moved_to?: string | null;
             /** @description Its name. */
             name?: string | null;
             /**
@@ -2526,6 +2679,7 @@ export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
 export type Filing = components['schemas']['Filing'];
 export type Fingerprint = components['schemas']['Fingerprint'];
+export type Follow = components['schemas']['Follow'];
 export type Grant = components['schemas']['Grant'];
 export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];
@@ -2544,10 +2698,14 @@ export type LogLine = components['schemas']['LogLine'];
 export type Marks = components['schemas']['Marks'];
 export type Members = components['schemas']['Members'];
 export type Moment = components['schemas']['Moment'];
+export type Move = components['schemas']['Move'];
+export type MovePreview = components['schemas']['MovePreview'];
+export type Moved = components['schemas']['Moved'];
 export type NameWarning = components['schemas']['NameWarning'];
 export type Names = components['schemas']['Names'];
 export type Naming = components['schemas']['Naming'];
 export type NewDossier = components['schemas']['NewDossier'];
+export type NextStep = components['schemas']['NextStep'];
 export type Notice = components['schemas']['Notice'];
 export type Omissions = components['schemas']['Omissions'];
 export type OwnName = components['schemas']['OwnName'];
@@ -2584,6 +2742,7 @@ export type Standing = components['schemas']['Standing'];
 export type Status = components['schemas']['Status'];
 export type Steering = components['schemas']['Steering'];
 export type Step = components['schemas']['Step'];
+export type StepKind = components['schemas']['StepKind'];
 export type Stint = components['schemas']['Stint'];
 export type Subject = components['schemas']['Subject'];
 export type Summary = components['schemas']['Summary'];
@@ -2843,6 +3002,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["BundleRead"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    call_off_move: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -3443,6 +3632,40 @@ export interface operations {
             };
         };
     };
+    follow: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Follow"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Created"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     grant: {
         parameters: {
             query?: {
@@ -3708,6 +3931,43 @@ export interface operations {
             };
         };
     };
+    move_dossier: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview. If the people would now be different, nothing is made. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Move"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Created"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     name: {
         parameters: {
             query?: never;
@@ -3885,6 +4145,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Consequences"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    preview_move: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Move"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["MovePreview"];
                 };
             };
             /** @description Why it failed, and what to try */

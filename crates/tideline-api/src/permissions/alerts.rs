@@ -13,6 +13,7 @@ use super::{
     charters::{deciders, motion_in_words},
     finality::{self, Finality},
     intention::{Intention, Repair, Subject, Vote},
+    next_step::NextStep,
 };
 use crate::Person;
 
@@ -32,6 +33,8 @@ pub struct Alert {
     pub hint: String,
     /// The step that this peer's own person can take, if there is one that would help.
     pub remedy: Option<Intention>,
+    /// Whose step is next, if it is about a removal that is not final or a charter that awaits votes.
+    pub step: Option<NextStep>,
 }
 
 /// What an alert is about.
@@ -165,6 +168,7 @@ impl Alerts<'_> {
         let hint = finality.missing_steps(self.view, self.me).join(" ");
         Alert {
             remedy: self.next_step(finality),
+            step: NextStep::toward(self.view, finality),
             ..self.alert(Concern::Contestable, finality.who, message, hint)
         }
     }
@@ -255,7 +259,12 @@ impl Alerts<'_> {
             format!("{it} proposes a charter that gives the last word to {deciders}.")
         };
         let hint = finality::progress(self.view, self.me, &proposal.ballot);
-        Some(Alert { remedy, ..self.alert(Concern::Proposal, proposal.author, message, hint) })
+        let step = Some(NextStep::of_proposal(self.view, proposal));
+        Some(Alert {
+            remedy,
+            step,
+            ..self.alert(Concern::Proposal, proposal.author, message, hint)
+        })
     }
 
     fn dropped(&self, motion: Op) -> Option<Alert> {
@@ -288,7 +297,14 @@ impl Alerts<'_> {
         hint: impl Into<String>,
     ) -> Alert {
         let person = Person::of(self.view, who);
-        Alert { concern, message: message(&person), person, hint: hint.into(), remedy: None }
+        Alert {
+            concern,
+            message: message(&person),
+            person,
+            hint: hint.into(),
+            remedy: None,
+            step: None,
+        }
     }
 }
 

@@ -7,16 +7,19 @@ use crate::{Person, list};
 
 /// The risks of a plan. `outcome` is the roster once every vote that it asks for has been cast.
 pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
-    let others = [
+    let cautions = [
         lost_quorum(plan),
         lapsing_motions(plan, outcome),
-        new_trustees(plan),
         removed_trustees(plan, outcome),
         outsiders_charter(plan),
         unfinished_repair(plan),
-        rival_charter(plan),
     ];
-    contests(plan).chain(others.into_iter().flatten()).collect()
+    cautions.into_iter().flatten().collect()
+}
+
+/// The risks that come with any act of its kind.
+pub(crate) fn notes(plan: &Plan) -> Vec<String> {
+    contests(plan).chain(new_trustees(plan)).chain(rival_charter(plan)).collect()
 }
 
 /// A contest revokes the author of a revocation, and each of its endorsers.

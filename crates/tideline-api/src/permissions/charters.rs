@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Action, Dossier, Key, View, rule::Entry};
 use utoipa::ToSchema;
 
-use super::finality;
+use super::{finality, next_step::NextStep};
 use crate::{Person, Problem, Service, list};
 
 /// A hostile admin can write any number of charters, each upholding any number of motions.
@@ -65,6 +65,8 @@ pub struct Proposal {
     pub is_repair: bool,
     /// Who has voted for it and who has yet to, in a sentence.
     pub progress: String,
+    /// The same, as data.
+    pub step: NextStep,
     /// Whether this person can vote for it now.
     pub awaits_you: bool,
 }
@@ -102,6 +104,7 @@ pub(crate) async fn charters(
                 charter: Charter::of(&view, view.graph().entry_of(it.op)?),
                 is_repair: it.is_repair,
                 progress: finality::progress(&view, me, &it.ballot),
+                step: NextStep::of_proposal(&view, &it),
                 awaits_you: view.plan_vote(me, it.op).is_ok(),
             })
         };

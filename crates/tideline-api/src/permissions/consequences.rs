@@ -10,7 +10,13 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
-use super::{cautions::cautions, charters::Charter, names::IdentityCheck, plan::Plan};
+use super::{
+    cautions::{cautions, notes},
+    charters::Charter,
+    names::IdentityCheck,
+    next_step::NextStep,
+    plan::Plan,
+};
 use crate::{Person, Problem, Standing, excerpt};
 
 /// What an act would change, as far as this peer knows.
@@ -29,8 +35,12 @@ pub struct Consequences {
     pub revoked: Vec<LastSeen>,
     /// Whose steps would still be missing, in sentences.
     pub missing_steps: Vec<String>,
+    /// The first of those steps, as data.
+    pub step: Option<NextStep>,
     /// Risks that the signer might not expect, in sentences.
     pub cautions: Vec<String>,
+    /// Risks that come with any act of this kind, in sentences.
+    pub notes: Vec<String>,
     /// Stands for whose standing and whose work would change, and for the charter. Given as `shown`
     /// with the act, it keeps anything else from being signed. It leaves out how much work, or a
     /// vandal could put off their removal by typing.
@@ -105,6 +115,8 @@ impl Consequences {
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
             missing_steps: plan.missing_steps(),
+            step: plan.next_step(),
+            notes: notes(plan),
             cautions: cautions(plan, &with_quorum.as_ref().unwrap_or(&preview).roster),
             outline: blake3::hash(outline.to_string().as_bytes()).to_string(),
             charter,

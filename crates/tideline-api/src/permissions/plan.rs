@@ -15,6 +15,7 @@ use tideline_core::{
 use super::{
     finality::{self, Finality},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
+    next_step::NextStep,
     replacement::{former_name, key_replaced_by, replacement_in, with_replacement},
 };
 use crate::{Kind, Person, Problem, lookup};
@@ -171,6 +172,18 @@ impl<'a> Plan<'a> {
         let progress = unexplained.and_then(|charter| finality::progress_of(&view, me, charter));
         let steps = removals.iter().flat_map(|it| it.missing_steps(&view, me));
         progress.into_iter().chain(steps).collect()
+    }
+
+    /// The first step that would still be missing afterwards.
+    pub fn next_step(&self) -> Option<NextStep> {
+        let view = self.after.now();
+        let charter = self.charter().map(|charter| view.graph().op_of(charter));
+        if let Some(proposal) = view.proposals().iter().find(|it| Some(it.op) == charter) {
+            return Some(NextStep::of_proposal(&view, proposal));
+        }
+        self.subjects()
+            .into_iter()
+            .find_map(|who| NextStep::toward(&view, &Finality::of(&view, who)))
     }
 
     /// Its operations, the motions that they endorse, and what its charter newly upholds.

@@ -17,6 +17,7 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
         revoked,
         missing_steps,
         cautions,
+        notes,
         ..
     } = consequences;
     let mut lines = Vec::from_iter(subjects.iter().flat_map(identify));
@@ -37,7 +38,7 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
         lines.push("Only once the trustees have carried this, and seen that they have:".into());
         lines.extend(effects(after_votes).map(|line| format!("  {line}")));
     }
-    lines.extend(cautions.iter().map(|caution| format!("Beware: {caution}")));
+    lines.extend(notes.iter().chain(cautions).map(|caution| format!("Beware: {caution}")));
     lines
 }
 

@@ -49,7 +49,7 @@ impl Context {
         let request = NewDossier { name, admins, trustees, quorum };
         let created: Created = self.client.post("/api/dossiers", &request).await?;
         let charters: Charters = self.client.get(&within(&created.dossier, "charters")).await?;
-        let Charter { deciders, weakness, .. } = charters.in_force;
+        let Charter { deciders, weakness, trustees, quorum, .. } = charters.in_force;
         self.console.report(&created, |Created { dossier }| {
             let mut lines = vec![
                 format!("Made {:?}, with id {dossier}.", request.name),
@@ -57,6 +57,14 @@ impl Context {
             ];
             let remedy = "For work that matters, make the dossier again with a --trustee for each.";
             lines.extend(weakness.map(|weakness| format!("{weakness} {remedy}")));
+            // As many must be left as can outvote the lost, and the lost must never be a quorum.
+            let bearable = (trustees.len() as u32 - quorum).min(quorum - 1);
+            lines.extend((bearable > 0).then(|| {
+                format!(
+                    "It can survive the loss or theft of {} of theirs. After more, use `tideline move`.",
+                    count(bearable, "key")
+                )
+            }));
             lines
         })
     }

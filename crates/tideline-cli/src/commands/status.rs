@@ -82,7 +82,7 @@ fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> S
 }
 
 fn alerts(status: &Status) -> Vec<String> {
-    let lines = |Alert { concern, person, message, hint, remedy }: &Alert| {
+    let lines = |Alert { concern, person, message, hint, remedy, .. }: &Alert| {
         let room =
             format!("  an admin's step: tideline room {:.12} {:.16}", status.dossier, person.key);
         let step =

@@ -15,7 +15,7 @@ impl Context {
             self.client.get(&within(dossier, "charters")).await?;
         self.console.say([format!("The charter in force is {:.12}.", in_force.id)])?;
         self.console.say(terms(&in_force))?;
-        for Proposal { charter, is_repair, progress, awaits_you } in proposals {
+        for Proposal { charter, is_repair, progress, awaits_you, .. } in proposals {
             let purpose = if is_repair { ", in place of the one in force" } else { "" };
             let heading =
                 format!("{} proposes the charter {:.12}{purpose}.", charter.author, charter.id);

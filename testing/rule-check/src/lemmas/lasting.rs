@@ -47,8 +47,8 @@ pub(super) fn an_adoption_has_a_quorum_of_true_votes(sequel: &Sequel) -> Vec<Lem
     let mut lemmas = Vec::new();
     for charter in history.after_create() {
         let has_quorum = world.electors(charter).have_quorum(circuit, &voters(world, charter));
-        for x in charter + 1..history.operations.len() {
-            lemmas.push(vec![!is_known[x], !world.view(x).is_adopted(charter), has_quorum]);
+        for (x, &is_known) in is_known.iter().enumerate().skip(charter + 1) {
+            lemmas.push(vec![!is_known, !world.view(x).is_adopted(charter), has_quorum]);
         }
         lemmas.push(vec![!world.is_adopted(charter), has_quorum]);
     }
