@@ -16,7 +16,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Links](links.md) | An edit names only the permission heads, with a secret salt, and a replica follows its own last operation |
 | [Ids](hashes.md) | Stored beside each block and kept in memory, not recomputed at load |
 | [Reconciliation](reconciliation.md) | Peers compare authors' tips, and probe only where there is a fork |
-| [Admission](admission.md) | Each author has a total of room, relays are free, and much at once is taken in turns |
+| [Admission](admission.md) | Each author has two daily quotas, which replaced a total for life and turns |
 | [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
 | [Damage](damage.md) | One wrong byte is repaired; an inventory says what a worse loss was, and when it is mended |

@@ -272,22 +272,24 @@ test("a senior who is demoted by a junior is offered a contest", async ({ office
   await expect.poll(async () => (await office.ask(ann, "members")).members[ben.key]).toBe("admin");
 });
 
-test("an editor who has run out of room is told so as they write, and whom to ask", async ({
+test("an editor whose work is beyond the quota is told so, and an admin can end it", async ({
   office,
 }) => {
   const [ann, dee] = await office.found("Text.", { Dee: "editor" });
   const [anns, dees] = [await office.open(ann), await office.open(dee)];
-  for (const name of ["Scan 1", "Scan 2", "Scan 3"])
-    await office.ask(dee, "filing", { make: { name, text: "The tide.\n".repeat(800_000) } });
-  const banner = dees.getByRole("region", { name: "You are short of room" });
-  await expect(banner).toContainText(/used all your room.*Ask an admin/);
+  for (let scan = 1; scan <= 8; scan++) {
+    const make = { name: `Scan ${scan}`, text: "The tide.\n".repeat(800_000) };
+    await office.ask(dee, "filing", { make });
+  }
+  const banner = dees.getByRole("region", { name: "Some of your work is waiting" });
+  await expect(banner).toContainText(/only on this computer/);
   await visit(dees, "Sync");
   await expect(dees.getByRole("list", { name: "Connected colleagues" })).toContainText(
-    /Dee \(\w+\) has no room left/,
+    /Dee \(\w+\) has used its daily quota/,
   );
 
   await visit(anns, "1 to review");
-  await press(anns, "Give more room");
-  await agree(anns, "Give more room");
-  await expect(banner).toBeHidden();
+  await press(anns, "Remove…");
+  await agree(anns, "Remove");
+  await expect.poll(async () => (await office.ask(ann, "status")).alerts).toEqual([]);
 });

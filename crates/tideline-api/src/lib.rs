@@ -65,7 +65,6 @@ pub use permissions::{
     names::{IdentityCheck, Naming},
     next_step::{NextStep, StepKind},
     people::{Members, People, Profile},
-    room::{Room, RoomGiven, RoomRequest},
 };
 pub use problem::{Kind, Problem};
 pub use server::{Server, description, router};

@@ -18,7 +18,9 @@ use tideline_core::{Key, OpId};
 use tideline_node::{Error, Network, Ticket};
 use utoipa::ToSchema;
 
-use crate::{Answer, Created, Damage, Kind, Problem, Service, lookup, status::Detail};
+use crate::{
+    Answer, Created, Damage, Kind, Problem, Service, lookup, permissions::quotas, status::Detail,
+};
 
 /// All that a new member needs to fetch a first copy. It is no secret, and grants nothing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -32,6 +34,9 @@ pub struct Invitation {
 pub struct SyncWith {
     /// `KEY@IP:PORT`, or just the key of a peer whose address is known.
     pub with: String,
+    /// Whether to take all that the peer sends, even beyond its authors' daily quotas.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// Each peer has stored all that the other had for it.
@@ -43,6 +48,9 @@ pub struct Synced {
     pub rounds: u32,
     /// What this copy still lacks after damage, which the other did not have either.
     pub damage: Option<Damage>,
+    /// What excluded work stays with its author, if the other side would keep no more of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
 }
 
 /// What came of asking the members at hand for their work.
@@ -227,14 +235,16 @@ pub(crate) async fn sync(
     let (key, address) = request.parse(service.peer.key())?;
     service.reach_for(address.as_slice()).await?;
     let observer = service.activity.observer();
-    let rounds = service.peer.sync(id, key, address.as_slice(), observer).await?.rounds;
+    let _forced = request.force.then(|| service.peer.force(id, key)).transpose()?;
+    let progress = service.peer.sync(id, key, address.as_slice(), observer).await?;
+    let (rounds, caveat) = (progress.rounds, quotas::left_behind(progress.left_behind));
     let damage = service.peer.with(id, |open| Damage::of(open)).await?;
     let mut digest = None;
     if detail.wants_digest() {
         let copy = service.copy(&id.to_string()).await?;
         digest = Some(service.aside(move || copy.now().digest()).await?);
     }
-    Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds, damage }))
+    Ok(Json(Synced { digest: digest.map(|digest| digest.to_string()), rounds, damage, caveat }))
 }
 
 /// Syncs with the members at hand, for two seconds at most, as is wise before removing someone. A

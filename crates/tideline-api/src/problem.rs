@@ -223,18 +223,25 @@ impl From<tideline_node::Error> for Problem {
 /// What a person can do about a sync that could not finish.
 fn way_round(obstacle: Obstacle) -> &'static str {
     match obstacle {
-        Obstacle::DeclinedByThem(Decline::Disk) => {
+        Obstacle::DeclinedByThem(Decline::Disk | Decline::Space(_)) => {
             "make room on the other side's disk, and sync again"
         }
-        Obstacle::DeclinedByUs(Decline::Disk) => "make room on this disk, and sync again",
-        Obstacle::DeclinedByThem(Decline::NoRoom(_))
-        | Obstacle::DeclinedByUs(Decline::NoRoom(_)) => {
-            "nothing is lost; an admin gives more with `tideline room`, and an admin who needs it \
-             themselves then hands any colleague a bundle"
+        Obstacle::DeclinedByUs(Decline::Disk | Decline::Space(_)) => {
+            "make room on this disk, and sync again"
         }
-        Obstacle::DeclinedByThem(_) | Obstacle::DeclinedByUs(_) => {
-            "nothing is lost; `tideline status` on each side says what an admin can do"
+        Obstacle::DeclinedByThem(Decline::Quota { .. }) => {
+            "nothing is lost, and the rest goes by itself as the quota refills; the other side can \
+             fetch it now with `tideline sync --force`"
         }
+        Obstacle::DeclinedByUs(Decline::Quota { .. }) => {
+            "nothing is lost, and the rest comes by itself as the quota refills; if it is real work, \
+             add --force to fetch it now, and if it is junk, `tideline status` gives an admin's step"
+        }
+        Obstacle::DeclinedByThem(Decline::Allowance(_))
+        | Obstacle::DeclinedByUs(Decline::Allowance(_)) => {
+            "nothing is lost; `tideline bundle` carries the rest"
+        }
+        Obstacle::Unwelcome => "sync with a third member, and see what `tideline status` says",
         Obstacle::TheirDamage => "they should sync with other members, who may hold what they lost",
         Obstacle::OurDamage => "sync with other members, who may hold what was lost here",
         Obstacle::DigestsDiffer => {

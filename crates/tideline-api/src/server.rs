@@ -27,7 +27,7 @@ use crate::{
     damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
     metrics, moving, network,
-    permissions::{acts, charters, dismissal, history, names, people, room},
+    permissions::{acts, charters, dismissal, history, names, people},
     problem, service, status,
 };
 
@@ -67,7 +67,6 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(collisions::choose))
         .routes(routes!(people::members))
         .routes(routes!(people::people))
-        .routes(routes!(room::room, room::give_room))
         .routes(routes!(names::name))
         .routes(routes!(names::preview_name))
         .routes(routes!(names::fingerprint_of))

@@ -10,7 +10,9 @@ use tideline_store::Records;
 use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
 
-use crate::{Problem, entry::EntryCodes, lookup, metrics::Metrics, network::Activity};
+use crate::{
+    Problem, entry::EntryCodes, lookup, metrics::Metrics, network::Activity, permissions::quotas,
+};
 
 /// How many views are worked out at once. Each keeps a version of a dossier in memory, and a limit
 /// that is well above the number of cores lets a quick view pass slow ones.
@@ -182,6 +184,9 @@ pub struct Signed {
     pub op: String,
     /// The name by which other peers can be asked to await the last, and so all of them.
     pub name: String,
+    /// Why colleagues will not get them soon, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
 }
 
 impl Desk<'_> {
@@ -213,7 +218,17 @@ impl Desk<'_> {
     /// The receipt for `op`, which was just signed.
     pub fn signed(&self, op: Op) -> Signed {
         let graph = self.dossier().graph();
-        Signed { op: graph.id(op).to_string(), name: spell(&graph.name(Op(graph.end().0 - 1))) }
+        let name = spell(&graph.name(Op(graph.end().0 - 1)));
+        Signed { op: graph.id(op).to_string(), name, caveat: self.caveat() }
+    }
+
+    /// Why colleagues will not soon get what the user has just signed, if that is known.
+    pub fn caveat(&self) -> Option<String> {
+        if self.open.is_removal_expected() {
+            Some("A removal of you has been seen, so this may be excluded.".into())
+        } else {
+            self.open.is_own_work_waiting().then(|| quotas::OWN_WORK_WAITS.into())
+        }
     }
 }
 

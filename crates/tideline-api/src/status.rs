@@ -6,14 +6,14 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, View, rule};
-use tideline_node::{Access, Decline, Peer, Progress, Report};
+use tideline_node::{Access, Decline, Obstacle, Outcome, Peer, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Alert, Answer, Damage, Moved, Person, Service, Standing, Unfinished,
     content::{collisions, dismissed::Dismissed, excluded},
-    permissions::{alerts::Alerts, room},
+    permissions::{alerts::Alerts, quotas},
     service::Desk,
 };
 
@@ -82,7 +82,7 @@ pub struct Partner {
     pub expected: u64,
     /// How many requests it has taken.
     pub rounds: u32,
-    /// Why operations are being turned away, in either direction.
+    /// Why operations that are needed are being turned away, in either direction.
     pub stuck: Option<String>,
 }
 
@@ -197,7 +197,7 @@ fn survey(
         alerts.push(describe.removal_expected());
     }
     alerts.extend(describe.suspensions(&suspended));
-    alerts.extend(room::alerts(dossier, me));
+    alerts.extend(quotas::alerts(dossier, me, &report));
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
         operations: view.graph().end().0 + report.set_aside as u32,
@@ -234,14 +234,20 @@ fn partner(view: &View, progress: &Progress) -> Partner {
         SyncState::Syncing
     };
     let in_words = |why| match why {
-        Decline::NoRoom(who) => {
-            format!("{} has no room left, until an admin gives more", Person::of(view, who))
+        Decline::Quota { author, .. } => {
+            format!("the work of {} has used its daily quota", Person::of(view, author))
         }
         other => other.to_string(),
     };
-    let turned_away = |by, why| format!("{by} turn work away: {}", in_words(why));
-    let theirs = progress.declined_by_them.map(|why| turned_away("they", why));
-    let ours = progress.declined_by_us.map(|why| turned_away("you", why));
-    let (person, stuck) = (Person::of(view, progress.peer), theirs.or(ours));
+    let stuck = match progress.outcome {
+        Outcome::Blocked(Obstacle::DeclinedByThem(why)) => {
+            Some(format!("they turn work away: {}", in_words(why)))
+        }
+        Outcome::Blocked(Obstacle::DeclinedByUs(why)) => {
+            Some(format!("you turn work away: {}", in_words(why)))
+        }
+        _ => None,
+    };
+    let person = Person::of(view, progress.peer);
     Partner { person, state, lacks, received, duplicates, expected, rounds, stuck }
 }

@@ -67,15 +67,6 @@ pub enum Request {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Show how much room each editor has used; or, as an admin, give someone more
-    Room {
-        dossier: String,
-        /// Whom to give more room
-        who: Option<String>,
-        /// How many MiB to add [default: 48]
-        #[arg(long, value_name = "MIB", requires = "who")]
-        more: Option<u32>,
-    },
     /// Remove someone; whatever of their work you have not received is excluded
     #[command(override_usage = "tideline revoke [OPTIONS] <DOSSIER> <WHO>\n       \
         tideline revoke [OPTIONS] --everywhere <WHO>")]
@@ -185,6 +176,9 @@ pub enum Request {
         /// The peer, as its `tideline up` shows it
         #[arg(long, value_name = "KEY@IP:PORT")]
         with: String,
+        /// Take all that they send, even beyond its authors' daily quotas
+        #[arg(long)]
+        force: bool,
     },
     /// Carry operations in a file, where there is no network
     #[command(subcommand)]

@@ -93,11 +93,12 @@ pub use dossier::{
 pub use error::Error;
 pub use network::{
     connections::Network,
+    request::Forced,
     ticket::{BadTicket, Ticket},
 };
 pub use peer::Peer;
 pub use tideline_net::Traffic;
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{
-    Access, Damage, Decline, Obstacle, Outcome, Progress, RoomUse, limits::ROOM_BYTES,
+    Access, Damage, Decline, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,
 };

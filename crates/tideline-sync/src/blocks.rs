@@ -29,6 +29,11 @@ pub trait Disk {
 
     /// Removes a block.
     fn remove(&mut self, block: Position) -> Result<(), Self::Error>;
+
+    /// The space that is left for more blocks, if the disk has an end and the host can tell.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// A block that is on the disk and could not be applied, most often because it follows a lost one.

@@ -23,6 +23,24 @@ impl Bucket {
         self.full_at = self.full_at.max(now * 1000).saturating_add(lasts);
     }
 
+    /// Takes `amount`, or all that is there if that is less.
+    pub fn drain(&mut self, rate: Rate, amount: u64, now: Millis) {
+        self.spend(rate, amount.min(rate.burst.saturating_sub(self.spent(rate, now))), now);
+    }
+
+    /// How much it lacks of being full.
+    pub fn spent(&self, rate: Rate, now: Millis) -> u64 {
+        self.full_at.saturating_sub(now * 1000).saturating_mul(rate.per_second).div_ceil(1_000_000)
+    }
+
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.full_at.to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self { full_at: u64::from_le_bytes(bytes) }
+    }
+
     /// When there will be something in it, if there is nothing now.
     pub fn empty_until(&self, rate: Rate, now: Millis) -> Option<Millis> {
         let until =

@@ -6,7 +6,7 @@ use tideline_core::{Key, Op, Refusal, VerifiedPack};
 
 use crate::{
     Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening,
-    Progress, Replica, Reservation,
+    Progress, Replica,
     access::{chain_leads_to, introducer},
     fair_share::is_mostly_new,
     incoming::Content,
@@ -38,8 +38,6 @@ pub enum Handled {
     NoNews,
     /// It was interrupted and nothing has changed. It must come again before the peer's next frame.
     PutAside(Incoming),
-    /// The same, but it must come again at this time, when this peer's turn allows it.
-    Postponed(Incoming, Millis),
 }
 
 /// A pack, and what came with it.
@@ -136,7 +134,6 @@ impl<D: Disk> Replica<D> {
             permissions: self.outlook.enforced(&self.dossier),
             copy: self.copy_state(),
             no_room_for: &self.no_room_for,
-            own_room: self.dossier.now().room_given(self.signer.key()).map(|(op, _)| op),
             partners: self.sessions.len(),
             now,
         }
@@ -206,6 +203,7 @@ impl<D: Disk> Replica<D> {
         if handled.as_ref().is_err_and(|violation| *violation != Violation::Stranger) {
             self.handle_bad_frame(peer, now);
         }
+        self.review_own_work(peer);
         self.pull_news(now);
         handled
     }
@@ -218,7 +216,6 @@ impl<D: Disk> Replica<D> {
     ) -> Result<(), Violation> {
         match message {
             Message::Hello(hello) => return self.handle_hello(peer, &hello, now),
-            Message::Reservation(it) => self.handle_reservation(peer, it, now),
             Message::Notices(notices) => self.handle_notices(peer, notices, now),
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
@@ -236,6 +233,8 @@ impl<D: Disk> Replica<D> {
                 self.with_session(peer, now, |it, local| it.on_stored(local, end));
             }
             Message::Declined { spare, why, .. } => {
+                let is_own = matches!(why, Decline::Quota { author, .. } if author == self.owner());
+                self.quotas.is_own_work_waiting |= is_own && spare.is_none();
                 self.with_session(peer, now, |it, local| it.on_declined(local, spare, why));
             }
             Message::Presence(bytes) if self.access(peer) == Access::Member => {
@@ -305,10 +304,6 @@ impl<D: Disk> Replica<D> {
                 let content = Content::Pack { epoch, spare, pack: arrival.pack };
                 return Ok(Handled::PutAside(Incoming { content }));
             }
-            Err(NotTaken::Postponed(until)) => {
-                let content = Content::Pack { epoch, spare, pack: arrival.pack };
-                return Ok(Handled::Postponed(Incoming { content }, until));
-            }
             // An outsider must not learn whether a link was missing, a guess wrong or a proof bad.
             Err(NotTaken::Refused(refusal))
                 if refusal == Refusal::MissingAncestor || view.is_some() =>
@@ -365,11 +360,11 @@ impl<D: Disk> Replica<D> {
         });
     }
 
-    /// Remembers whose excluded work found no room, so that later tips can say so beforehand.
+    /// Remembers whose allowance is used up, so that later tips can say so beforehand.
     fn note_decline(&mut self, why: Decline) {
         if let Decline::Allowance(sponsor) = why
             && !self.no_room_for.contains(&sponsor)
-            && self.no_room_for.len() < limits::SPONSORS_WITHOUT_ROOM
+            && self.no_room_for.len() < limits::DECLINED_SPONSORS
         {
             self.no_room_for.push(sponsor);
         }
@@ -386,20 +381,11 @@ impl<D: Disk> Replica<D> {
 
     /// The next message for a peer's main stream. Call this only when the stream can take one.
     pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
-        if let Some(pack) = self.sessions.get_mut(&peer)?.take_reserved_pack() {
-            return Some(pack);
-        }
         let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
         let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
         self.charge_serving(peer, served_bytes, now);
-        if !self.sessions.get(&peer)?.may_need_turn(&message) || self.are_turns_kept_from(peer, now)
-        {
-            return Some(message);
-        }
-        let nonce = self.turns.next_nonce(now);
-        self.sessions.get_mut(&peer)?.send_after_reservation(message);
-        Some(Message::Reservation(Reservation::new(self.dossier.id(), &self.signer, peer, nonce)))
+        Some(message)
     }
 
     /// When to call [`Replica::handle_timeout`], and then poll every session.
@@ -418,7 +404,6 @@ impl<D: Disk> Replica<D> {
         let is_over = |_: &Key, session: &mut Session| session.expiry().is_some_and(|at| at <= now);
         self.events
             .extend(self.sessions.extract_if(.., is_over).map(|(it, _)| Event::Dismissed(it)));
-        self.put_off_futile_retries(now);
         self.with_sessions(now, |sessions, local| {
             sessions.values_mut().for_each(|session| session.tick(local));
         });

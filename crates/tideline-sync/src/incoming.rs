@@ -31,9 +31,6 @@ impl Incoming {
             {
                 return Err(Refusal::BadSignature);
             }
-            Message::Reservation(reservation) if !reservation.is_genuine(dossier) => {
-                return Err(Refusal::BadSignature);
-            }
             other => Content::Other(other),
         };
         Ok(Self { content })

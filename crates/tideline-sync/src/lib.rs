@@ -6,7 +6,7 @@
 //! | When | The host |
 //! |---|---|
 //! | a stream opens or ends | calls [`Replica::attach`] or [`Replica::detach`] |
-//! | a frame arrives | waits out [`Replica::deaf_until`], then [`Incoming::check`] and [`Replica::handle_frame`] |
+//! | a frame arrives | waits out [`Replica::deaf_until`], calls [`Replica::set_wall_clock`], then [`Incoming::check`] and [`Replica::handle_frame`] |
 //! | it has spent time on a frame that was [no news](Handled::NoNews) | calls [`Replica::charge_time`] |
 //! | a stream can take a frame | sends [`Replica::poll_message`] |
 //! | a lane can take a frame | sends [`Replica::poll_lane`] |
@@ -31,14 +31,14 @@ mod loader;
 mod message;
 mod notice;
 mod progress;
+mod quotas;
 mod replica;
 mod session;
 pub mod set_aside;
 mod sources;
-mod turns;
 
 pub use access::{Access, credentials, is_genuine_chain};
-pub use admission::{Reservation, RoomUse};
+pub use admission::QuotaUse;
 pub use blocks::{Disk, Position};
 pub use damage::{Damage, Inventory};
 pub use exchange::{Handled, Violation};
@@ -46,7 +46,7 @@ pub use incoming::Incoming;
 pub use loader::Loader;
 pub use message::{CopyState, Decline, End, Hello, Message, Query, Status, TipSummary, Tips};
 pub use notice::Notice;
-pub use progress::{Obstacle, Outcome, Progress};
+pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
 pub use session::Opening;
 

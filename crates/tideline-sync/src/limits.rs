@@ -2,11 +2,9 @@
 //! they say when an operation is accepted, never whether it counts. Operations are measured
 //! by their [size](tideline_core::graph::Piece::size).
 
-use std::ops::RangeInclusive;
-
 use tideline_core::{OrphanLimits, limits::PACK_WORK};
 
-use crate::{Millis, bucket::Rate};
+use crate::{Millis, admission::Quota, bucket::Rate};
 
 const MIB: u64 = 1 << 20;
 
@@ -27,7 +25,7 @@ pub(crate) const TIPS_A_DIGEST: usize = 256;
 /// It has no more digests than this for the essential tips, or for the others.
 pub(crate) const SUMMARY_DIGESTS: usize = 32;
 /// The most sponsors whose excluded work a peer's tips can turn down beforehand.
-pub(crate) const SPONSORS_WITHOUT_ROOM: usize = 1024;
+pub(crate) const DECLINED_SPONSORS: usize = 1024;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 
@@ -59,21 +57,23 @@ pub(crate) const UNSENT_BEFORE_PULL: usize = 32;
 /// Among the messages that wait, so many names count as one more.
 pub(crate) const NAMES_A_MESSAGE: usize = 1024;
 
-/// What colleagues take of an editor's edits from that editor, unless an admin gives more. It holds a
-/// million keystrokes or a 20 MB import, and keeps one attacker under 64 MiB of disk.
-pub const ROOM_BYTES: u64 = 48 * MIB;
-/// A byte off an editor's heaviest path takes so many of their room. A removal keeps all the forks
-/// that the remover has seen, so a flood of them must stay small.
-pub(crate) const FORKED_BYTE_PRICE: u64 = 3;
-/// So many of one log's forks are cheap.
-pub(crate) const CHEAP_FORKS: usize = 128;
-/// What each of those takes of its author's room.
-pub(crate) const CHEAP_FORK_BYTES: u64 = 8 << 10;
-/// What each further fork takes, so that a room holds about 300.
-pub(crate) const DEAR_FORK_BYTES: u64 = 256 << 10;
-/// The excluded edits kept for someone who may not edit: what is left of their room, within this
-/// range. The most is about 350,000 keystrokes.
-pub const ALLOWANCE_BYTES: RangeInclusive<u64> = 4 * MIB..=16 * MIB;
+/// What a peer takes of one account's work from its author, at once and again each day. It holds the
+/// largest dossier that we plan for, of two million keystrokes, or 55 MB of pasted text.
+pub const FIRST_HAND_BYTES: u64 = 128 * MIB;
+/// What a peer takes of one account's work in all, at once and again each day, whoever brings it.
+pub const RELAYED_BYTES: u64 = 4 * FIRST_HAND_BYTES;
+/// The bucket for work that its author sends. Each restored backup makes one fork, and nobody honest
+/// makes a hundred in a day, so a high price keeps a flood of forks small and costs others nothing.
+pub(crate) const FIRST_HAND: Quota = Quota::daily(FIRST_HAND_BYTES, MIB);
+/// The bucket for work that a member relays. A fork costs only what it takes to hold and to name in
+/// each sync, so that the forks which 300 peers were shown apart all fit.
+pub(crate) const RELAYED: Quota = Quota::daily(RELAYED_BYTES, 8 << 10);
+/// The quotas are saved whenever this much has been charged, which is all that a crash can forget.
+pub(crate) const UNSAVED_QUOTA_BYTES: u64 = 4 * MIB;
+/// With less free space than this, no account may take more of the disk than it leaves free.
+pub(crate) const SPARE_DISK_BYTES: u64 = RELAYED_BYTES;
+/// The excluded edits kept for someone who may not edit: about 350,000 keystrokes.
+pub const ALLOWANCE_BYTES: u64 = 16 * MIB;
 /// The branches with nothing but excluded work that are kept for one account, in each log.
 pub const ALLOWANCE_BRANCHES: usize = 128;
 /// The edits kept for all of one person's puppets together.
@@ -81,34 +81,6 @@ pub(crate) const PUPPET_ALLOWANCE_BYTES: u64 = 8 * MIB;
 /// The permission operations kept for someone who is no admin, and as much for their puppets. The
 /// largest revocation fits.
 pub(crate) const PERMISSION_ALLOWANCE_BYTES: u64 = 3 * MIB;
-
-/// All the members together may take half of what is left of someone's room in a period, first hand
-/// and without a turn; or this, if it is more. Among 300 that is from 290 to 1,700 keystrokes each.
-pub(crate) const LEAST_TRICKLES_BYTES: u64 = 4 * MIB;
-/// On how many branches a peer may take its part. Each becomes a fork if the others' parts differ.
-pub(crate) const TRICKLE_BRANCHES: usize = 4;
-/// What a peer may take of an admin's permission operations besides. It holds a hundred grants, or a
-/// revocation among 500 authors; and if each of 300 peers takes a different part, they fit one room.
-pub(crate) const URGENT_TRICKLE_BYTES: u64 = 144 << 10;
-/// That period.
-pub(crate) const TRICKLE_PERIOD: Millis = 4000;
-/// How many peers may take more at once. With one, a member who withheld would stop an import.
-pub(crate) const TURNS: usize = 2;
-/// How fast each may. A whole room takes six seconds.
-pub(crate) const TURN_PACE: Rate = Rate { burst: 2 * MIB, per_second: 8 * MIB };
-/// How often a peer that is using its turn says so again.
-pub(crate) const TURN_RENEWAL: Millis = 1000;
-/// How long a turn lasts after that.
-pub(crate) const TURN_LIFE: Millis = 4000;
-/// What a member is given to pass a claim on, besides the time that it spends on the link.
-pub(crate) const HOP_HANDLING: Millis = 30;
-/// How many of one account's used reservations are remembered.
-pub(crate) const SPENT_RESERVATIONS: usize = 1024;
-/// A pack this long goes behind a reservation. Should a shorter one call for a turn, it is declined
-/// and sent again.
-pub(crate) const RESERVED_BYTES: usize = 512;
-/// How many claims to a turn may wait for one member's lane.
-pub(crate) const QUEUED_CLAIMS: usize = 64;
 
 /// The microseconds of processor time that a peer may cause besides bringing new operations.
 pub(crate) const PROCESSOR_TIME: Rate = Rate { burst: 500_000, per_second: 100_000 };
@@ -121,18 +93,23 @@ pub(crate) const SERVED_LEAST_BYTES: u64 = 1_000_000 * SERVED_OPERATION_BYTES as
 /// After this many authors' excluded work is declined, a session offers no more of anyone's.
 pub(crate) const DECLINED_AUTHORS: usize = 8;
 
-/// How many runs of others' work are picked out for one pack, while the user's own is declined.
+/// How many authors' needed work a session leaves out while it waits for their quotas.
+pub(crate) const DELAYED_AUTHORS: usize = 64;
+
+/// How many runs of others' work are picked out for one pack, while some author's is declined.
 pub(crate) const RELAYED_PIECES: usize = 4096;
 /// The most operations that are sent on the guess that the receiver lacks them.
 pub(crate) const EARLY_OPERATIONS: u32 = 65_536;
 
 /// A longer round trip counts as this one. A peer can make its own seem as long as it likes, and
-/// others wait in proportion. With this, the wait for rival claims is always shorter than a turn.
+/// others wait in proportion.
 pub(crate) const LONGEST_ROUND_TRIP: Millis = 1000;
 /// How long a sender waits after a refusal that time will cure.
 pub(crate) const RETRY_SOON: Millis = 1000;
-/// How long after one that only a person can.
+/// How long it waits after a refusal that only a person can cure.
 pub(crate) const RETRY_LATER: Millis = 30_000;
+/// The longest that it waits for a quota to refill before it asks again.
+pub(crate) const RETRY_LATEST: Millis = 600_000;
 /// How long a peer has to answer a pull, besides two round trips, before another is asked.
 pub(crate) const PULL_PATIENCE: Millis = 150;
 /// An author pushes an edit only if at most this many older operations would have to go with it.
@@ -174,7 +151,7 @@ pub const LOADED_EXCLUDED_BRANCHES: usize = 64;
 /// The permission operations that do not pass, likewise.
 pub const LOADED_EXCLUDED_PERMISSIONS: usize = 1024;
 /// From this size of counted edits on, an allowance of junk is not worth a rewrite while people work.
-pub(crate) const LARGE_DOSSIER_BYTES: u64 = 4 * *ALLOWANCE_BYTES.end();
+pub(crate) const LARGE_DOSSIER_BYTES: u64 = 4 * ALLOWANCE_BYTES;
 
 /// How many small blocks may gather before they are joined.
 pub(crate) const LOOSE_BLOCKS: usize = 256;

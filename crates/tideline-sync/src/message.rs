@@ -6,7 +6,7 @@ use tideline_core::{
     graph::Name,
 };
 
-use crate::{Millis, Notice, Reservation, compression, limits};
+use crate::{Millis, Notice, compression, limits};
 
 /// The first byte of a frame.
 mod tag {
@@ -23,7 +23,6 @@ mod tag {
     pub const STORED: u8 = 10;
     pub const DIGEST: u8 = 11;
     pub const PRESENCE: u8 = 12;
-    pub const RESERVATION: u8 = 13;
 }
 
 /// The first frame each way.
@@ -53,7 +52,7 @@ pub struct Tips {
     pub names: Option<Query>,
     /// The ends of the other branches.
     pub summary: TipSummary,
-    /// The sponsors for whose excluded work the sender has no room, unless it is needed.
+    /// The sponsors whose allowance is used up, so that their excluded work would be declined.
     pub no_room_for: Vec<Key>,
 }
 
@@ -110,15 +109,20 @@ pub struct Query {
 /// Why a pack was not accepted for now. It stays with its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Decline {
-    /// It is more than the receiver takes first hand without a turn, and the receiver has none.
-    #[error("this much must first reach the other members through one or two of them")]
-    NoTurn,
+    /// This author's work has used its daily quota at the receiver.
+    #[error("the work of {author:.8} is coming faster than its daily quota")]
+    Quota {
+        /// Whose work it is.
+        author: Key,
+        /// How long it will be until the pack fits.
+        wait_s: u32,
+    },
     /// The receiver cannot store anything.
     #[error("the receiver's disk is full or failing")]
     Disk,
-    /// This author has used all their room, and an admin must give them more.
-    #[error("{0:.8} has no room left in this dossier")]
-    NoRoom(Key),
+    /// The receiver's disk is nearly full, and this author's work would take more than it left free.
+    #[error("the receiver's disk is too full for more of the work of {0:.8}")]
+    Space(Key),
     /// This author cannot edit, and as much of their excluded work is kept as ever will be.
     #[error("no more of the excluded work of {0:.8} can be kept")]
     Allowance(Key),
@@ -167,9 +171,6 @@ pub enum Message {
     Digest(Digest),
     /// Where the sender's cursor is, in whatever form editors like.
     Presence(Vec<u8>),
-    /// From its author to its receiver, it goes ahead of a large pack. Otherwise it goes by the lane,
-    /// and is its receiver's claim to a turn.
-    Reservation(Reservation),
 }
 
 impl Message {
@@ -219,7 +220,6 @@ impl Message {
             Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
             Self::Presence(bytes) => tagged(tag::PRESENCE, out).put_bytes(bytes),
-            Self::Reservation(it) => it.encode(tagged(tag::RESERVATION, out)),
         }
         frame
     }
@@ -236,7 +236,7 @@ impl Message {
 
     /// Whether a frame is of a kind that may come by a lane.
     pub fn is_for_lane(frame: &[u8]) -> bool {
-        matches!(frame.first(), Some(&(tag::NOTICES | tag::RESERVATION)))
+        frame.first() == Some(&tag::NOTICES)
     }
 
     /// Reads a frame. A stranger's must go to [`Hello::decode`] instead, which never decompresses.
@@ -252,7 +252,7 @@ impl Message {
                 names: from.option(Query::decode)?,
                 summary: TipSummary { essential: digests(from)?, excluded: digests(from)? },
                 no_room_for: from.list(
-                    limits::SPONSORS_WITHOUT_ROOM,
+                    limits::DECLINED_SPONSORS,
                     "a list of sponsors",
                     Key::decode,
                 )?,
@@ -285,7 +285,6 @@ impl Message {
             tag::PRESENCE => {
                 Self::Presence(from.bytes(limits::PRESENCE_BYTES, "a message of presence")?.into())
             }
-            tag::RESERVATION => Self::Reservation(Reservation::decode(from)?),
             _ => return Err(Malformed::Unknown("kind of message")),
         };
         reader.finish()?;
@@ -378,33 +377,42 @@ impl Query {
 impl Decline {
     /// How long the sender waits before it tries again.
     pub(crate) fn retry_after(self) -> Millis {
-        if self.is_brief() { limits::RETRY_SOON } else { limits::RETRY_LATER }
+        match self {
+            Self::Disk => limits::RETRY_SOON,
+            Self::Space(_) | Self::Allowance(_) => limits::RETRY_LATER,
+            Self::Quota { wait_s, .. } => {
+                (Millis::from(wait_s) * 1000).clamp(limits::RETRY_SOON, limits::RETRY_LATEST)
+            }
+        }
     }
 
-    /// Whether a user who is waiting for a sync should be told, and not kept waiting.
-    pub(crate) fn needs_a_person(self) -> bool {
-        matches!(self, Self::Disk | Self::NoRoom(_) | Self::Allowance(_))
-    }
-
-    /// Whether time alone may cure it.
-    pub(crate) fn is_brief(self) -> bool {
-        matches!(self, Self::NoTurn | Self::Disk)
+    /// Whose work was declined, if other people's would still be taken.
+    pub fn author(self) -> Option<Key> {
+        match self {
+            Self::Quota { author, .. } | Self::Space(author) | Self::Allowance(author) => {
+                Some(author)
+            }
+            Self::Disk => None,
+        }
     }
 
     fn encode(self, out: &mut Vec<u8>) {
         match self {
-            Self::NoTurn => out.put_byte(0),
+            Self::Quota { author, wait_s } => {
+                tagged(0, out).put(&author.0);
+                out.put_number(wait_s);
+            }
             Self::Disk => out.put_byte(1),
-            Self::NoRoom(author) => tagged(2, out).put(&author.0),
+            Self::Space(author) => tagged(2, out).put(&author.0),
             Self::Allowance(author) => tagged(3, out).put(&author.0),
         }
     }
 
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         match from.byte()? {
-            0 => Ok(Self::NoTurn),
+            0 => Ok(Self::Quota { author: Key::decode(from)?, wait_s: from.number()? }),
             1 => Ok(Self::Disk),
-            2 => Key::decode(from).map(Self::NoRoom),
+            2 => Key::decode(from).map(Self::Space),
             3 => Key::decode(from).map(Self::Allowance),
             _ => Err(Malformed::Unknown("reason for declining")),
         }

@@ -29,10 +29,18 @@ pub struct Progress {
     pub expected: u64,
     /// How many requests we have made.
     pub rounds: u32,
-    /// Why they are declining a pack of ours, or else why they last declined excluded work.
-    pub declined_by_them: Option<Decline>,
-    /// Why we are declining one of theirs.
-    pub declined_by_us: Option<Decline>,
+    /// The excluded work that stays with its author, because the other side will keep no more.
+    pub left_behind: LeftBehind,
+}
+
+/// Excluded work that a sync does not carry. It keeps nobody from agreeing, but its author may want it
+/// restored, and only their laptop has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeftBehind {
+    /// Whether the user has some that the peer is not known to hold, and will not keep.
+    pub has_ours: bool,
+    /// Whether the peer has offered more of its own than is kept here.
+    pub has_theirs: bool,
 }
 
 /// Whether a catch-up is over.
@@ -50,10 +58,10 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
     /// The peer declined a pack that it needs.
-    #[error("the other side will not take your work: {0}")]
+    #[error("the other side takes no more for now: {0}")]
     DeclinedByThem(Decline),
     /// We declined one.
-    #[error("this side will not take the other's work: {0}")]
+    #[error("this side takes no more for now: {0}")]
     DeclinedByUs(Decline),
     /// Some of the peer's operations follow a damaged block, and we could not mend it.
     #[error("the other side has work that it cannot send, because its copy is damaged")]
@@ -61,6 +69,9 @@ pub enum Obstacle {
     /// Some of ours do, and the peer could not mend it.
     #[error("this side has work that it cannot send, because its copy is damaged")]
     OurDamage,
+    /// The user is a member here, and the peer has seen all that shows it and still disagrees.
+    #[error("the other side does not take you for a member, and has sent you nothing new")]
+    Unwelcome,
     /// Twice running, both sides sent all that they could and ended with the same two digests.
     #[error("the two sides still differ after sending each other all that they could")]
     DigestsDiffer,

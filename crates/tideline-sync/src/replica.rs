@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Refusal, Role, Signer,
-    Update, VerifiedPack, graph::Cut,
+    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Refusal, Signer, Update,
+    VerifiedPack, graph::Cut,
 };
 
 use crate::{
     Access, CopyState, Decline, Disk, Hello, Loader, Millis,
     access::credentials,
-    admission::{Account, Admission, Offer, sponsor_of},
+    admission::{Account, Offer, Quotas, own_charge, sponsor_of},
     blocks::BlockIndex,
     damage::Loss,
     fair_share::Share,
@@ -18,7 +18,6 @@ use crate::{
     notice::Outlook,
     session::{Essentials, Growth, Session, Source},
     set_aside::SetAside,
-    turns::Turns,
 };
 
 /// Something that the host should act on.
@@ -35,6 +34,8 @@ pub enum Event {
     CutOff(Key),
     /// An outsider's session has ended. The host must close its stream.
     Dismissed(Key),
+    /// The [quotas to keep](Replica::quotas_to_keep) have changed enough to be saved.
+    QuotasSpent,
     /// A member says where their cursor is.
     Presence(Key, Vec<u8>),
 }
@@ -57,7 +58,6 @@ pub enum SaveError<E> {
 pub(crate) enum NotTaken<E> {
     Refused(Refusal),
     Declined(Decline),
-    Postponed(Millis),
     Disk(E),
 }
 
@@ -105,10 +105,12 @@ pub struct Replica<D> {
     pub(crate) sessions: BTreeMap<Key, Session>,
     /// See [`Replica::shared`].
     pub(crate) shared: Op,
-    /// The sponsors for whose excluded work there is no room. Our tips tell every member.
+    /// The sponsors whose allowance is used up. Our tips tell every member.
     pub(crate) no_room_for: Vec<Key>,
     pub(crate) accounts: BTreeMap<Option<Account>, Share>,
-    pub(crate) turns: Turns,
+    pub(crate) quotas: Quotas,
+    /// The peers with whom the user is forcing a sync, to whose packs no quota applies.
+    pub(crate) forced: BTreeSet<Key>,
     imported: OrphanBuffer,
     pub(crate) events: VecDeque<Event>,
 }
@@ -133,7 +135,8 @@ impl<D: Disk> Replica<D> {
             no_room_for: manifest.sponsors(),
             set_aside: SetAside::new(manifest),
             accounts: BTreeMap::new(),
-            turns: Turns::default(),
+            quotas: Quotas::default(),
+            forced: BTreeSet::new(),
             imported: OrphanBuffer::new(limits::IMPORTED_ORPHANS),
             events: VecDeque::new(),
         };
@@ -238,7 +241,12 @@ impl<D: Disk> Replica<D> {
         let written = write(&mut author)?;
         let batch = author.seal()?;
         self.index.store(&mut self.disk, &batch).map_err(SaveError::Disk)?;
+        let charge = own_charge(&batch, self.signer.key());
         let update = commit(batch, self.lists_changes);
+        if let Some(charge) = charge {
+            self.quotas.is_own_work_waiting |= self.quotas.wait_s(&charge, false).is_some();
+            self.charge(&charge);
+        }
         self.updated(update, Source::User, now);
         Ok(written)
     }
@@ -272,7 +280,7 @@ impl<D: Disk> Replica<D> {
             }
             Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
             Err(NotTaken::Disk(error)) => return Err(SaveError::Disk(error)),
-            Err(NotTaken::Declined(_) | NotTaken::Postponed(_)) => return Ok(false),
+            Err(NotTaken::Declined(_)) => return Ok(false),
         }
         Ok(true)
     }
@@ -317,37 +325,31 @@ impl<D: Disk> Replica<D> {
     ) -> Result<u32, NotTaken<D::Error>> {
         let is_member = matches!(origin, Origin::Peer { sender, .. }
             if self.access(sender) == Access::Member || self.is_copying_from(sender));
-        let is_expected_admin = matches!(origin, Origin::Peer { sender, .. }
-            if self.outlook().role(sender) == Some(Role::Admin));
+        let is_exempt = matches!(origin, Origin::Peer { sender, .. }
+            if self.is_copying_from(sender) || self.forced.contains(&sender));
         let batch =
             self.dossier.stage_within(pack, view, is_interrupted).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
         if count == 0 {
             return Ok(0);
         }
+        let mut charges = Vec::new();
         if let Origin::Peer { sender, needed } = origin {
-            let set_aside = &self.set_aside.manifest;
             let offer = Offer {
                 batch: &batch,
                 sender,
                 is_member,
-                is_expected_admin,
                 is_needed: needed,
-                set_aside,
+                is_exempt,
+                access_roster: self.outlook.expected(batch.dossier()).roster,
+                set_aside: &self.set_aside.manifest,
+                free_bytes: self.disk.free_bytes().unwrap_or(u64::MAX),
             };
-            let work = offer.check_totals().map_err(NotTaken::Declined)?;
-            // The source of a first copy brings its own old work, which the others hold already.
-            if self.is_complete {
-                let ends = (sender, self.signer.key());
-                match self.turns.admit(&work, ends, batch.dossier(), &mut self.sessions, now) {
-                    Admission::Now => {}
-                    Admission::At(due) => return Err(NotTaken::Postponed(due)),
-                    Admission::NoTurn => return Err(NotTaken::Declined(Decline::NoTurn)),
-                }
-            }
+            charges = offer.check(&self.quotas).map_err(NotTaken::Declined)?;
         }
         self.index.store(&mut self.disk, &batch).map_err(NotTaken::Disk)?;
         let update = commit(batch, self.lists_changes);
+        charges.iter().for_each(|charge| self.charge(charge));
         self.updated(update, from.map_or(Source::Elsewhere, Source::Peer), now);
         Ok(count)
     }
@@ -367,11 +369,7 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn release(&mut self, orphans: &mut OrphanBuffer, origin: Origin, now: Millis) {
         orphans.release(|pack| match self.take(pack, origin.into(), &|| false, now) {
             Ok(_) => Fate::Applied,
-            Err(
-                NotTaken::Refused(Refusal::MissingAncestor)
-                | NotTaken::Disk(_)
-                | NotTaken::Postponed(_),
-            ) => Fate::Held,
+            Err(NotTaken::Refused(Refusal::MissingAncestor) | NotTaken::Disk(_)) => Fate::Held,
             Err(NotTaken::Refused(_) | NotTaken::Declined(_)) => Fate::Dropped,
         });
     }
@@ -386,9 +384,9 @@ impl<D: Disk> Replica<D> {
         }
         let pieces = self.dossier.graph().pieces(update.added.clone());
         let branches = Vec::from_iter(BTreeSet::from_iter(pieces.map(|piece| piece.branch())));
-        let may_give_room = update.permissions || update.catalogue;
+        let has_permissions = update.permissions;
         let growth =
-            Growth { first: update.added.start, branches: &branches, source, may_give_room };
+            Growth { first: update.added.start, branches: &branches, source, has_permissions };
         self.with_sessions(now, |sessions, local| {
             sessions.values_mut().for_each(|session| session.on_growth(local, &growth));
         });

@@ -6,7 +6,7 @@ use tideline_core::{Anchor, Dossier, Edit, Op, Signer};
 /// About the [size](tideline_core::graph::Piece::size) of a keystroke, and of four pasted bytes.
 const KEYSTROKE_BYTES: usize = 48;
 const FOUR_PASTED_BYTES: usize = 9;
-/// There is a fork for each so many bytes, which makes 2,048 in an editor's whole room.
+/// There is a fork for each so many bytes.
 const FORK_BYTES: usize = 24 << 10;
 const FORK_KEYSTROKES: usize = 64;
 

@@ -8,7 +8,7 @@ use tideline_core::{
     Key, Log, Op, OpId, Pack,
     graph::{Cut, Name},
 };
-use tideline_sync::{Message, Millis, Query, Reservation, Tips, limits};
+use tideline_sync::{Message, Millis, Query, Tips, limits};
 
 use super::{Attack, Tally, armoury::Armoury, receipts::Receipts};
 
@@ -281,9 +281,6 @@ impl Talk {
             self.new_epoch(false);
         }
         for bytes in armoury.packs(self.items..self.items + items, self.target)? {
-            let (dossier, nonce) = (armoury.dossier.id(), now << 20 | self.batches as u64);
-            let reservation = Reservation::new(dossier, &armoury.signer, self.target, nonce);
-            self.say(Message::Reservation(reservation));
             self.say(Message::Pack { epoch: self.epoch, spare, bytes });
         }
         Ok(items)

@@ -187,7 +187,6 @@ impl Attack {
         let name = self.letters(4);
         let picker = &mut self.picker;
         Some(match subject {
-            Subject::Room => Setting::Room(Person::Colleague.key(), picker.dice.random()),
             Subject::Title => Setting::Title(name),
             Subject::PersonName(who) => {
                 let people = [Person::Colleague, Person::Victim, Person::Attacker];

@@ -67,7 +67,7 @@ pub async fn open_peer(who: Person, homes: &Path) -> Result<Peer> {
     Ok(peer)
 }
 
-/// A peer that holds these packs. They come as a bundle, so that no limit on room keeps any out.
+/// A peer that holds these packs. They come as a bundle, so that no quota keeps any out.
 pub async fn stocked_peer(
     who: Person,
     homes: &Path,

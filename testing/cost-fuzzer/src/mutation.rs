@@ -78,7 +78,6 @@ fn step(dice: &mut impl Rng) -> Step {
             Subject::DocumentName(one),
             Subject::DocumentDeleted(one, dice.random()),
             Subject::Resolved(one),
-            Subject::Room,
         ],
         dice,
     );

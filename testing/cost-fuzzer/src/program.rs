@@ -77,7 +77,6 @@ pub(crate) enum Subject {
     DocumentName(Pick),
     DocumentDeleted(Pick, bool),
     Resolved(Pick),
-    Room,
 }
 
 /// Which of a list of things.

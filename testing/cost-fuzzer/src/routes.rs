@@ -84,7 +84,6 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("name", json!({"who": colleague, "name": "Cy"})),
         ("preview", json!({"revoke": {"who": attacker}})),
         ("preview-dismissal", json!({"who": colleague})),
-        ("room", json!({"who": colleague})),
         ("choose", json!({"collision": "", "wording": 0})),
         ("unfinished", json!({"who": attacker})),
         ("dismiss", json!({})),

@@ -17,8 +17,8 @@ const GROWTH: usize = 4;
 /// By how much the history must then grow. Otherwise its parts grew at different rates, and a stage
 /// that is linear in the faster part would seem to be worse.
 const PROPORTIONATE: Range<f64> = 3.2..4.6;
-/// About the most that one editor can have accepted, to which costs are projected.
-const ROOM: f64 = (48 << 20) as f64;
+/// The most that one editor can have accepted at once, to which costs are projected.
+const QUOTA: f64 = (128 << 20) as f64;
 /// A request costs about this much whatever the history. It is added to both costs before they are
 /// compared, so that the growth of next to nothing does not look like a finding.
 const FLOOR_STEPS: f64 = 20_000.0;
@@ -66,7 +66,7 @@ pub struct Finding {
     pub ns_per_sent_byte: f64,
     /// Memory for each byte.
     pub memory_per_byte: f64,
-    /// The seconds that it would take at the full room, if it went on growing in the same way.
+    /// The seconds that it would take at a whole quota, if it went on growing in the same way.
     pub projected_s: f64,
 }
 
@@ -127,7 +127,7 @@ impl Trial {
             ns_per_byte: rate(times, sizes),
             ns_per_sent_byte: rate(times, sent),
             memory_per_byte: rate(costs.map(|cost| cost.peak_bytes as f64), sizes),
-            projected_s: rate(times, sizes) * sizes[1] * (ROOM / sizes[1]).powf(steepest) / 1e9,
+            projected_s: rate(times, sizes) * sizes[1] * (QUOTA / sizes[1]).powf(steepest) / 1e9,
         }
     }
 }

@@ -3,22 +3,19 @@
 //! A [`Siege`](crate::attack::Siege) runs one of the standard attacks as fast as it can. This client
 //! instead sends exactly the packs and questions that it is given, and reports each answer.
 
-use std::{
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use tideline_core::{Dossier, Signer, graph::Name};
 use tideline_net::{Config, Connection, Endpoint, FrameReceiver, FrameSender};
-use tideline_sync::{Decline, Hello, Message, Query, Reservation, Tips, credentials, limits};
+use tideline_sync::{Decline, Hello, Message, Query, Tips, credentials, limits};
 use tokio::{runtime::Runtime, time::timeout};
 
 use crate::attack::Target;
 
-/// How long a peer may take over one answer, or keep the client waiting for a turn.
+/// How long a peer may take over one answer.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// The wait before a pack is offered again, and for the connection to close.
+/// The wait for the connection to close.
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// What a peer did with a pack.
@@ -35,7 +32,6 @@ pub enum Answer {
 
 /// One key's dealings with one peer. It dials when it first speaks, and again after any refusal.
 pub struct HostileClient {
-    signer: Signer,
     hello: Hello,
     target: Target,
     stream: Option<Stream>,
@@ -66,24 +62,16 @@ impl HostileClient {
         let signer = Signer::from_seed(secret);
         let credentials = credentials(dossier, signer.key());
         let hello = Hello { dossier: dossier.id(), digest: None, dormant: false, credentials };
-        Ok(Self { signer, hello, target, stream: None, last_query: 0, endpoint, runtime })
+        Ok(Self { hello, target, stream: None, last_query: 0, endpoint, runtime })
     }
 
-    /// Offers a pack, and goes on offering it for as long as the peer only lacks a turn.
+    /// Offers a pack.
     pub fn offer(&mut self, pack: &[u8]) -> Result<Answer> {
-        let began = Instant::now();
-        while began.elapsed() < PATIENCE {
-            let (dossier, nonce) = (self.hello.dossier, rand::random());
-            let reservation = Reservation::new(dossier, &self.signer, self.target.key, nonce);
-            let pack = Message::Pack { epoch: 0, spare: None, bytes: pack.into() };
-            match self.ask(vec![Message::Reservation(reservation), pack], Vec::new())? {
-                None => return Ok(Answer::HungUp),
-                Some(Reply { decline: None, .. }) => return Ok(Answer::Read),
-                Some(Reply { decline: Some(Decline::NoTurn), .. }) => sleep(PAUSE),
-                Some(Reply { decline: Some(why), .. }) => return Ok(Answer::Declined(why)),
-            }
-        }
-        bail!("the peer never had a turn")
+        let pack = Message::Pack { epoch: 0, spare: None, bytes: pack.into() };
+        Ok(match self.ask(vec![pack], Vec::new())? {
+            None => Answer::HungUp,
+            Some(reply) => reply.decline.map_or(Answer::Read, Answer::Declined),
+        })
     }
 
     /// Offers packs in order until one is refused. Returns the last answer.

@@ -36,6 +36,7 @@ struct Contents {
     blocks: BTreeMap<Position, Block>,
     next: Position,
     health: Health,
+    capacity_bytes: Option<u64>,
 }
 
 impl Contents {
@@ -56,6 +57,11 @@ impl MemoryDisk {
     /// Decides the fate of later writes.
     pub fn set_health(&self, health: Health) {
         self.0.borrow_mut().health = health;
+    }
+
+    /// Gives the disk a size, from which it works out the space that is left.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.borrow_mut().capacity_bytes = Some(bytes);
     }
 
     /// How many blocks there are.
@@ -128,5 +134,9 @@ impl Disk for MemoryDisk {
 
     fn remove(&mut self, block: Position) -> Result<(), WriteFailed> {
         self.write(|contents| _ = contents.blocks.remove(&block))
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        Some(self.0.borrow().capacity_bytes?.saturating_sub(self.size_bytes() as u64))
     }
 }

@@ -261,6 +261,7 @@ impl Fleet {
         }
         let (dossier, now) = (self.dossier, self.now);
         let replica = &mut self.laptop(to)?.replica;
+        replica.set_wall_clock((now / 1000) as u32);
         let checked =
             Incoming::check(dossier, &frame).inspect_err(|_| replica.handle_bad_frame(from, now));
         // The user interrupts most long packs once, at a point that the frame's length picks.
@@ -272,10 +273,6 @@ impl Fleet {
         };
         match checked.map_err(Violation::from).and_then(handle) {
             Ok(Handled::NoNews) => replica.charge_time(from, time_to_handle(&frame), now),
-            Ok(Handled::Postponed(_, until)) => {
-                let pipes = self.pipes.get_mut(&(from, to)).context("a frame has no pipe")?;
-                pipes.of(route).put_back(frame, until);
-            }
             Ok(_) => {}
             Err(violation)
                 if violation == Violation::Stranger || self.attackers.contains_key(&from) =>
@@ -296,7 +293,10 @@ impl Fleet {
         while let Some(event) = self.laptops.get_mut(&who).and_then(|it| it.replica.poll_event()) {
             match event {
                 // What is in a pipe is on the wire, so there is nothing to take back from anyone.
-                Event::Updated(_) | Event::NoticesChanged | Event::CutOff(_) => {}
+                Event::Updated(_)
+                | Event::NoticesChanged
+                | Event::QuotasSpent
+                | Event::CutOff(_) => {}
                 Event::Dismissed(peer) => self.disconnect(who, peer),
                 event => self.events.push((who, event)),
             }

@@ -31,6 +31,8 @@ pub struct Home {
     pub inventory: Inventory,
     /// The excluded work that is kept outside them.
     pub set_aside: SetAside,
+    /// What is left of each account's quotas.
+    pub quotas: Vec<u8>,
 }
 
 /// A clone shares no blocks with its original.
@@ -40,6 +42,7 @@ impl Clone for Home {
             disk: self.disk.copy(),
             inventory: self.inventory.clone(),
             set_aside: self.set_aside.clone(),
+            quotas: self.quotas.clone(),
             ..*self
         }
     }
@@ -62,6 +65,7 @@ impl Laptop {
         loaded.expect(home.inventory, 0);
         loaded.set_manifest(home.set_aside.manifest.clone());
         let mut replica = Replica::new(signer.clone(), loaded, home.disk, home.is_complete, now);
+        replica.recall_quotas(&home.quotas);
         let has_packs = !home.set_aside.packs.is_empty();
         if has_packs && (replica.is_damaged() || replica.needs_set_aside_work()) {
             replica.bring_back(&home.set_aside.packs, now);
@@ -83,6 +87,7 @@ impl Laptop {
             is_complete: self.replica.is_complete(),
             inventory,
             set_aside: self.set_aside.clone(),
+            quotas: self.replica.quotas_to_keep(),
         }
     }
 

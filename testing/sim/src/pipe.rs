@@ -76,12 +76,6 @@ impl Pipe {
         Self { link, frames: VecDeque::new(), unread_bytes: 0, free_at: 0, deaf_until: 0 }
     }
 
-    /// Returns a frame that was just read to the head of the pipe, to be read again later.
-    pub fn put_back(&mut self, frame: Vec<u8>, until: Millis) {
-        self.unread_bytes += frame.len() + OVERHEAD_BYTES;
-        self.frames.push_front((until, frame));
-    }
-
     pub fn has_room(&self) -> bool {
         self.unread_bytes < WINDOW_BYTES
     }

@@ -828,24 +828,6 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/api/dossiers/{dossier}/room": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /** The room of everyone who may edit, the fullest first. */
-        get: operations["room"];
-        put?: never;
-        /** Gives someone more room. Only an admin can. */
-        post: operations["give_room"];
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
     "/api/dossiers/{dossier}/search": {
         parameters: {
             query?: never;
@@ -1456,7 +1438,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "dropped" | "little_room";
+        Concern: "removed" | "removal_expected" | "suspended" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "dropped" | "heavy_writer" | "work_waiting";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
@@ -1789,6 +1771,8 @@ export interface components {
         };
         /** @description What an import did. */
         Imported: {
+            /** @description Why colleagues will not get the changes soon, if that is known. */
+            caveat?: string | null;
             /** @description The documents that were made or changed. */
             changed: string[];
             /** @description How many already had their text. */
@@ -2095,7 +2079,7 @@ export interface components {
             rounds: number;
             /** @description How that is going. */
             state: components["schemas"]["SyncState"];
-            /** @description Why operations are being turned away, in either direction. */
+            /** @description Why operations that are needed are being turned away, in either direction. */
             stuck?: string | null;
         };
         /** @description What one author's excluded edits would add, take away or replace at one place. */
@@ -2336,41 +2320,6 @@ export interface components {
          * @enum {string}
          */
         Role: "reader" | "editor" | "admin";
-        /** @description How much of their room one editor or admin has used. */
-        Room: {
-            /** @description Who. */
-            person: components["schemas"]["Person"];
-            /**
-             * Format: int64
-             * @description What colleagues will take from them in all.
-             */
-            room_mib: number;
-            /**
-             * Format: int64
-             * @description What their edits take, as far as this peer holds them. For an admin, only forks count.
-             */
-            used_mib: number;
-        };
-        /** @description The outcome of giving room. */
-        RoomGiven: components["schemas"]["Signed"] & {
-            /** @description To whom. */
-            person: components["schemas"]["Person"];
-            /**
-             * Format: int32
-             * @description What they now have in all.
-             */
-            room_mib: number;
-        };
-        /** @description Gives someone more room. */
-        RoomRequest: {
-            /**
-             * Format: int32
-             * @description How much to add to what they have. By default, as much again as everyone starts with.
-             */
-            more_mib?: number | null;
-            /** @description Their key, the start of it, or their name. */
-            who: string;
-        };
         Run: {
             /** @description The key of whoever wrote it, unless it is the same in both. */
             author?: string | null;
@@ -2384,6 +2333,8 @@ export interface components {
         };
         /** @description Operations that are signed and durable. */
         Signed: {
+            /** @description Why colleagues will not get them soon, if that is known. */
+            caveat?: string | null;
             /** @description The name by which other peers can be asked to await the last, and so all of them. */
             name: string;
             /** @description The id of the one that was asked for, or of the first if that took several. */
@@ -2497,11 +2448,15 @@ export interface components {
         SyncState: "in_sync" | "syncing" | "removed" | "unwelcome";
         /** @description Whom to sync with. */
         SyncWith: {
+            /** @description Whether to take all that the peer sends, even beyond its authors' daily quotas. */
+            force?: boolean;
             /** @description `KEY@IP:PORT`, or just the key of a peer whose address is known. */
             with: string;
         };
         /** @description Each peer has stored all that the other had for it. */
         Synced: {
+            /** @description What excluded work stays with its author, if the other side would keep no more of it. */
+            caveat?: string | null;
             damage?: components["schemas"]["Damage"] | null;
             /** @description This peer's digest, unless it was not asked for. */
             digest?: string | null;
@@ -2732,9 +2687,6 @@ export type Request = components['schemas']['Request'];
 export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
-export type Room = components['schemas']['Room'];
-export type RoomGiven = components['schemas']['RoomGiven'];
-export type RoomRequest = components['schemas']['RoomRequest'];
 export type Run = components['schemas']['Run'];
 export type Signed = components['schemas']['Signed'];
 export type Span = components['schemas']['Span'];
@@ -4425,70 +4377,6 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Acted"];
-                };
-            };
-            /** @description Why it failed, and what to try */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-        };
-    };
-    room: {
-        parameters: {
-            query?: never;
-            header?: never;
-            path: {
-                dossier: string;
-            };
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Room"][];
-                };
-            };
-            /** @description Why it failed, and what to try */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-        };
-    };
-    give_room: {
-        parameters: {
-            query?: never;
-            header?: never;
-            path: {
-                dossier: string;
-            };
-            cookie?: never;
-        };
-        requestBody: {
-            content: {
-                "application/json": components["schemas"]["RoomRequest"];
-            };
-        };
-        responses: {
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["RoomGiven"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -12,10 +12,10 @@ import { Act, refresh } from "./Act";
 import { Consequences } from "./Consequences";
 import type { Within } from "./Shell";
 
-export function remove(dossier: Dossier, person: Person) {
+export function remove(dossier: Dossier, person: Person, since?: string | null) {
   openDialog(
     `Remove ${nameOf(person)}`,
-    <Act dossier={dossier} act={{ revoke: { who: person.key } }} action="Remove" />,
+    <Act dossier={dossier} act={{ revoke: { who: person.key, since } }} action="Remove" />,
   );
 }
 

@@ -8,7 +8,7 @@ import { go, type Page, route } from "../route";
 import { Outbox } from "../text/outbox";
 import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
-import { hasBanner, ShortOfRoom } from "./Attention";
+import { hasBanner, WorkWaiting } from "./Attention";
 import { Damaged } from "./Damaged";
 import { UnfinishedChanges } from "./Unfinished";
 import { Desk } from "./Desk";
@@ -57,7 +57,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         <UnfinishedChanges dossier={dossier} />
         {damage && <Damaged dossier={dossier} damage={damage} />}
-        <ShortOfRoom dossier={dossier} />
+        <WorkWaiting dossier={dossier} />
         <Content dossier={dossier} />
         <Notices dossier={dossier} />
       </main>
@@ -135,8 +135,8 @@ function Documents({ dossier }: Within) {
 function Pages({ dossier }: Within) {
   const status = dossier.status.value;
   const alerts =
-    status?.alerts.filter((it) => !hasBanner(dossier, it) && (dossier.isAdmin.value || it.remedy))
-      .length ?? 0;
+    status?.alerts.filter((it) => !hasBanner(it) && (dossier.isAdmin.value || it.remedy)).length ??
+    0;
   const peers = status?.peers.filter(({ state }) => state !== "removed") ?? [];
   const isStuck = status?.disk_full || peers.some((peer) => peer.stuck);
   const connection = !dossier.isReachable.value

@@ -85,6 +85,9 @@ pub struct Imported {
     pub changed: Vec<String>,
     /// How many already had their text.
     pub unchanged: usize,
+    /// Why colleagues will not get the changes soon, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
 }
 
 /// The documents, by name.
@@ -169,7 +172,7 @@ pub(crate) async fn import(
 ) -> Answer<Imported> {
     let sign = |desk: &mut Desk, (plans, imported): (Vec<Revision>, Imported)| {
         desk.sign(|author| author.revise(&plans))?;
-        Ok(Json(imported))
+        Ok(Json(Imported { caveat: desk.caveat(), ..imported }))
     };
     service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
 }
@@ -189,7 +192,7 @@ impl Import {
                 changed.push(name);
             }
         }
-        Ok((plans, Imported { unchanged: total - changed.len(), changed }))
+        Ok((plans, Imported { unchanged: total - changed.len(), changed, caveat: None }))
     }
 }
 

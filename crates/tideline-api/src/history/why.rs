@@ -143,7 +143,6 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
     match setting {
         Setting::Title(name) => format!("named the dossier {}", excerpt(name.chars())),
         Setting::PersonName(who, name) => format!("named {who:.8} {}", excerpt(name.chars())),
-        Setting::Room(who, mib) => format!("gave {who:.8} {mib} MiB of room"),
         Setting::MovedTo(Some(id)) => format!("moved the work to the dossier {id:.12}"),
         Setting::MovedTo(None) => "called off the move to another dossier".into(),
         Setting::DocumentName(_, name) => format!("renamed a document {}", excerpt(name.chars())),

@@ -61,8 +61,10 @@ pub enum Concern {
     Proposal,
     /// A motion was carried while the trustees were changing, and is carried no more.
     Dropped,
-    /// Someone has used most of their room, or all of it.
-    LittleRoom,
+    /// Someone's work has used most of its daily quota here, or all of it.
+    HeavyWriter,
+    /// Some of this person's own work is beyond their daily quota, and is only on this computer.
+    WorkWaiting,
 }
 
 /// Works out the alerts for one reader.
@@ -134,22 +136,6 @@ impl Alerts<'_> {
                     admin should remove them again, or give them their role again.";
         let others = suspended.iter().filter(|&&who| who != self.me).take(LISTED);
         others.map(|&who| self.alert(Concern::Suspended, who, message, hint)).collect()
-    }
-
-    pub fn little_room(&self, who: Key, is_full: bool) -> Alert {
-        if who == self.me {
-            let message = match is_full {
-                true => "You have used all your room. What you add stays on this computer.",
-                false => "You have used most of your room. Work beyond it stays on this computer.",
-            };
-            let hint = "Ask an admin to give you more. Nothing is lost meanwhile.";
-            return self.alert(Concern::LittleRoom, who, |_| message.into(), hint);
-        }
-        let message = |it: &Person| {
-            format!("{it} has used most of their room. Work beyond it stays on their laptop.")
-        };
-        let hint = "An admin can give them more if it is real work, or remove them if it is junk.";
-        self.alert(Concern::LittleRoom, who, message, hint)
     }
 
     pub fn removed(&self, removal: Removal) -> Alert {
@@ -289,7 +275,7 @@ impl Alerts<'_> {
         Some(Intention::Vote(Vote { op: self.view.graph().id(motion).to_string() }))
     }
 
-    fn alert(
+    pub(super) fn alert(
         &self,
         concern: Concern,
         who: Key,

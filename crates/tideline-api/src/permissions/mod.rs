@@ -16,5 +16,5 @@ pub(crate) mod names;
 pub(crate) mod next_step;
 pub(crate) mod people;
 pub(crate) mod plan;
+pub(crate) mod quotas;
 pub(crate) mod replacement;
-pub(crate) mod room;

@@ -136,7 +136,8 @@ fn as_shown(verb: &str, shown: &Consequences, consent: Consent) -> String {
 }
 
 pub fn saved(signed: &Signed) -> String {
-    format!("Signed and saved as {:.12}.", signed.op)
+    let caveat = signed.caveat.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
+    format!("Signed and saved as {:.12}.{caveat}", signed.op)
 }
 
 fn outcome(Acted { signed, removal, .. }: &Acted) -> String {
@@ -164,7 +165,8 @@ pub fn command_for(dossier: &str, act: &Intention) -> String {
     let (verb, request) = route(act);
     let subject = request["who"].as_str().or(request["op"].as_str());
     let subject = subject.map(|id| format!(" {id:.16}")).unwrap_or_default();
-    format!("tideline {verb} {dossier:.12}{subject}")
+    let since = request["since"].as_str().map(|op| format!(" --since {op:.16}"));
+    format!("tideline {verb} {dossier:.12}{subject}{}", since.unwrap_or_default())
 }
 
 /// Whether a grant only brings in a new reader or editor, whom nobody could mistake for another.

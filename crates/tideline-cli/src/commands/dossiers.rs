@@ -94,8 +94,8 @@ impl Context {
         })
     }
 
-    pub async fn sync(&self, dossier: &str, with: String) -> Outcome {
-        let (path, with) = (within(dossier, "sync"), SyncWith { with });
+    pub async fn sync(&self, dossier: &str, with: SyncWith) -> Outcome {
+        let path = within(dossier, "sync");
         let synced: Synced =
             self.client.with_progress("Syncing", self.client.post(&path, &with)).await?;
         if let Some(Damage { message, hint, .. }) = synced.damage {
@@ -104,10 +104,9 @@ impl Context {
             );
             return Err(Kind::Conflict.because(cause, hint));
         }
-        self.console.report(&synced, |Synced { digest, .. }| {
-            Vec::from_iter(
-                digest.iter().map(|it| format!("Both are done. Your digest is {it:.16}.")),
-            )
+        self.console.report(&synced, |Synced { digest, caveat, .. }| {
+            let done = caveat.as_deref().unwrap_or("Both are done.");
+            Vec::from_iter(digest.iter().map(|it| format!("{done} Your digest is {it:.16}.")))
         })
     }
 }

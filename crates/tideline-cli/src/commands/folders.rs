@@ -47,11 +47,10 @@ impl Context {
         let (path, import) = (within(dossier, "import"), Import { documents });
         let request = self.client.post(&path, &import);
         let imported = self.client.with_progress("Importing", request).await?;
-        self.console.report(&imported, |Imported { changed, unchanged }| {
-            vec![format!(
-                "Saved {}; {unchanged} needed no change.",
-                count(changed.len(), "document")
-            )]
+        self.console.report(&imported, |Imported { changed, unchanged, caveat }| {
+            let changed = count(changed.len(), "document");
+            let saved = format!("Saved {changed}; {unchanged} needed no change.");
+            [saved].into_iter().chain(caveat.clone()).collect()
         })
     }
 

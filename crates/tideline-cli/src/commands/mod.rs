@@ -18,7 +18,7 @@ mod verify;
 
 use clap::CommandFactory;
 use tideline_api::{
-    Intention, Naming, Problem, Propose, Repair, ReplaceKey, Revoke, RoomRequest, Subject, Vote,
+    Intention, Naming, Problem, Propose, Repair, ReplaceKey, Revoke, Subject, SyncWith, Vote,
 };
 use tideline_store::Home;
 
@@ -76,10 +76,6 @@ impl Context {
             Request::Name { dossier, who, name, consent } => {
                 self.name(&dossier, Naming { who, name }, consent).await
             }
-            Request::Room { dossier, who: None, .. } => self.room(&dossier).await,
-            Request::Room { dossier, who: Some(who), more } => {
-                self.give_room(&dossier, RoomRequest { who, more_mib: more }).await
-            }
             Request::Revoke(revoke) => self.revoke(revoke).await,
             Request::Confirm { dossier, who, consent } => {
                 self.act(&dossier, Intention::Confirm(Subject { who }), consent).await
@@ -114,7 +110,9 @@ impl Context {
             Request::Export { dossier, folder, force } => {
                 self.export(&dossier, &folder, force).await
             }
-            Request::Sync { dossier, with } => self.sync(&dossier, with).await,
+            Request::Sync { dossier, with, force } => {
+                self.sync(&dossier, SyncWith { with, force }).await
+            }
             Request::Bundle(Bundle::Write { dossier, file }) => {
                 self.write_bundle(&dossier, &file).await
             }

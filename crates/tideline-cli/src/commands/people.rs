@@ -1,10 +1,8 @@
 //! Commands that list people and name them.
 
-use tideline_api::{
-    IdentityCheck, Members, Naming, People, Profile, Room, RoomGiven, RoomRequest, count,
-};
+use tideline_api::{IdentityCheck, Members, Naming, People, Profile, count};
 
-use super::{Context, Outcome, acts::saved, consequences::identify};
+use super::{Context, Outcome, consequences::identify};
 use crate::{arguments::Consent, client::within, console::table};
 
 impl Context {
@@ -31,21 +29,6 @@ impl Context {
             format!("Admins are listed senior first. The quorum is {quorum}."),
             "Under each person is their fingerprint, which their own `tideline id` prints.".into(),
         ])
-    }
-
-    pub async fn room(&self, dossier: &str) -> Outcome {
-        let rooms: Vec<Room> = self.client.get(&within(dossier, "room")).await?;
-        let row = |room: &Room| {
-            [room.person.to_string(), format!("{} of {} MiB", room.used_mib, room.room_mib)]
-        };
-        self.console.report(&rooms, |rooms| table(rooms.iter().map(row).collect()))
-    }
-
-    pub async fn give_room(&self, dossier: &str, request: RoomRequest) -> Outcome {
-        let given = self.client.post(&within(dossier, "room"), &request).await?;
-        self.console.report(&given, |RoomGiven { signed, person, room_mib }| {
-            vec![format!("{} {person} now has {room_mib} MiB of room.", saved(signed))]
-        })
     }
 
     pub async fn name(&mut self, dossier: &str, mut naming: Naming, consent: Consent) -> Outcome {

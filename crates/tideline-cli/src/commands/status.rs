@@ -1,6 +1,6 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
-use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, Unfinished, count};
+use tideline_api::{Alert, Partner, Review, Status, SyncState, Unfinished, count};
 
 use super::{Context, Outcome, acts::command_for, moving};
 use crate::client::within;
@@ -82,15 +82,10 @@ fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> S
 }
 
 fn alerts(status: &Status) -> Vec<String> {
-    let lines = |Alert { concern, person, message, hint, remedy, .. }: &Alert| {
-        let room =
-            format!("  an admin's step: tideline room {:.12} {:.16}", status.dossier, person.key);
+    let lines = |Alert { message, hint, remedy, .. }: &Alert| {
         let step =
             remedy.as_ref().map(|it| format!("  your step: {}", command_for(&status.dossier, it)));
-        [String::new(), format!("! {message}"), format!("  {hint}")]
-            .into_iter()
-            .chain(step)
-            .chain((*concern == Concern::LittleRoom).then_some(room))
+        [String::new(), format!("! {message}"), format!("  {hint}")].into_iter().chain(step)
     };
     status.alerts.iter().flat_map(lines).collect()
 }

@@ -16,8 +16,8 @@ mod names;
 mod never_stopped;
 mod old_formats;
 mod permissions;
+mod quotas;
 mod review;
-mod room;
 mod set_aside;
 mod sharing;
 mod terminal;
@@ -130,12 +130,12 @@ fn connect(guest: &mut Laptop, host: &mut Laptop) -> Result<()> {
     guest.run(&format!("sync d --with {}", host.address()?)).map(drop)
 }
 
-/// Imports a document of so many bytes.
-fn import(sandbox: &Sandbox, laptop: &Laptop, name: &str, bytes: usize) -> Result<()> {
+/// Imports a document of so many bytes, and returns what the command said.
+fn import(sandbox: &Sandbox, laptop: &Laptop, name: &str, bytes: usize) -> Result<String> {
     let folder = sandbox.path().join(name);
     std::fs::create_dir(&folder)?;
     std::fs::write(folder.join(format!("{name}.md")), "The tide. ".repeat(bytes / 10))?;
-    laptop.run(&format!("import d {}", folder.display())).map(drop)
+    laptop.run(&format!("import d {}", folder.display()))
 }
 
 /// Runs a command that must fail with a cause and a hint, and returns those.

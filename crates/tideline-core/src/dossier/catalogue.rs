@@ -17,7 +17,6 @@ pub(super) enum Subject {
     DocumentName(Op),
     DocumentDeleted(Op),
     Resolved(Op),
-    Room(Key),
     MovedTo,
 }
 
@@ -30,7 +29,6 @@ impl Subject {
             Setting::DocumentName(document, _) => Self::DocumentName(document),
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
-            Setting::Room(who, _) => Self::Room(who),
             Setting::MovedTo(_) => Self::MovedTo,
         }
     }

@@ -178,14 +178,6 @@ impl<'a> View<'a> {
         self.name(Subject::Title)
     }
 
-    /// The room that an admin has given someone, in MiB, with the edit that gave it.
-    pub fn room_given(&self, who: Key) -> Option<(Op, u32)> {
-        match self.in_force(Subject::Room(who))? {
-            (op, &Edit::Set { setting: Setting::Room(_, mib), .. }) => Some((op, mib)),
-            _ => None,
-        }
-    }
-
     /// The dossier that an admin says this one has moved to, with the edit that says so.
     pub fn moved_to(&self) -> Option<(Op, OpId)> {
         match self.in_force(Subject::MovedTo)? {

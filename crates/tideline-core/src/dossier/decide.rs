@@ -26,8 +26,6 @@ pub struct Load {
     pub total: u64,
     /// Of the edits on it that count.
     pub counted: u64,
-    /// Of those that an admin's seat covers.
-    pub as_admin: u64,
 }
 
 /// Which edits count.
@@ -160,12 +158,8 @@ impl Dossier {
             let old = verdicts.admin_windows.remove(&branch).unwrap_or_default();
             let new = coverage.revised(Role::Admin, branch, &old, &news);
             update.catalogue |= update.permissions && old != new;
-            for (seqs, is_covered) in Windows::changes(&old, &new, end) {
-                revised.push((branch, seqs.clone()));
-                let size: u64 = graph.pieces_on(branch, seqs).map(|piece| piece.size()).sum();
-                let as_admin = &mut verdicts.loads[branch.index()].as_admin;
-                *as_admin = if is_covered { *as_admin + size } else { *as_admin - size };
-            }
+            let changes = Windows::changes(&old, &new, end).into_iter();
+            revised.extend(changes.map(|(seqs, _)| (branch, seqs)));
             verdicts.admin_windows.extend((!new.is_empty()).then_some((branch, new)));
         }
         update.catalogue |= !update.excluded.is_empty() || !update.restored.is_empty();
@@ -179,10 +173,6 @@ impl Dossier {
                 let Some(counted) = piece.within(&seqs) else { continue };
                 flip(&counted, true, &mut verdicts.loads, &mut text.visibility);
             }
-            let windows = verdicts.admin_windows.get(&piece.branch());
-            let seqs = windows.into_iter().flat_map(|windows| windows.within(piece.seqs()));
-            let size: u64 = seqs.filter_map(|seqs| Some(piece.within(&seqs)?.size())).sum();
-            verdicts.loads[piece.branch().index()].as_admin += size;
         }
     }
 }

@@ -45,7 +45,7 @@ impl View<'_> {
         basis.sort_unstable();
         let last_edit = self.edit_to_follow(who, own.edit);
         let after = match last_edit {
-            // Naming every head again would let an admin with many branches fill others' room.
+            // Naming every head again would let an admin with many branches use up others' quotas.
             Some(edit) if own.edit == Some(edit) => basis
                 .iter()
                 .copied()
@@ -65,7 +65,7 @@ impl View<'_> {
     }
 
     /// Someone who is let back in leaves their excluded edits behind. To build on those would oblige
-    /// every peer to fetch them, and a peer with no room for them would never see the new work.
+    /// every peer to fetch them, and a peer that declined them would not see the new work.
     fn edit_to_follow(&self, who: Key, own: Option<Op>) -> Option<Op> {
         if self.roster().role(who) < Some(Role::Editor) {
             return own.or_else(|| self.longest_tip(who, Log::Edits));

@@ -73,9 +73,6 @@ pub enum Setting {
     Resolved(Op, bool),
     /// The document that this person's large change has reached, or none once it is finished.
     Unfinished(Key, Option<Op>),
-    /// How many MiB of a person's edits colleagues take from them, which only an admin can give. It
-    /// is for admission, and has no say in what counts.
-    Room(Key, u32),
     /// The dossier that this one has moved to, if any, which only an admin can say.
     MovedTo(Option<OpId>),
 }
@@ -262,7 +259,7 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..) | Self::Room(..) | Self::MovedTo(_))
+        matches!(self, Self::PersonName(..) | Self::MovedTo(_))
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -296,11 +293,6 @@ impl Setting {
                 links.op(*comment, out);
                 out.put_byte((*is_resolved).into());
             }
-            Self::Room(who, mib) => {
-                out.put_byte(5);
-                out.put(&who.0);
-                out.put_number(*mib);
-            }
             Self::MovedTo(dossier) => {
                 out.put_byte(7);
                 out.put_option(*dossier, |dossier, out| out.put(&dossier.0));
@@ -315,7 +307,6 @@ impl Setting {
             2 => Self::DocumentName(links.op(from)?, name(from)?),
             3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
             4 => Self::Resolved(links.op(from)?, from.flag()?),
-            5 => Self::Room(Key::decode(from)?, from.number()?),
             7 => Self::MovedTo(from.option(OpId::decode)?),
             8 => Self::Unfinished(Key::decode(from)?, from.option(|from| links.op(from))?),
             _ => return Err(Malformed::Unknown("setting").into()),

@@ -86,6 +86,7 @@ impl Delivery {
         }
         let Checked { frame, spent, courtesies, done } = checked;
         let (now, start) = (open.peer.now(), ThreadTime::now());
+        open.replica.set_wall_clock(crate::peer::unix_seconds());
         let is_interrupted = || courtesies > 0 && worker.is_user_waiting();
         let outcome = match frame {
             Ok(frame) => open.replica.handle_frame_unless(self.remote, frame, &is_interrupted, now),
@@ -94,7 +95,7 @@ impl Delivery {
                 Err(refusal.into())
             }
         };
-        if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_) | Handled::Postponed(..))) {
+        if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_))) {
             let spent = spent + start.elapsed() + limits::FRAME_OVERHEAD;
             open.replica.charge_time(self.remote, spent, now);
             open.just_heard = Some(self.remote);
@@ -108,10 +109,6 @@ impl Delivery {
                     worker,
                     Checked { frame: Ok(frame), spent, courtesies: courtesies - 1, done },
                 );
-            }
-            Ok(Handled::Postponed(frame, until)) => {
-                let again = Checked { frame: Ok(frame), spent, courtesies, done };
-                worker.after(Duration::from_millis(until - now), |worker| self.post(worker, again));
             }
             Err(violation) => {
                 tracing::info!(peer = ?self.remote, %violation, "a stream was closed");

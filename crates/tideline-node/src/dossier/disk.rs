@@ -56,6 +56,10 @@ impl Disk for LogDisk {
     fn remove(&mut self, block: Position) -> Result<(), Error> {
         self.write(|log| log.remove(block..=block))
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.log.free_bytes()
+    }
 }
 
 pub(crate) fn borrowed(block: &Block) -> tideline_store::Block<'_> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
-use tideline_sync::{Damage, Loader, Progress, Replica};
+use tideline_sync::{Damage, Loader, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
 
 use super::{
@@ -18,6 +18,7 @@ use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
 const INCOMPLETE: &str = "incomplete";
 
 const SHARED: &str = "shared";
+const QUOTAS: &str = "quotas";
 const NOTICES: &str = "notices";
 
 /// Something that happened to a dossier.
@@ -49,6 +50,10 @@ pub struct Report {
     pub damage: Option<Damage>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
+    /// The accounts that have used more than half of their daily quota here.
+    pub heavy_quota_uses: Vec<QuotaUse>,
+    /// Whether the user has written more than colleagues take at once, and some is still only here.
+    pub is_own_work_waiting: bool,
     /// Each connected peer.
     pub peers: Vec<Progress>,
 }
@@ -107,6 +112,8 @@ impl OpenDossier {
         }
         replica
             .recall_notices(&records.get(NOTICES).ok().flatten().unwrap_or_default(), peer.now());
+        replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
+        replica.set_wall_clock(crate::peer::unix_seconds());
         if is_complete && !replica.is_complete() {
             records.put(INCOMPLETE, &[], Durability::Durable)?;
         }
@@ -221,6 +228,11 @@ impl OpenDossier {
         Ok(())
     }
 
+    /// Whether the user has written more than colleagues take at once, and some is still only here.
+    pub fn is_own_work_waiting(&self) -> bool {
+        self.replica.is_own_work_waiting()
+    }
+
     /// How things stand.
     pub fn report(&self) -> Report {
         let replica = &self.replica;
@@ -230,6 +242,8 @@ impl OpenDossier {
             set_aside: replica.operations_set_aside(),
             damage: replica.damage(),
             disk_full: replica.disk().is_full,
+            heavy_quota_uses: replica.heavy_quota_uses().collect(),
+            is_own_work_waiting: replica.is_own_work_waiting(),
             peers: replica.peers().filter_map(|peer| replica.progress(peer)).collect(),
         }
     }
@@ -275,6 +289,10 @@ impl OpenDossier {
                 tideline_sync::Event::NoticesChanged => {
                     (is_outdated, self.has_unsaved_notices) = (true, true);
                     Event::Sync
+                }
+                tideline_sync::Event::QuotasSpent => {
+                    self.save_quotas();
+                    continue;
                 }
                 tideline_sync::Event::CutOff(peer) => {
                     self.send_queues.get(&peer).inspect(|queues| queues.withdraw());
@@ -357,11 +375,20 @@ impl OpenDossier {
         }
     }
 
+    /// Saves the quotas. If that fails, a restart refills them sooner than it should.
+    fn save_quotas(&self) {
+        let quotas = self.replica.quotas_to_keep();
+        if let Err(error) = self.records().put(QUOTAS, &quotas, Durability::Cache) {
+            tracing::debug!(%error, "the quotas could not be saved");
+        }
+    }
+
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
         _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
         self.set_aside.complete(&mut self.replica, &mut self.damage_records, self.peer.now());
         self.damage_records.save_inventory(&mut self.replica);
+        self.save_quotas();
         // The disk may have been full when they came.
         self.has_unsaved_notices = true;
         self.keep_notices();

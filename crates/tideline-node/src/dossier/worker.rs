@@ -101,15 +101,6 @@ impl Worker {
         _ = self.submit(urgency, Box::new(job));
     }
 
-    /// Calls `then` after a while, on one of the network's threads.
-    pub fn after(&self, delay: Duration, then: impl FnOnce(&Self) + Send + 'static) {
-        let own = self.clone();
-        self.runtime.spawn(async move {
-            tokio::time::sleep(delay).await;
-            then(&own);
-        });
-    }
-
     /// Has the thread finish the jobs that it has, and close the dossier.
     pub fn stop(&self) {
         self.queue().is_stopping = true;
@@ -237,6 +228,7 @@ impl OpenDossier {
     }
 
     fn keep_time(&mut self) {
+        self.replica.set_wall_clock(crate::peer::unix_seconds());
         self.replica.handle_timeout(self.peer.now());
         if self.damage_records.due().is_some_and(|due| due <= self.peer.now()) {
             self.damage_records.save_inventory(&mut self.replica);
@@ -272,7 +264,7 @@ impl OpenDossier {
                 // A member's packs have a budget of their own, and it must not pay for being polled
                 // after other people's frames. All else is at a peer's own cost.
                 let is_free = match message {
-                    Some(Message::Pack { .. } | Message::Reservation(_)) => true,
+                    Some(Message::Pack { .. }) => true,
                     Some(_) => false,
                     None => just_heard != Some(key),
                 };

@@ -7,7 +7,7 @@ mod greeting;
 mod lane;
 mod neighbours;
 pub(crate) mod partners;
-mod request;
+pub(crate) mod request;
 pub(crate) mod send_queues;
 pub(crate) mod stream;
 pub(crate) mod ticket;

@@ -15,12 +15,38 @@ use super::{
     connections::Link,
     stream::{self, Ending},
 };
-use crate::{Error, OpenDossier, Peer, Ticket, limits};
+use crate::{
+    Error, OpenDossier, Peer, Ticket,
+    dossier::worker::{Urgency, Worker},
+    limits,
+};
 
 /// Told how a sync is going, on the dossier's thread.
 type Observer = Arc<dyn Fn(&Progress) + Send + Sync>;
 
+/// Until this is dropped, no quota applies to what one peer sends of one dossier.
+#[must_use]
+pub struct Forced {
+    worker: Worker,
+    peer: Key,
+}
+
+impl Drop for Forced {
+    fn drop(&mut self) {
+        let peer = self.peer;
+        self.worker.post_as(Urgency::User, move |open| open.replica.set_forced(peer, false));
+    }
+}
+
 impl Peer {
+    /// Lifts the quotas on what a peer sends, for a sync that the user wants at any cost.
+    pub fn force(&self, id: OpId, peer: Key) -> Result<Forced, Error> {
+        self.expect(id);
+        let worker = self.worker(id, ())?;
+        worker.post_as(Urgency::User, move |open| open.replica.set_forced(peer, true));
+        Ok(Forced { worker, peer })
+    }
+
     /// Syncs a dossier with a peer, and returns once each has stored all that the other had for it.
     /// For a dossier that is not here, this fetches a first copy. The two then stay connected, and
     /// sync their other common dossiers too.

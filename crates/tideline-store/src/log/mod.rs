@@ -56,6 +56,11 @@ pub struct Log {
 }
 
 impl Log {
+    /// The space that is left on the log's disk, if the system will say.
+    pub fn free_bytes(&self) -> Option<u64> {
+        fs4::available_space(self.path.parent()?).ok()
+    }
+
     pub(crate) fn open(path: PathBuf, dossier: DossierId, lock: Arc<Lock>) -> Result<Self, Error> {
         let checked = Vec::new();
         let mut log =

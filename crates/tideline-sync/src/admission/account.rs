@@ -1,4 +1,4 @@
-//! Whose total an operation is added to.
+//! Whom an operation is charged to.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ pub(crate) enum Account {
     Own(Key),
     /// Those of everyone whom this person appointed, directly or not, by grants that do not stand.
     /// A removed admin can make any number of such keys. They are kept apart from the admin's own
-    /// account, so that a hostile appointee cannot use up an honest admin's room.
+    /// account, so that a hostile appointee cannot use up an honest admin's quota.
     PuppetsOf(Key),
 }
 

@@ -1,32 +1,31 @@
 //! Whether to take a pack now. **Budgets delay, they never decide**: what is declined stays with its
 //! sender, and no limit has a say in whether an operation counts.
 //!
-//! Authors are charged, by totals that a peer works out from its own graph. There are three rules:
+//! Work is charged to its author's [account](account), whoever sends it. There are three rules:
 //!
-//! 1. What a member relays for someone else, as needed by work that counts, is always taken. Some
-//!    honest peer has let it in already, and all must end alike, so the honest never pay for it.
-//! 2. Anything else must fit its account's [room or allowance](room).
-//! 3. Much of it at once is taken by only [two connected peers at a time](intake).
+//! 1. All new work must fit a daily [quota](quota). The quota for what a member relays is four
+//!    times that for what an author sends, so that peers who were shown different work can converge.
+//! 2. Excluded work that no member says is needed must also fit a small [allowance](allowance).
+//! 3. On a disk that is nearly full, no account may take more space than it leaves.
 
 mod account;
-mod intake;
-mod reservation;
-mod room;
+mod allowance;
+mod quota;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub(crate) use account::{Account, accounts_of, sponsor_of};
-pub(crate) use intake::{Admission, FirstHand, Intake, Surroundings};
-pub use reservation::Reservation;
-pub use room::RoomUse;
-use room::Totals;
+use allowance::Totals;
+pub use quota::QuotaUse;
+pub(crate) use quota::{Charge, Quota, Quotas};
+use quota::{Holder, Work};
 use tideline_core::{
     Batch, Key, Log, Role,
     graph::BranchId,
     rule::{Removal, Roster, Standing},
 };
 
-use crate::{Decline, set_aside::Manifest};
+use crate::{Decline, limits, set_aside::Manifest};
 
 /// A batch, and who is offering it.
 pub(crate) struct Offer<'a> {
@@ -34,77 +33,83 @@ pub(crate) struct Offer<'a> {
     pub sender: Key,
     /// Whether the sender is taken for a member already. The batch may also bring their grant.
     pub is_member: bool,
-    /// Whether the sender is an admin once the permission operations that have come ahead are applied.
-    pub is_expected_admin: bool,
     /// The sender says that the batch is in the past of something that counts.
     pub is_needed: bool,
-    /// The excluded work that is held here outside the graph, and so outside its totals.
+    /// Whether the batch is part of a first copy or of a forced sync, to which no quota applies.
+    pub is_exempt: bool,
+    /// The roster once the permission operations that have come ahead as notices are applied.
+    pub access_roster: &'a Roster,
+    /// The excluded work that is held here outside the graph.
     pub set_aside: &'a Manifest,
+    /// The space that is left on the disk.
+    pub free_bytes: u64,
 }
 
 impl Offer<'_> {
-    /// Says why the batch cannot be taken, or else what it brings first hand.
-    pub fn check_totals(&self) -> Result<FirstHand, Decline> {
+    /// Says why the batch cannot be taken now, or else what to charge once it has been stored.
+    pub fn check(&self, quotas: &Quotas) -> Result<Vec<Charge>, Decline> {
         let (graph, roster) = (self.batch.graph(), self.batch.roster());
         let growth = self.growth();
-        let grown = || growth.keys().map(|&id| graph.branch(id));
-        let accounts = accounts_of(graph.ledger(), &roster, grown().map(|branch| branch.author));
-        let may_relay = self.may_relay(&roster);
+        let authors = growth.keys().map(|&id| graph.branch(id).author);
+        let accounts = accounts_of(graph.ledger(), &roster, authors);
         let totals = Totals { dossier: self.batch.dossier(), roster: &roster, growth: &growth };
-        let logs = BTreeSet::from_iter(grown().map(|it| (accounts[&it.author], it.log)));
-        for (account, log) in logs {
-            let sponsor = account.sponsor();
-            if may_relay && self.is_needed && sponsor != self.sender {
-                continue;
-            }
-            // A winning contest comes after all that its author wrote, which only then counts again.
-            let has_won = self.is_expected_admin
-                && sponsor == self.sender
-                && roster.standing(sponsor) == Some(Standing::Removed(Removal::Contestable));
-            let role = if has_won { Some(Role::Admin) } else { totals.writing_role(sponsor, log) };
-            let role = role.filter(|_| account == Account::Own(sponsor));
-            // Work is set aside only when there is a great deal, so it uses up any allowance.
-            if (role.is_none() || !self.is_needed) && self.set_aside.has_work_of(sponsor, log) {
-                return Err(Decline::Allowance(sponsor));
-            }
-            match role {
-                Some(role) if totals.fits_room(sponsor, log, role) => {}
-                Some(_) => return Err(Decline::NoRoom(sponsor)),
-                None if totals.fits_allowance(account, log) => {}
-                None => return Err(Decline::Allowance(sponsor)),
-            }
-        }
+        let is_member = self.is_member || self.role(&roster, self.sender).is_some();
+        // Someone who can still contest may have built that contest on forks which nobody else holds.
+        let may_relay = is_member
+            || roster.standing(self.sender) == Some(Standing::Removed(Removal::Contestable));
 
-        let mut first_hand = FirstHand::default();
-        for (&id, &bytes) in &growth {
-            let (branch, sponsor) =
-                (graph.branch(id), accounts[&graph.branch(id).author].sponsor());
-            // A finally removed person's junk is needed by nothing, so each peer's stays its own.
-            let is_inert = roster.standing(sponsor) == Some(Standing::Removed(Removal::Final));
-            if is_inert || (may_relay && sponsor != self.sender) {
-                continue;
-            }
-            let is_urgent = branch.log == Log::Permissions
-                && totals.writing_role(branch.author, branch.log).is_some();
-            if is_urgent {
-                first_hand.urgent_bytes += bytes;
-            } else {
-                first_hand.bytes += bytes;
-            }
-            first_hand.branches.insert(id);
+        let mut branches = BTreeMap::<Account, Vec<BranchId>>::new();
+        for &id in growth.keys() {
+            branches.entry(accounts[&graph.branch(id).author]).or_default().push(id);
         }
-        Ok(first_hand)
+        let mut charges = Vec::new();
+        for (account, branches) in branches {
+            let (sponsor, author) = (account.sponsor(), graph.branch(branches[0]).author);
+            let is_relayed = self.is_needed && may_relay && sponsor != self.sender;
+            let is_wanted = is_relayed || (self.is_needed && is_member);
+            for log in [Log::Edits, Log::Permissions] {
+                let needs_allowance = !is_wanted
+                    && branches.iter().any(|&id| graph.branch(id).log == log)
+                    && !self.may_write(&roster, account, log);
+                // Work is set aside only when there is a great deal, so it uses up any allowance.
+                if needs_allowance
+                    && (self.set_aside.has_work_of(sponsor, log)
+                        || !totals.fits_allowance(account, log))
+                {
+                    return Err(Decline::Allowance(sponsor));
+                }
+            }
+            if self.free_bytes < limits::SPARE_DISK_BYTES && totals.bytes(account) > self.free_bytes
+            {
+                return Err(Decline::Space(author));
+            }
+            if !self.is_exempt {
+                let is_removed =
+                    matches!(self.access_roster.standing(sponsor), Some(Standing::Removed(_)));
+                let charge = Charge {
+                    holder: Holder { account, is_removed },
+                    work: self.work(account, &branches, &growth),
+                    sender: self.sender,
+                };
+                if let Some(wait_s) = quotas.wait_s(&charge, is_relayed) {
+                    return Err(Decline::Quota { author, wait_s });
+                }
+                charges.push(charge);
+            }
+        }
+        Ok(charges)
     }
 
-    /// Whether the sender's word is taken that other people's work is needed. Someone who can still
-    /// contest their removal may have built that contest on forks which nobody else was shown.
-    fn may_relay(&self, roster: &Roster) -> bool {
-        let account = Account::of(self.batch.graph().ledger(), roster, self.sender);
-        let is_in_office = matches!(
-            roster.standing(self.sender),
-            Some(Standing::Member(_) | Standing::Removed(Removal::Contestable))
-        );
-        self.is_member || (is_in_office && account == Account::Own(self.sender))
+    /// The highest role of `who` before the batch, after it, or by the notices that are held. A batch
+    /// may bring its author's grant, or their removal.
+    fn role(&self, after: &Roster, who: Key) -> Option<Role> {
+        let rosters = [self.batch.dossier().roster(), after, self.access_roster];
+        rosters.into_iter().filter_map(|roster| roster.role(who)).max()
+    }
+
+    fn may_write(&self, after: &Roster, account: Account, log: Log) -> bool {
+        let needed = if log == Log::Edits { Role::Editor } else { Role::Admin };
+        matches!(account, Account::Own(who) if self.role(after, who) >= Some(needed))
     }
 
     /// The bytes that the batch adds to each branch.
@@ -115,4 +120,34 @@ impl Offer<'_> {
         }
         growth
     }
+
+    /// What the batch adds to these branches of one account. Each new branch is a fork, but for the
+    /// first of a person's own log.
+    fn work(&self, account: Account, ids: &[BranchId], growth: &BTreeMap<BranchId, u64>) -> Work {
+        let (graph, start) = (self.batch.graph(), self.batch.added().start);
+        let is_fork = |&&id: &&BranchId| {
+            let branch = graph.branch(id);
+            let is_first = account == Account::Own(branch.author)
+                && graph.branches_of(branch.author, branch.log)[0] == id;
+            branch.op_at(branch.seqs.start) >= start && !is_first
+        };
+        let first_new = |&id: &BranchId| {
+            let branch = graph.branch(id);
+            branch.op_at(branch.end_before(start).max(branch.seqs.start))
+        };
+        Work {
+            bytes: ids.iter().map(|id| growth[id]).sum(),
+            forks: ids.iter().filter(is_fork).count() as u64,
+            first: graph.name(ids.iter().map(first_new).min().unwrap_or(start)),
+        }
+    }
+}
+
+/// What the user is charged for a batch that they have signed, so that they can be warned.
+pub(crate) fn own_charge(batch: &Batch, me: Key) -> Option<Charge> {
+    let graph = batch.graph();
+    let first = graph.name(graph.pieces(batch.added()).next()?.first());
+    let bytes = graph.pieces(batch.added()).map(|piece| piece.size()).sum();
+    let holder = Holder { account: Account::Own(me), is_removed: false };
+    Some(Charge { holder, work: Work { bytes, forks: 0, first }, sender: me })
 }

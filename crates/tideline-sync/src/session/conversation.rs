@@ -1,4 +1,4 @@
-//! The turns that two peers take, whatever each thinks of the other: the phase, the epoch, and the
+//! The order in which two peers speak, whatever each thinks of the other: the phase, the epoch, and the
 //! messages that wait for the stream. Nothing here looks at the dossier.
 
 use std::collections::VecDeque;
@@ -88,9 +88,9 @@ impl Conversation {
         matches!(self.phase, Phase::Open(sending, _) if !matches!(sending, Sending::Paused { .. }))
     }
 
-    /// Whether the peer has declined our own work, and would still take other people's.
-    pub fn may_only_relay(&self) -> bool {
-        matches!(self.pause(), Some((_, Decline::NoTurn | Decline::NoRoom(_))))
+    /// Whether the peer has declined some author's work, and would still take other people's.
+    pub fn may_send_in_part(&self) -> bool {
+        self.pause().is_some_and(|(_, why)| why.author().is_some())
     }
 
     /// When our packs may go again, and why they stopped, if the peer has declined one.
@@ -109,11 +109,12 @@ impl Conversation {
         }
     }
 
-    /// The same, if the pack was needed and time alone will not cure it.
-    pub fn declined_for_good(&self) -> Option<Decline> {
-        let was_needed =
-            matches!(self.phase, Phase::Open(_, Receiving::Declined { was_needed: true, .. }));
-        self.declined().filter(|why| was_needed && why.needs_a_person())
+    /// Why we declined a pack in this epoch, if we did and the peer said that it was needed.
+    pub fn declined_needed(&self) -> Option<Decline> {
+        match self.phase {
+            Phase::Open(_, Receiving::Declined { why, was_needed: true }) => Some(why),
+            _ => None,
+        }
     }
 
     /// Whether the peer has sent all that our tips asked for, and we have stored it.

@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Op,
+    Digest, Key,
     graph::{Cut, Graph},
 };
 
@@ -17,10 +17,8 @@ pub(crate) struct Local<'a> {
     pub essentials: &'a Essentials,
     pub permissions: Permissions<'a>,
     pub copy: CopyState,
-    /// The sponsors for whose excluded work there is no more room here.
+    /// The sponsors whose allowance is used up here.
     pub no_room_for: &'a [Key],
-    /// The edit by which an admin gave the user more room, if one has.
-    pub own_room: Option<Op>,
     /// How many sessions there are.
     pub partners: usize,
     pub now: Millis,

@@ -11,7 +11,6 @@ mod member;
 mod outsider;
 mod phase;
 mod report;
-mod reservations;
 
 use conversation::Conversation;
 pub(crate) use conversation::Request;
@@ -24,7 +23,6 @@ use outsider::Outsider;
 use phase::Phase;
 pub(crate) use phase::Timing;
 use report::Statistics;
-use reservations::Reservations;
 use tideline_core::{
     Key, Op, OrphanBuffer, Pack,
     graph::{Cut, Graph, Name},
@@ -68,9 +66,8 @@ pub(crate) struct Session {
     treatment: Treatment,
     round_trip: Millis,
     last_heard: Millis,
-    /// When the user last gave a peer that had answered everything something new to answer.
-    prompted_at: Millis,
-    reservations: Reservations,
+    /// Whether the peer's latest tips treated us as a member.
+    is_welcome: Option<bool>,
     statistics: Statistics,
 }
 
@@ -105,8 +102,7 @@ impl Session {
             },
             round_trip,
             last_heard: now,
-            prompted_at: now,
-            reservations: Reservations::default(),
+            is_welcome: None,
             statistics: Statistics::default(),
         }
     }
@@ -142,6 +138,7 @@ impl Session {
             Treatment::Member(member) if agrees => {
                 member.agree(local, self.conversation.phase());
                 self.conversation.agree();
+                self.is_welcome = Some(true);
                 self.fetch.await_nothing();
             }
             _ => self.restart(local, Request::Everything),
@@ -201,6 +198,7 @@ impl Session {
         if we_owe_tips {
             self.forget(tips.careful, local.now);
         }
+        self.is_welcome = Some(tips.names.is_some());
         let answer = match &mut self.treatment {
             Treatment::Member(member) => member.on_tips(local, tips, request),
             Treatment::Outsider(outsider) => outsider.on_tips(local, tips),
@@ -243,18 +241,18 @@ impl Session {
 
     /// Excluded work that is declined for good is left out from now on. Anything else is tried again.
     pub fn on_declined(&mut self, local: Local, spare: Option<Key>, why: Decline) {
-        self.reservations.are_always_sent |= why == Decline::NoTurn;
         if let (Treatment::Member(member), Some(author)) = (&mut self.treatment, spare)
-            && !why.is_brief()
+            && why != Decline::Disk
             && member.on_spare_declined(author)
         {
-            self.statistics.spare_declined = Some(why);
-            self.restart(local, self.conversation.request());
-        } else if self.conversation.may_send() {
+            return self.restart(local, self.conversation.request());
+        }
+        let is_first = self.conversation.may_send();
+        if is_first {
             self.conversation.on_declined(why, local.now);
-            if let Treatment::Member(member) = &mut self.treatment {
-                member.on_paused();
-            }
+        }
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.on_needed_declined(why.author(), is_first);
         }
     }
 
@@ -303,6 +301,7 @@ impl Session {
     }
 
     pub fn decline(&mut self, spare: Option<Key>, why: Decline) {
+        self.statistics.has_declined_their_own |= why == Decline::Allowance(self.peer);
         self.conversation.decline(spare, why);
     }
 
@@ -321,10 +320,7 @@ impl Session {
     pub fn on_growth(&mut self, local: Local, growth: &Growth) {
         if let Treatment::Member(member) = &mut self.treatment {
             member.on_growth(local, growth);
-            if growth.source == Source::User && self.last_heard >= self.prompted_at {
-                self.prompted_at = local.now;
-            }
-            if growth.may_give_room {
+            if growth.has_permissions {
                 self.conversation.hasten(local.now);
             }
             if self.conversation.has_received_all() && member.holdings().asked.is_empty() {
@@ -346,7 +342,6 @@ impl Session {
             Treatment::Member(member) => {
                 self.conversation.withdraw();
                 self.orphans.take();
-                self.reservations = Reservations::default();
                 let shown = member.holdings().confirmed.clone();
                 Treatment::Outsider(Outsider::new(self.peer, self.introducer, shown).into())
             }
@@ -394,10 +389,7 @@ impl Session {
 impl Session {
     pub fn poll_lane(&mut self, local: Local) -> Option<Message> {
         match &mut self.treatment {
-            Treatment::Member(member) => {
-                let notices = member.poll_lane(local);
-                notices.or_else(|| member.is_lane_open().then(|| self.reservations.next_claim())?)
-            }
+            Treatment::Member(member) => member.poll_lane(local),
             Treatment::Outsider(_) => None,
         }
     }

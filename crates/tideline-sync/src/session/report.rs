@@ -6,7 +6,7 @@ use tideline_core::{
 };
 
 use super::{Local, Opening, Phase, Request, Session, Treatment};
-use crate::{Access, Decline, Obstacle, Outcome, Progress};
+use crate::{Access, LeftBehind, Obstacle, Outcome, Progress};
 
 /// Figures for people to read. The protocol never looks at them.
 #[derive(Debug, Default)]
@@ -14,8 +14,8 @@ pub(super) struct Statistics {
     pub received: u64,
     pub duplicates: u64,
     pub rounds: u32,
-    /// Why the peer last declined excluded work.
-    pub spare_declined: Option<Decline>,
+    /// Whether we have declined the peer's own excluded work, for want of an allowance.
+    pub has_declined_their_own: bool,
 }
 
 impl Session {
@@ -50,11 +50,13 @@ impl Session {
 
     pub fn progress(&self, local: Local) -> Progress {
         let (graph, holdings) = (local.graph, self.known_holdings());
-        let Statistics { received, duplicates, rounds, spare_declined } = self.statistics;
+        let Statistics { received, duplicates, rounds, has_declined_their_own } = self.statistics;
         let is_caught_up = self.conversation.phase() == Phase::CAUGHT_UP;
-        let (is_welcome, digests_match) = match &self.treatment {
-            Treatment::Member(member) => (member.is_welcome(), member.digests_match(local)),
-            Treatment::Outsider(_) => (None, false),
+        let (is_welcome, digests_match, has_ours) = match &self.treatment {
+            Treatment::Member(member) => {
+                (self.is_welcome, member.digests_match(local), member.declines_own_work(local))
+            }
+            Treatment::Outsider(_) => (None, false, false),
         };
         let ahead =
             |name: &Name| u64::from(name.seq.saturating_sub(graph.longest_log_like(name))) + 1;
@@ -74,20 +76,23 @@ impl Session {
             duplicates,
             expected: unknown.into_iter().map(ahead).sum(),
             rounds,
-            declined_by_them: self.conversation.pause().map(|(_, why)| why).or(spare_declined),
-            declined_by_us: self.conversation.declined(),
+            left_behind: LeftBehind { has_ours, has_theirs: has_declined_their_own },
         }
     }
 
     fn outcome(&self, local: Local) -> Outcome {
-        if let Some((_, why)) = self.conversation.pause().filter(|(_, why)| why.needs_a_person()) {
+        if let Some((_, why)) = self.conversation.pause() {
             return Outcome::Blocked(Obstacle::DeclinedByThem(why));
-        } else if let Some(why) = self.conversation.declined_for_good() {
+        } else if let Some(why) = self.conversation.declined_needed() {
             return Outcome::Blocked(Obstacle::DeclinedByUs(why));
         }
+        let is_welcome = self.is_welcome != Some(false);
         match &self.treatment {
             _ if self.conversation.phase() != Phase::CAUGHT_UP => Outcome::Underway,
-            Treatment::Member(member) if member.is_welcome() == Some(true) => {
+            _ if !is_welcome && local.permissions.is_member(local.me) => {
+                Outcome::Blocked(Obstacle::Unwelcome)
+            }
+            Treatment::Member(member) if is_welcome => {
                 let is_whole = member.is_in_full(&self.conversation) || member.digests_match(local);
                 let clear = if is_whole { Outcome::Done } else { Outcome::Underway };
                 member.obstacle(local).map_or(clear, Outcome::Blocked)

@@ -25,7 +25,7 @@ impl Burden {
     pub fn is_within_allowance(&self) -> bool {
         // Each of two logs has its allowance of branches, and so has each of the puppets' two.
         self.branches.len() <= 4 * limits::ALLOWANCE_BRANCHES
-            && self.edit_bytes <= *limits::ALLOWANCE_BYTES.end()
+            && self.edit_bytes <= limits::ALLOWANCE_BYTES
     }
 
     fn is_modest(&self) -> bool {

@@ -74,7 +74,7 @@ impl Manifest {
     /// As many of those who answer for the work as a partner can be told to spare us.
     pub(crate) fn sponsors(&self) -> Vec<Key> {
         let sponsors = BTreeSet::from_iter(self.parts.iter().map(|part| part.sponsor));
-        sponsors.into_iter().take(limits::SPONSORS_WITHOUT_ROOM).collect()
+        sponsors.into_iter().take(limits::DECLINED_SPONSORS).collect()
     }
 
     /// The last operation of each part.

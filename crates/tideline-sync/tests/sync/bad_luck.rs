@@ -7,7 +7,7 @@ use tideline_sync::{Message, Opening};
 
 use crate::office::{Office, key, tips};
 
-/// These editors, among so many members that a few megabytes are more than a trickle.
+/// These editors, among many members.
 fn among_many(editors: &[&str]) -> Result<Office> {
     let mut office = Office::of_editors(editors)?;
     (0..30).try_for_each(|nth| office.grant("ann", &nth.to_string(), Role::Reader))?;
@@ -21,7 +21,7 @@ fn figures(count: u64) -> String {
 }
 
 #[test]
-fn someone_who_is_let_back_in_can_take_a_turn() -> Result<()> {
+fn someone_who_is_let_back_in_is_sent_a_large_import() -> Result<()> {
     let mut office = among_many(&["bob", "dee"])?;
     office.remove("ann", "dee")?;
     office.sync("bob", "ann")?;
@@ -36,7 +36,7 @@ fn someone_who_is_let_back_in_can_take_a_turn() -> Result<()> {
 }
 
 #[test]
-fn a_member_who_seems_far_away_cannot_make_a_turn_lapse_unused() -> Result<()> {
+fn a_member_who_seems_far_away_does_not_hold_up_an_import() -> Result<()> {
     let mut office = among_many(&["dee", "mal"])?;
     let (hello, now) = (office.peer("mal").replica.hello(), office.fleet.now);
     office.fleet.laptop(key("ann"))?.replica.attach(key("mal"), Opening::Accepted, 9000, now);
@@ -65,7 +65,7 @@ fn a_slow_upload_to_a_busy_colleague_is_not_broken_off() -> Result<()> {
 }
 
 #[test]
-fn turns_are_not_kept_for_nearer_colleagues_who_have_gone_silent() -> Result<()> {
+fn an_import_does_not_wait_for_nearer_colleagues_who_have_gone_silent() -> Result<()> {
     let mut office = among_many(&["bob", "cy", "dee", "eve"])?;
     office.connect("ann", "eve")?;
     office.fleet.connect(key("dee"), key("ann"), Opening::Requested, Link::HOTEL)?;
@@ -78,7 +78,8 @@ fn turns_are_not_kept_for_nearer_colleagues_who_have_gone_silent() -> Result<()>
 }
 
 #[test]
-fn turns_are_not_kept_for_nearer_colleagues_who_lack_only_the_latest_keystroke() -> Result<()> {
+fn an_import_does_not_wait_for_nearer_colleagues_who_lack_only_the_latest_keystroke() -> Result<()>
+{
     let mut office = among_many(&["bob", "cy", "dee", "eve"])?;
     office.write("dee", &"The tide. ".repeat(500_000))?;
     office.connect("dee", "bob")?;
@@ -105,24 +106,6 @@ fn the_winner_of_a_duel_can_bring_all_that_they_wrote_before_it() -> Result<()> 
     let has_won =
         |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().roster().role(key("ann")).is_some();
     assert!(office.fleet.run_until(10_000, has_won)?.is_some());
-    Ok(())
-}
-
-#[test]
-fn an_import_is_not_tried_again_and_again_on_those_from_whom_turns_are_kept() -> Result<()> {
-    let mut office = among_many(&["bob", "cy", "dee"])?;
-    office.connect("ann", "bob")?;
-    office.connect("bob", "cy")?;
-    office.write("dee", &figures(400_000))?;
-    for (name, delay) in [("bob", 100), ("cy", 100), ("ann", 300)] {
-        let link = Link { delay, bytes_per_ms: 200 };
-        office.fleet.connect(key("dee"), key(name), Opening::Requested, link)?;
-    }
-    let end = office.peer("dee").dossier().graph().end();
-    let has_all = |fleet: &Fleet| fleet.laptops()[&key("ann")].dossier().graph().end() == end;
-    assert!(office.fleet.run_until(60_000, has_all)?.is_some());
-    let [taken, wasted] = ["bob", "ann"].map(|to| office.fleet.sent_bytes[&(key("dee"), key(to))]);
-    assert!(wasted < taken / 3, "{wasted} bytes, beside {taken}");
     Ok(())
 }
 

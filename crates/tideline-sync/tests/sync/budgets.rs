@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tideline_attacks::{Attack, Base, is_marked};
 use tideline_core::{Deed, Log, Op, Role};
 use tideline_sim::{Link, fleet::Fleet};
-use tideline_sync::{Decline, Millis, Opening, RoomUse};
+use tideline_sync::{Millis, Opening};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
@@ -108,13 +108,13 @@ fn a_removed_members_forks_and_puppets_stop_at_the_allowance() -> Result<()> {
 }
 
 #[test]
-fn a_members_forks_stop_at_their_room_and_the_others_see_that() -> Result<()> {
-    for attack in [fork(1, 1), fork(20_000, 1), fork(4, 50_000)] {
+fn a_members_forks_stop_at_their_quota_and_the_others_see_that() -> Result<()> {
+    for (attack, most_mib) in [(fork(1, 1), 1), (fork(20_000, 1), 64), (fork(4, 50_000), 84)] {
         let (office, grown) = withstand("mal", attack, 10_000)?;
-        assert!(grown <= 20 * MIB, "{grown}");
-        let bobs = office.peer("bob").dossier();
-        assert!(RoomUse::of(bobs, key("mal")).is_some_and(RoomUse::is_running_out));
-        assert!(bobs.graph().branches_of(key("mal"), Log::Edits).len() < 320);
+        assert!(grown <= most_mib * MIB, "{grown}");
+        let bob = office.peer("bob");
+        assert!(bob.replica.heavy_quota_uses().any(|it| it.sponsor == key("mal")));
+        assert!(bob.dossier().graph().branches_of(key("mal"), Log::Edits).len() < 130);
     }
     Ok(())
 }
@@ -129,19 +129,19 @@ fn a_million_keystrokes_of_ones_own_are_not_slowed() -> Result<()> {
 }
 
 #[test]
-fn an_editor_has_one_room_however_many_peers_they_write_to_in_turn() -> Result<()> {
+fn an_editor_has_one_quota_however_many_peers_they_write_to_in_turn() -> Result<()> {
     let mut office = besieged()?;
     office.connect("bob", "ann")?;
     office.connect("cy", "ann")?;
     for target in ["ann", "bob", "cy", "ann", "bob", "cy"] {
-        office.write("mal", &"m".repeat(6_000_000))?;
+        office.write("mal", &"m".repeat(16_000_000))?;
         office.connect("mal", target)?;
         office.fleet.run(10_000)?;
         office.fleet.isolate(key("mal"));
     }
-    println!("of 77 MiB written to peers in turn, {} were taken", office.weight("ann") / MIB);
+    println!("of 206 MiB written to peers in turn, {} were taken", office.weight("ann") / MIB);
     assert!(office.agree(&["ann", "bob", "cy"]));
-    assert!((36 * MIB..49 * MIB).contains(&office.weight("ann")), "{}", office.weight("ann"));
+    assert!((120 * MIB..129 * MIB).contains(&office.weight("ann")), "{}", office.weight("ann"));
     Ok(())
 }
 
@@ -166,10 +166,8 @@ fn excluded_work_beyond_the_allowance_stays_with_its_author_who_is_told() -> Res
     let kept = office.peer("ann").dossier().now().excluded_count();
     println!("{kept} of 700,000 excluded keystrokes were kept");
     assert!((250_000..400_000).contains(&kept));
-    assert_eq!(
-        office.progress("bob", "ann").declined_by_them,
-        Some(Decline::Allowance(key("bob")))
-    );
+    assert!(office.progress("bob", "ann").left_behind.has_ours);
+    assert!(office.progress("ann", "bob").left_behind.has_theirs);
     assert_eq!(office.peer("bob").dossier().now().excluded_count(), 700_000);
     Ok(())
 }
@@ -293,8 +291,8 @@ fn an_admins_forked_grants_are_bounded_and_block_nobody_elses_revocation() -> Re
     office.connect("ann", "bob")?;
     let took = office.converge(&["ann", "bob"], 10_000)?;
     println!("an admin's puppets: {entries} permission operations, undone in {took:?} ms");
-    // There are two operations on each fork, and a room holds 316 forks at most.
-    assert!((2 * 100..=4 + 2 * 317).contains(&entries) && took.is_some(), "{entries}");
+    // There are two operations on each fork, and a quota holds 128 forks at most.
+    assert!((2 * 100..=4 + 2 * 129).contains(&entries) && took.is_some(), "{entries}");
     assert!(office.weight("bob") < 2 * MIB, "{}", office.weight("bob"));
     assert_eq!(office.peer("bob").dossier().roster().members().count(), 2);
     Ok(())

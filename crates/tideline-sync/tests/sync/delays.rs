@@ -1,7 +1,7 @@
 //! Honest people who might be kept waiting: by one hostile member, or by their own bad luck.
 
 use anyhow::Result;
-use tideline_core::{Op, Role, Setting};
+use tideline_core::{Op, Role};
 use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
 use tideline_sync::{Millis, Opening};
 
@@ -51,26 +51,7 @@ fn a_disk_that_was_full_for_a_minute_catches_up_as_soon_as_it_has_room() -> Resu
 }
 
 #[test]
-fn an_editor_who_is_out_of_room_still_relays_everyone_elses_work() -> Result<()> {
-    let mut office = Office::of_editors(&["bob", "dee"])?;
-    office.write("dee", &"The tide. ".repeat(2_500_000))?;
-    office.connect("dee", "bob")?;
-    office.connect("dee", "ann")?;
-    office.fleet.run(10_000)?;
-    office.fleet.isolate(key("dee"));
-    office.connect("dee", "ann")?;
-    office.connect("dee", "bob")?;
-    for _ in 0..3 {
-        office.fleet.run(3000)?;
-        office.write("ann", "a")?;
-        let took = arrival(&mut office, "ann", "bob", 100_000)?;
-        assert!(took.is_some_and(|took| took < 1000), "{took:?}");
-    }
-    Ok(())
-}
-
-#[test]
-fn what_an_admin_wrote_in_office_takes_none_of_their_room_as_an_editor() -> Result<()> {
+fn an_admin_who_wrote_a_great_deal_is_still_heard_as_an_editor() -> Result<()> {
     let mut office = Office::with(&[("dee", Role::Admin)])?;
     office.write("dee", &"The tide. ".repeat(2_500_000))?;
     office.sync("dee", "ann")?;
@@ -83,7 +64,7 @@ fn what_an_admin_wrote_in_office_takes_none_of_their_room_as_an_editor() -> Resu
 }
 
 #[test]
-fn those_who_got_no_turn_at_a_large_piece_of_work_still_get_its_authors_next_edit() -> Result<()> {
+fn those_who_got_a_large_piece_of_work_by_relay_still_get_its_authors_next_edit() -> Result<()> {
     let others = ["ann", "bob", "cy", "eve"];
     let mut office = Office::of_editors(&["bob", "cy", "dee", "eve"])?;
     (0..4).try_for_each(|nth| office.connect(others[nth], others[(nth + 1) % 4]))?;
@@ -104,16 +85,11 @@ fn those_who_got_no_turn_at_a_large_piece_of_work_still_get_its_authors_next_edi
 }
 
 #[test]
-fn a_first_copy_comes_from_an_editor_whose_room_was_twice_given_after_the_work() -> Result<()> {
+fn a_first_copy_comes_from_an_editor_who_has_written_a_great_deal() -> Result<()> {
     let mut office = Office::of_editors(&["dee"])?;
     office.write("dee", &"The tide. ".repeat(2_500_000))?;
-    for mib in [96, 192] {
-        let now = office.fleet.now;
-        let edit = office.peer("ann").dossier().now().set(Setting::Room(key("dee"), mib));
-        office.fleet.laptop(key("ann"))?.sign(now, |author| author.edit(&edit))?;
-        office.sync("dee", "ann")?;
-        office.write("ann", "This follows Dee's work.")?;
-    }
+    office.sync("dee", "ann")?;
+    office.write("ann", "This follows Dee's work.")?;
     office.grant("ann", "cy", Role::Reader)?;
     office.sync("dee", "ann")?;
     office.start("cy", Home::default());

@@ -6,7 +6,7 @@ use tideline_sim::{
     disk::Health,
     laptop::{Home, Laptop},
 };
-use tideline_sync::Decline;
+use tideline_sync::{Decline, Obstacle, Outcome};
 
 use crate::office::{Office, key};
 
@@ -25,7 +25,9 @@ fn a_full_disk_saves_nothing_shows_nothing_new_and_catches_up_once_there_is_room
     );
     let is_declined = |fleet: &tideline_sim::fleet::Fleet| {
         let progress = fleet.laptops()[&key("ann")].replica.progress(key("bob"));
-        progress.is_some_and(|progress| progress.declined_by_them == Some(Decline::Disk))
+        progress.is_some_and(|progress| {
+            progress.outcome == Outcome::Blocked(Obstacle::DeclinedByThem(Decline::Disk))
+        })
     };
     assert!(office.fleet.run_until(2000, is_declined)?.is_some());
 

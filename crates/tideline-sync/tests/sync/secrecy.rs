@@ -193,9 +193,10 @@ fn asking_for_a_turn_does_not_show_that_an_import_is_under_way() -> Result<()> {
         let ann = &mut office.fleet.laptop(key("ann"))?.replica;
         // He chooses how far away he seems.
         ann.attach(key("out"), Opening::Accepted, 10 * ROUND_TRIP, now);
-        let no_turn = Message::Declined { epoch: 0, spare: None, why: Decline::NoTurn };
+        let why = Decline::Quota { author: key("ann"), wait_s: 1 };
+        let declined = Message::Declined { epoch: 0, spare: None, why };
         let mut answers = Vec::new();
-        for message in [Message::Hello(hello), tips(0, Vec::new()), no_turn] {
+        for message in [Message::Hello(hello), tips(0, Vec::new()), declined] {
             let frame = Incoming::check(ann.dossier().id(), &message.encode())?;
             ann.handle_frame(key("out"), frame, now)?;
             answers.extend(std::iter::from_fn(|| ann.poll_message(key("out"), now)));

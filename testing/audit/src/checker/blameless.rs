@@ -1,4 +1,4 @@
-//! Honest people fork when they restore a backup, and write far less than their room. So no peer
+//! Honest people fork when they restore a backup, and write far less than their quota. So no peer
 //! may ever warn of them, and in the end no member may be turning another's work away.
 
 use std::collections::HashSet;
@@ -13,7 +13,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let is_honest = |who: &str| evidence.honest.contains(who);
     for (entry, reading) in &evidence.readings {
         let mut alerts = reading.status.alerts.iter();
-        let accusation = alerts.find(|it| it.concern == "little_room" && is_honest(&it.person.key));
+        let accusation =
+            alerts.find(|it| it.concern == "heavy_writer" && is_honest(&it.person.key));
         verdict.require(accusation.is_none(), || {
             format!("{} shows {accusation:?}", evidence.who(entry))
         });

@@ -420,7 +420,7 @@ fn a_sync_that_is_called_done_while_either_side_lacks_counted_work_is_caught() {
 fn an_honest_person_who_is_accused_or_turned_away_is_caught() {
     let accuse = |stage: &mut Stage| {
         let peer = stage.last().0;
-        stage.reread(|reading| reading.status.alerts.push(alert("little_room", &peer)));
+        stage.reread(|reading| reading.status.alerts.push(alert("heavy_writer", &peer)));
     };
     let turn_away = |stage: &mut Stage| {
         let (person, stuck) = (Person { key: stage.last().0 }, Some("no room".into()));

@@ -35,7 +35,7 @@ fn read_prose(path: &str) -> Result<&'static str> {
     Ok(text.leak())
 }
 
-/// What fills a room.
+/// A way to write a great deal.
 #[derive(Clone, Copy, Debug, serde::Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Filling {
@@ -117,8 +117,8 @@ impl Newsroom {
         self.seed = seed;
     }
 
-    /// Has one person write the most that the usual room is meant to hold.
-    pub fn fill_room(&mut self, author: Key, with: Filling) -> Result<()> {
+    /// Has one person write a million keystrokes, or 20 MB.
+    pub fn write_heavily(&mut self, author: Key, with: Filling) -> Result<()> {
         let bulk = match with {
             Filling::Pastes => {
                 Bulk { ops: 200, run: 1, paste_share: 1.0, paste_chars: 100_000, ..self.typing }

@@ -13,7 +13,7 @@ use tideline_harness::{Laptop, Memory, Sandbox};
 use tideline_lab::hostile_client::Answer;
 use tideline_sync::{Decline, limits::ALLOWANCE_BYTES};
 
-use super::intruder::{Intruder, idle_revocation};
+use super::intruder::{Intruder, idle_revocation, is_beyond_quota};
 use crate::{colleague, count, founder, import};
 
 /// Several times what these tests take, and a fraction of what the defects took.
@@ -103,8 +103,8 @@ fn forks_that_each_inherit_thousands_of_claims_take_little_memory() -> Result<()
         last = intruder.write(|draft| Ok(draft.type_text(links, start, "c")?))?;
     }
     intruder.fork(last, 2000)?;
-    assert_eq!(intruder.send(&ann)?, Answer::Declined(Decline::NoRoom(me)));
-    assert!((3700..4000).contains(&count(&ann, "operations")?));
+    assert!(is_beyond_quota(intruder.send(&ann)?));
+    assert!((3600..4000).contains(&count(&ann, "operations")?));
     assert_little_memory(&ann)
 }
 
@@ -201,6 +201,6 @@ fn edits_that_share_thousands_of_links_are_charged_for_what_the_log_prints() -> 
     }
     assert_eq!(intruder.send(&ann)?, Answer::Declined(Decline::Allowance(me)));
     assert!(count(&ann, "excluded")? > LINKS as u64 + 10);
-    assert!((ann.run("log d")?.len() as u64) < 2 * ALLOWANCE_BYTES.end());
+    assert!((ann.run("log d")?.len() as u64) < 2 * ALLOWANCE_BYTES);
     assert_little_memory(&ann)
 }

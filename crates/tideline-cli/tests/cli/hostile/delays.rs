@@ -7,9 +7,9 @@ use tideline_api::{Contact, Contacts};
 use tideline_core::{After, Edit, Links, Role};
 use tideline_harness::{Laptop, Sandbox, size_of_files};
 use tideline_lab::hostile_client::{Answer, HostileClient};
-use tideline_sync::{Decline, limits};
+use tideline_sync::limits;
 
-use super::intruder::Intruder;
+use super::intruder::{Intruder, is_beyond_quota};
 use crate::{await_agreement, colleague, connect, count, founder};
 
 /// Has Ann remove Mal and edit, and checks that both reach every colleague unasked.
@@ -25,7 +25,7 @@ fn assert_that_ann_is_still_heard(ann: &Laptop, mal: &Laptop, colleagues: &[Lapt
 }
 
 #[test]
-fn an_editors_forks_stop_at_their_room_and_do_not_hold_up_whoever_relays_them() -> Result<()> {
+fn an_editors_forks_stop_at_their_quota_and_do_not_hold_up_whoever_relays_them() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
@@ -34,8 +34,8 @@ fn an_editors_forks_stop_at_their_room_and_do_not_hold_up_whoever_relays_them() 
     let mut intruder = Intruder::on(&sandbox, &mal)?;
     let root = intruder.begin_typing(intruder.key(), 1)?;
     intruder.fork(root, 2000)?;
-    assert_eq!(intruder.send(&ann)?, Answer::Declined(Decline::NoRoom(intruder.key())));
-    assert!((200..400).contains(&count(&ann, "operations")?));
+    assert!(is_beyond_quota(intruder.send(&ann)?));
+    assert!((100..150).contains(&count(&ann, "operations")?));
     assert_that_ann_is_still_heard(&ann, &mal, &[bob])
 }
 
@@ -69,9 +69,10 @@ fn different_junk_for_every_peer_at_once_does_not_hold_up_a_revocation() -> Resu
 }
 
 #[test]
-fn an_editor_who_writes_to_each_peer_in_turn_has_one_room_among_them_all() -> Result<()> {
+#[ignore = "it sends 60 MB; `make test-attacks` runs it"]
+fn an_editor_who_writes_to_each_peer_in_turn_has_one_quota_among_them_all() -> Result<()> {
     const PASTE_BYTES: usize = 250_000;
-    const PASTES_FOR_A_PEER: usize = 32;
+    const PASTES_FOR_A_PEER: usize = 85;
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
@@ -88,12 +89,12 @@ fn an_editor_who_writes_to_each_peer_in_turn_has_one_room_among_them_all() -> Re
         answers.push(intruder.send(&peer)?);
         await_agreement(&ann, &peer)?;
     }
-    assert_eq!(answers, [Answer::Read, Answer::Read, Answer::Declined(Decline::NoRoom(me))]);
-    assert!(size_of_files(ann.home()) < limits::ROOM_BYTES);
+    assert!(answers[..2] == [Answer::Read; 2] && is_beyond_quota(answers[2]), "{answers:?}");
+    assert!(size_of_files(ann.home()) < limits::FIRST_HAND_BYTES);
     Ok(())
 }
 
-/// An editor's room holds some 300 forks, so it takes an admin's puppets to make this many branches.
+/// An editor's quota holds 128 forks, so it takes an admin's puppets to make this many branches.
 #[test]
 #[ignore = "it signs 66,000 operations; `make test-attacks` runs it"]
 fn peers_with_more_branches_than_a_message_can_name_agree_in_one_round_without_resending()
@@ -101,7 +102,6 @@ fn peers_with_more_branches_than_a_message_can_name_agree_in_one_round_without_r
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
-    ann.run("room d Mal")?;
     ann.up()?;
     let mut intruder = Intruder::on(&sandbox, &mal)?;
     let start = intruder.start;

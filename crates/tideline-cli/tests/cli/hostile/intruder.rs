@@ -5,10 +5,11 @@ use tideline_core::{After, Anchor, Deed, Dossier, Draft, Key, Links, Op, Role, S
 use tideline_harness::{Laptop, Sandbox};
 use tideline_lab::hostile_client::{Answer, HostileClient};
 use tideline_store::Home;
+use tideline_sync::Decline;
 
 use crate::copy_of;
 
-/// Forks are sent a few to a pack, so that a peer takes nearly all that it has room for.
+/// Forks are sent a few to a pack, so that a peer takes nearly all that its quota allows.
 const FORKS_IN_A_PACK: usize = 20;
 
 /// A key, a copy of the dossier `d`, and the packs of all that has been added to that copy.
@@ -144,4 +145,8 @@ fn made_up_signer(nth: u32) -> Signer {
 /// The revocation of a key that was never a member, which changes nothing.
 pub fn idle_revocation() -> Deed {
     Deed::Revoke(made_up_signer(u32::MAX).key(), Vec::new())
+}
+
+pub fn is_beyond_quota(answer: Answer) -> bool {
+    matches!(answer, Answer::Declined(Decline::Quota { .. }))
 }

@@ -63,7 +63,9 @@ fn the_fullest_pack_that_a_peer_takes_is_stored_loaded_and_passed_on() -> Result
     let tip = intruder.begin_typing(intruder.key(), 250)?;
     intruder.send(&ann)?;
     let pack = fullest_pack(&mut intruder, tip, 250)?;
-    assert_eq!(intruder.client(&ann)?.offer(&pack)?, Answer::Read);
+    // So many forks are taken only from a relay.
+    let relay = Intruder::on(&sandbox, &colleague(&sandbox, &ann, "Cy", "reader")?)?;
+    assert_eq!(relay.client(&ann)?.offer(&pack)?, Answer::Read);
     assert!(count(&ann, "operations")? > 90_000);
     assert_that_later_work_survives(&sandbox, &mut ann, &mal)
 }

@@ -35,8 +35,8 @@ pub(crate) struct Growth<'a> {
     /// The branches that they are on.
     pub branches: &'a [BranchId],
     pub source: Source,
-    /// Whether there is a permission operation or a setting among them, which may give someone room.
-    pub may_give_room: bool,
+    /// Whether there is a permission operation among them, which may change what a peer takes.
+    pub has_permissions: bool,
 }
 
 /// Where new operations came from.
@@ -195,9 +195,15 @@ impl Member {
             && self.unwanted.declined.insert(author)
     }
 
-    /// They have declined a pack that they need.
-    pub fn on_paused(&mut self) {
-        self.epoch.holdings.forget_sent();
+    /// They have declined a pack that they need, perhaps for the sake of one author in it. If that is
+    /// news, the rest of what was in it and behind it is sent again.
+    pub fn on_needed_declined(&mut self, author: Option<Key>, is_first: bool) {
+        let delayed = &mut self.epoch.backlog.delayed;
+        let is_new = delayed.len() < limits::DELAYED_AUTHORS
+            && author.is_some_and(|author| delayed.insert(author));
+        if is_first || is_new {
+            self.epoch.holdings.forget_sent();
+        }
     }
 
     /// The pause that followed has run its course, and a new epoch has begun.
@@ -292,7 +298,7 @@ impl Member {
         }
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
         backlog.settle_guess(local.graph, holdings);
-        let may_send = conversation.may_send() || conversation.may_only_relay();
+        let may_send = conversation.may_send() || conversation.may_send_in_part();
         let owes = may_send && !backlog.is_empty(holdings);
         if owes
             && may_serve
@@ -387,13 +393,15 @@ impl Member {
         &self.epoch.holdings
     }
 
-    pub fn is_lane_open(&self) -> bool {
-        matches!(self.lane, Lane::Open { .. })
-    }
-
-    /// Whether they treat us as a member, once they have said.
-    pub fn is_welcome(&self) -> Option<bool> {
-        self.epoch.their_request.map(|_| self.epoch.plea.is_none())
+    /// Whether the user has excluded edits that they are not known to hold, and will not keep.
+    pub fn declines_own_work(&self, local: Local) -> bool {
+        let graph = local.graph;
+        let is_lacking = |&id: &BranchId| {
+            let held = self.epoch.holdings.confirmed.end(id);
+            held.max(local.essentials.cut.end(id)) < graph.branch(id).seqs.end
+        };
+        self.unwanted.names(local.me)
+            && graph.branches_of(local.me, Log::Edits).iter().any(is_lacking)
     }
 
     /// Whether each side asked for everything in this epoch.

@@ -36,6 +36,8 @@ pub(super) struct Backlog {
     /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
     pub is_careful: bool,
     pub trial: Trial,
+    /// The authors whose needed work they have declined. All that builds on it waits for a new epoch.
+    pub delayed: BTreeSet<Key>,
 }
 
 /// After a pause, one pack goes alone to see whether the peer takes it. That one is free. Otherwise
@@ -67,6 +69,11 @@ pub(super) struct Unwanted {
 }
 
 impl Unwanted {
+    /// Whether the peer has said that it takes no more of this person's excluded work.
+    pub fn names(&self, who: Key) -> bool {
+        self.announced.contains(&who) || self.declined.contains(&who)
+    }
+
     /// Leaves out the operations whose authors' excluded work is unwanted.
     pub fn sift(&self, local: Local, ops: &mut Vec<Op>) {
         let author = |&op: &Op| local.graph.author(op);
@@ -141,32 +148,21 @@ impl Backlog {
             }
             self.trial = Trial::Over;
         }
-        let (graph, only_relays) = (local.graph, conversation.may_only_relay());
+        let (graph, is_in_part) = (local.graph, conversation.may_send_in_part());
         let estimate = if self.is_careful { holdings.certain() } else { holdings.presumed(graph) };
         let held = &estimate.held;
-        if !only_relays && let Some(want) = self.take_live(graph, held) {
+        if !is_in_part && let Some(want) = self.take_live(graph, held) {
             return Some(Choice { estimate, want, spare: None });
         } else if holdings.is_probing() {
             return None;
         }
         let mut needed = self.requested.clone();
         needed.intersect(&local.essentials.cut);
-        if only_relays {
-            needed = independent_of(local.me, graph, held, &needed);
-            // Room that they have yet to see may follow earlier room, which is about to be sent.
-            if !held.covers(&needed) && local.own_room.is_some_and(|op| !held.contains(graph, op)) {
-                conversation.hasten(local.now);
-            }
+        if is_in_part {
+            needed = independent_of(&self.delayed, graph, held, &needed);
         }
         let mut tips = ends_beyond(graph, &needed, held);
-        // Room is often given after the work that needs it, but must arrive before it.
-        if let Some(room) = local
-            .own_room
-            .filter(|&op| !only_relays && !tips.is_empty() && !held.contains(graph, op))
-        {
-            tips = vec![room];
-        }
-        let is_spare = tips.is_empty() && !only_relays;
+        let is_spare = tips.is_empty() && !is_in_part;
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);
             unwanted.sift(local, &mut tips);

@@ -1,4 +1,4 @@
-//! What can still go to a member who has declined the user's own work: all that does not build on it.
+//! What can still go to a member who has declined some authors' work: all that does not build on it.
 
 use std::collections::BTreeSet;
 
@@ -9,26 +9,32 @@ use tideline_core::{
 
 use crate::limits;
 
-/// `held`, and a beginning of the rest of `wanted` that neither is by `author` nor links anything of
+/// `held`, and a beginning of the rest of `wanted` that neither is by `authors` nor links anything of
 /// theirs beyond `held`. Any peer can bring this about by declining, so what is left out is not walked.
-pub(super) fn independent_of(author: Key, graph: &Graph, held: &Cut, wanted: &Cut) -> Cut {
+pub(super) fn independent_of(
+    authors: &BTreeSet<Key>,
+    graph: &Graph,
+    held: &Cut,
+    wanted: &Cut,
+) -> Cut {
     let mut reached = held.clone();
     let next_on = |reached: &Cut, id| {
         let seq = (reached.seqs(graph, id).end..wanted.end(id)).next()?;
         Some(graph.branch(id).op_at(seq))
     };
-    let others = wanted.branches().filter(|&id| graph.branch(id).author != author);
+    let others = wanted.branches().filter(|&id| !authors.contains(&graph.branch(id).author));
     // In order of arrival, so that whatever an operation links has been looked at before it.
     let mut heads = BTreeSet::from_iter(others.filter_map(|id| next_on(held, id)));
-    let mut room = limits::RELAYED_PIECES;
-    while let Some((id, seq)) = heads.pop_first().filter(|_| room > 0).map(|op| graph.position(op))
+    let mut pieces_left = limits::RELAYED_PIECES;
+    while let Some((id, seq)) =
+        heads.pop_first().filter(|_| pieces_left > 0).map(|op| graph.position(op))
     {
         let is_met = |link: Op| reached.contains(graph, link) || graph.position(link).0 == id;
         let piece = graph.pieces_on(id, seq..wanted.end(id)).next();
         if let Some(piece) = piece.filter(|piece| piece.links().into_iter().all(is_met)) {
             reached.insert(graph, piece.last());
             heads.extend(next_on(&reached, id));
-            room -= 1;
+            pieces_left -= 1;
         }
     }
     reached

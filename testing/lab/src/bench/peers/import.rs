@@ -44,7 +44,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut newsroom = arguments.history.newsroom()?;
     let author = if arguments.revoke { newsroom.founder() } else { newsroom.laptops[0] };
     let keys = [author, newsroom.laptops[1], newsroom.authors[1]];
-    newsroom.fill_room(author, arguments.work)?;
+    newsroom.write_heavily(author, arguments.work)?;
     let world = &mut newsroom.world;
     let (id, last) = (world.dossier().id(), world.graph().name(Op(world.graph().end().0 - 1)));
     let mut laptops = Laptops::new(keys, arguments.link, arguments.history.seed)?;

@@ -23,7 +23,7 @@ use crate::{
 pub struct Arguments {
     #[command(flatten)]
     history: History,
-    /// How much junk both peers have accepted, in MiB of an editor's room
+    /// How much junk both peers have accepted, in MiB of an editor's quota
     #[arg(long, default_value_t = 48)]
     junk_mib: usize,
     /// How long after the removal both peers are killed. One is typed at until then.

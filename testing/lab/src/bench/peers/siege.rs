@@ -1,6 +1,6 @@
 //! One editor attacks every one of a group of connected peers at once, and is then removed.
 //!
-//! The attacks that fill a room are made with the real program: a copy of the attacker's home for
+//! The attacks that write heavily are made with the real program: a copy of the attacker's home for
 //! each target, each with different work in it.
 
 use std::{
@@ -115,7 +115,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     for (copy, filling) in (peers..peers + copies).zip(filling.into_iter().cycle()) {
         let mut own = newsroom.clone();
         own.reseed(copy as u64);
-        own.fill_room(attacker, filling)?;
+        own.write_heavily(attacker, filling)?;
         own.world.write_home(attacker, &Cut::default(), &laptops.home(copy))?;
     }
     let in_peace = measure_costs(&mut laptops, id)?;

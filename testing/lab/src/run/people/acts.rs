@@ -14,7 +14,6 @@ use serde_json::{Value, json};
 use tideline_core::{Act, ActError, Deed, Founding, Key, Log, Op, Role, Setting, View};
 use tideline_harness::Refused;
 
-use super::room::room_needed;
 use crate::{
     run::{Run, stage::Case},
     script::{self, Create, Line, PASTE_CHARS},
@@ -43,10 +42,6 @@ impl Run<'_> {
         let founding = Founding { admins, trustees, quorum, ..sole };
         let mut world = World::create(founding, self.stage.people[by].secret)?;
         world.edit(founder, None, &world.dossier().now().set(Setting::Title(dossier.clone())))?;
-        for (author, mib) in room_needed(self.script, dossier) {
-            let room = Setting::Room(world::key(world::secret(self.stage.seed, author)), mib);
-            world.edit(founder, None, &world.dossier().now().set(room))?;
-        }
         self.stage.cases.insert(dossier.clone(), Rc::new(Case::new(world)));
         self.push(slice::from_ref(by))
     }

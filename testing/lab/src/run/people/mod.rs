@@ -2,7 +2,6 @@
 
 mod acts;
 mod marks;
-mod room;
 pub(super) mod token;
 mod traffic;
 pub(super) mod typists;

@@ -11,7 +11,6 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tideline_api::Room;
 use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, import, refusal};
@@ -48,48 +47,58 @@ fn an_admin_who_restores_a_backup_a_hundred_times_loses_nothing_and_is_still_hea
     let text = bob.run("cat d notes")?;
     assert!((0..100).all(|nth| text.contains(&format!("<{nth}>"))), "{text}");
     assert_eq!(bob.json("members d")?["removed"][&mal.key], "final");
-    assert!(!concerns(&ann)?.contains("little_room"));
+    assert!(!concerns(&ann)?.contains("work_waiting"));
     Ok(())
 }
 
 #[test]
-fn work_beyond_an_editors_room_waits_on_their_laptop_until_an_admin_gives_more() -> Result<()> {
+fn work_beyond_the_quota_is_never_plain_success_and_a_forced_sync_fetches_it() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
-    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
-    let mut cy = colleague(&sandbox, &ann, "Cy", "reader")?;
+    let mut dee = colleague(&sandbox, &ann, "Dee", "editor")?;
     ann.up()?;
-    import(&sandbox, &dee, "first", 20_000_000)?;
-    assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
-    assert!(concerns(&ann)?.contains("little_room") && concerns(&dee)?.contains("little_room"));
-
-    import(&sandbox, &dee, "second", 5_000_000)?;
+    dee.up()?;
+    import(&sandbox, &dee, "first", 30_000_000)?;
+    let said = import(&sandbox, &dee, "second", 33_000_000)?;
+    assert!(said.contains("only on this computer"), "{said}");
     let complaint = refusal(&dee, &format!("sync d --with {}", ann.address()?))?;
-    assert!(complaint.contains("room"), "{complaint}");
-    assert_ne!(dee.field("status d", "digest")?, ann.field("status d", "digest")?);
-    assert!(dee.run("room d Dee").is_err(), "an editor gave herself room");
+    assert!(complaint.contains("quota"), "{complaint}");
+    assert!(dee.run("edit d notes --at 0 --insert Urgent")?.contains("only on this computer"));
+    assert!(concerns(&ann)?.contains("heavy_writer") && concerns(&dee)?.contains("work_waiting"));
 
-    ann.run("room d Dee")?;
-    assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
-    assert!(!concerns(&ann)?.contains("little_room"));
-
-    // Cy has heard of none of this, and meets only Dee.
-    cy.up()?;
-    assert_eq!(dee.sync("d", &cy)?, cy.field("status d", "digest")?);
+    // Ann's quota for Dee is as empty after a crash.
+    drop(ann.take_process());
+    let complaint = refusal(&ann, &format!("sync d --with {}", dee.address()?))?;
+    assert!(complaint.contains("--force"), "{complaint}");
+    ann.run(&format!("sync d --with {} --force", dee.address()?))?;
+    assert!(ann.run("cat d notes")?.starts_with("Urgent"));
+    assert_eq!(concerns(&dee)?, "[]");
     Ok(())
 }
 
 #[test]
-fn admins_are_told_of_an_editor_who_is_filling_their_room_until_they_remove_them() -> Result<()> {
+fn an_editor_restores_her_own_excluded_work_and_is_told_what_was_left_behind() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
     ann.up()?;
-    import(&sandbox, &dee, "flood", 17_000_000)?;
-    dee.sync("d", &ann)?;
-    assert!(concerns(&ann)?.contains("little_room"));
+    import(&sandbox, &dee, "transcript", 12_000_000)?;
     ann.run("revoke d Dee --yes")?;
-    assert_eq!(concerns(&ann)?, "[]");
+    for _ in 0..2 {
+        let said = dee.run(&format!("sync d --with {}", ann.address()?))?;
+        assert!(
+            said.contains("only on this computer") && !said.contains("Both are done"),
+            "{said}"
+        );
+    }
+
+    ann.run(&format!("grant d {} --role editor --yes", dee.key))?;
+    dee.sync("d", &ann)?;
+    dee.run("restore d --all")?;
+    dee.run("edit d notes --at 0 --insert Urgent")?;
+    assert_eq!(dee.sync("d", &ann)?, ann.field("status d", "digest")?);
+    assert!(ann.run("cat d transcript")?.len() >= 12_000_000);
+    assert!(!ann.run("status d")?.contains("stuck"));
     Ok(())
 }
 
@@ -121,10 +130,7 @@ fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> 
     }
     eprintln!("agreed after {:?}", began.elapsed());
     assert_eq!(ann.run("cat d notes")?.matches('<').count(), 80);
-    let rooms: Vec<Room> = serde_json::from_value(ann.json("room d")?)?;
-    let bobs = rooms.iter().find(|room| room.person.key == bob.key);
-    assert_eq!(bobs.map(|room| room.used_mib), Some(1));
-    assert!(!concerns(&ann)?.contains("little_room"));
+    assert!(!concerns(&ann)?.contains("heavy_writer"));
     let mut prevs = Vec::new();
     for line in ann.run("log d")?.lines() {
         let operation: Value = serde_json::from_str(line)?;
@@ -132,16 +138,5 @@ fn two_copies_of_a_home_online_at_once_lose_nothing_and_fork_only_a_little() -> 
     }
     let forks = prevs.len() - BTreeSet::from_iter(&prevs).len();
     assert!(forks <= 2, "{forks} forks");
-    Ok(())
-}
-
-#[test]
-fn room_is_given_only_to_those_who_may_write_and_says_how_much() -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let ann = founder(&sandbox)?;
-    colleague(&sandbox, &ann, "Dee", "editor")?;
-    assert!(ann.run("room d Dee")?.contains("now has 96 MiB"));
-    ann.run("revoke d Dee --yes")?;
-    assert!(refusal(&ann, "room d Dee")?.contains("may not write"));
     Ok(())
 }

@@ -1,0 +1,88 @@
+//! How much excluded work is kept for an account when nothing needs it. It is kept so that its author
+//! loses no afternoon's work by being removed, and it is a total because that work will never count.
+
+use std::collections::BTreeMap;
+
+use tideline_core::{
+    Dossier, Load, Log,
+    graph::{BranchId, Graph},
+    rule::Roster,
+};
+
+use super::account::{Account, accounts_of};
+use crate::limits;
+
+/// What a dossier would hold with a batch that is staged in its graph.
+pub(super) struct Totals<'a> {
+    /// Its loads are those from before the batch.
+    pub dossier: &'a Dossier,
+    /// The roster after the batch.
+    pub roster: &'a Roster,
+    /// The bytes that the batch adds to each branch.
+    pub growth: &'a BTreeMap<BranchId, u64>,
+}
+
+impl Totals<'_> {
+    /// The size of all of an account's operations.
+    pub fn bytes(&self, account: Account) -> u64 {
+        let branches = [Log::Edits, Log::Permissions].map(|log| self.branches_of(account, log));
+        branches.into_iter().flatten().map(|branch| self.load(branch).total).sum()
+    }
+
+    /// Whether what an account has in a log that it may not write is within its allowance.
+    pub fn fits_allowance(&self, account: Account, log: Log) -> bool {
+        let branches = self.branches_of(account, log);
+        match log {
+            Log::Edits => {
+                let loads = Vec::from_iter(branches.iter().map(|&branch| self.load(branch)));
+                let excluded: u64 = loads.iter().map(|load| load.total - load.counted).sum();
+                let forks = loads.iter().filter(|load| load.counted == 0).count();
+                let allowance = match account {
+                    Account::Own(_) => limits::ALLOWANCE_BYTES,
+                    Account::PuppetsOf(_) => limits::PUPPET_ALLOWANCE_BYTES,
+                };
+                forks <= limits::ALLOWANCE_BRANCHES && excluded <= allowance
+            }
+            Log::Permissions => {
+                let unkept = branches.iter().map(|&branch| self.unkept_bytes(branch));
+                let unkept = Vec::from_iter(unkept.filter(|&bytes| bytes > 0));
+                unkept.len() <= limits::ALLOWANCE_BRANCHES
+                    && unkept.iter().sum::<u64>() <= limits::PERMISSION_ALLOWANCE_BYTES
+            }
+        }
+    }
+
+    /// The bytes at the end of a branch of permission operations that the latest removal of its
+    /// author does not keep. What an admin did in office is no charge on them afterwards.
+    fn unkept_bytes(&self, id: BranchId) -> u64 {
+        let (graph, roster) = (self.graph(), self.roster);
+        let (ledger, branch) = (graph.ledger(), graph.branch(id));
+        let removal = ledger.revocations_of(branch.author).iter().rfind(|&&it| roster.stands(it));
+        let is_kept = |op| {
+            let kept = removal.zip(graph.entry_of(op));
+            kept.is_some_and(|(&removal, entry)| roster.keeps(ledger, removal, entry))
+        };
+        let newest_first = branch.seqs.clone().rev().map(|seq| branch.op_at(seq));
+        newest_first.take_while(|&op| !is_kept(op)).map(|op| graph.piece(op).size()).sum()
+    }
+
+    fn branches_of(&self, account: Account, log: Log) -> Vec<BranchId> {
+        let graph = self.graph();
+        if let Account::Own(who) = account {
+            return graph.branches_of(who, log).to_vec();
+        }
+        let of_log = || graph.branches().filter(|(_, branch)| branch.log == log);
+        let authors = of_log().map(|(_, branch)| branch.author);
+        let accounts = accounts_of(graph.ledger(), self.roster, authors);
+        of_log().filter(|(_, branch)| accounts[&branch.author] == account).map(|it| it.0).collect()
+    }
+
+    fn load(&self, branch: BranchId) -> Load {
+        let load = self.dossier.load_of(branch);
+        Load { total: load.total + self.growth.get(&branch).unwrap_or(&0), ..load }
+    }
+
+    fn graph(&self) -> &Graph {
+        self.dossier.graph()
+    }
+}
