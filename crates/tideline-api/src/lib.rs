@@ -23,6 +23,7 @@ mod entry;
 mod fingerprint;
 mod guard;
 mod history;
+mod hubs;
 mod lookup;
 mod metrics;
 mod moving;
@@ -52,6 +53,7 @@ pub use history::{
     verify::{Contribution, LackedRevocation, Omissions, Verified},
     why::{Explanation, Ground},
 };
+pub use hubs::{ChangeHubs, Hubs, parse_hub};
 pub use moving::{Follow, Move, MovePreview, Moved};
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
 pub use permissions::{

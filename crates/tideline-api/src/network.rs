@@ -22,10 +22,10 @@ use crate::{
     Answer, Created, Damage, Kind, Problem, Service, lookup, permissions::quotas, status::Detail,
 };
 
-/// All that a new member needs to fetch a first copy. It is no secret, and grants nothing.
+/// All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Invitation {
-    /// The dossier, and some members' addresses.
+    /// The dossier, its hubs, and some members' addresses.
     pub ticket: String,
 }
 
@@ -173,7 +173,9 @@ impl Service {
     pub(crate) async fn join(&self, ticket: &Ticket) -> Result<Created, Problem> {
         self.reach_for(&ticket.addresses()).await?;
         match self.peer.join(ticket, self.activity.observer()).await {
-            Err(Error::Dial(_)) if ticket.addresses().is_empty() => Err(leads_nowhere(ticket)),
+            Err(Error::Dial(_)) if ticket.addresses().is_empty() && !ticket.has_hub() => {
+                Err(leads_nowhere(ticket))
+            }
             joined => Ok(Created { dossier: joined?.to_string() }),
         }
     }

@@ -26,7 +26,7 @@ use crate::{
     content::{changes, collisions, decoding, documents, excluded, unfinished},
     damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
-    metrics, moving, network,
+    hubs, metrics, moving, network,
     permissions::{acts, charters, dismissal, history, names, people},
     problem, service, status,
 };
@@ -96,6 +96,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(transfer::tips))
         .routes(routes!(transfer::missing))
         .routes(routes!(transfer::await_operations))
+        .routes(routes!(hubs::hubs, hubs::change_hubs))
         .routes(routes!(network::ticket))
         .routes(routes!(network::join))
         .routes(routes!(network::sync))

@@ -25,6 +25,11 @@ pub struct Arguments {
 pub enum Command {
     /// Run your peer: sync with colleagues, and serve the editor and the local API
     Up(Up),
+    /// Run a hub, through which laptops behind routers reach each other
+    ///
+    /// Run it on any small machine with a public address, and open its port for both TCP and UDP. It
+    /// prints its address, which an admin then gives to `tideline hubs DOSSIER --add`.
+    Hub(Hub),
     #[command(flatten)]
     Ask(Request),
     /// Print the script that completes commands in a shell
@@ -57,6 +62,16 @@ pub enum Request {
     Ticket { dossier: String },
     /// Fetch a first copy of a dossier to which you were invited
     Join { ticket: String },
+    /// List the hubs through which a dossier's members reach each other; an admin can change them
+    Hubs {
+        dossier: String,
+        /// What `tideline hub` printed, or the URL of an iroh relay
+        #[arg(long, value_name = "HUB")]
+        add: Vec<String>,
+        /// A listed hub, or just its IP:PORT
+        #[arg(long, value_name = "HUB")]
+        remove: Vec<String>,
+    },
     /// List the people of a dossier
     Members { dossier: String },
     /// Say what someone is called in a dossier; only an admin can
@@ -250,6 +265,19 @@ pub struct Verify {
 }
 
 #[derive(Args)]
+pub struct Hub {
+    /// Where peers connect, by TCP and UDP [default: port 443 of every address, or 7443 if that is refused]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// Where peers reach that port, if not at this machine's own address; give one for IPv4 and one for IPv6
+    #[arg(long, value_name = "IP:PORT")]
+    pub advertise: Vec<SocketAddr>,
+    /// Where /metrics is served [default: 127.0.0.1:7435, or any port if that is busy]
+    #[arg(long, value_name = "IP:PORT")]
+    pub metrics: Option<SocketAddr>,
+}
+
+#[derive(Args)]
 pub struct Up {
     /// Where other peers connect [default: 0.0.0.0:7433, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
@@ -260,9 +288,12 @@ pub struct Up {
     /// Where others reach this peer if not at --listen, as through a forwarded port
     #[arg(long, value_name = "IP:PORT")]
     pub advertise: Option<SocketAddr>,
-    /// A self-hosted relay, for peers that cannot reach each other directly
+    /// A hub or iroh relay of your own, for all your dossiers; it is remembered, and your tickets name it
     #[arg(long, value_name = "URL")]
     pub relay: Option<String>,
+    /// Forget the one that was given earlier
+    #[arg(long, conflicts_with = "relay")]
+    pub no_relay: bool,
     /// Do not open the editor in a browser
     #[arg(long)]
     pub no_open: bool,

@@ -10,7 +10,7 @@ use crate::{Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limit
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
 #[derive(Clone, Debug)]
 pub struct Connection {
-    quic: iroh::endpoint::Connection,
+    pub(crate) quic: iroh::endpoint::Connection,
     admitted: Arc<Notify>,
 }
 
@@ -33,7 +33,7 @@ impl Connection {
         *self.quic.remote_id().as_bytes()
     }
 
-    /// Where the peer's packets come from, or `None` while they come through the relay.
+    /// Where the peer's packets come from, or `None` while they come through a hub.
     pub fn remote_address(&self) -> Option<SocketAddr> {
         self.quic.paths().iter().find_map(|path| socket_address(path.remote_addr()))
     }

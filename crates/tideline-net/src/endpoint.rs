@@ -1,24 +1,29 @@
 //! One peer's socket and key.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+};
 
 use iroh::{
-    EndpointAddr, PublicKey, RelayMode, RelayUrl, SecretKey, TransportAddr,
-    dns::DnsResolver,
+    EndpointAddr, PublicKey, RelayMode, SecretKey, TransportAddr,
     endpoint::{
         Builder, ConnectError, ConnectOptions, ConnectingError, ConnectionError, NetReportConfig,
         presets,
     },
 };
 use tokio::{
-    sync::{Mutex, mpsc},
+    sync::{Mutex, broadcast, mpsc},
     task::JoinSet,
     time::timeout,
 };
 
 use crate::{
-    BindError, Connection, DialError, Discovery, Key,
+    BindError, Change, Connection, DialError, Discovery, Hub, HubState, Key,
     addressee::{self, Addressee},
+    changes,
+    hubs::{self, Hubs},
     limits, lobby,
     pinned::{self, PinnedSocket},
 };
@@ -33,11 +38,9 @@ pub struct Config {
     pub secret: [u8; 32],
     /// The one socket to bind. Port 0 picks a free port.
     pub listen: SocketAddr,
-    /// Where others reach this peer, if not at `listen`: a forwarded port, for instance. Without
-    /// a relay, no other address is ever revealed and no other route is ever tried.
+    /// Where others reach this peer, if not at `listen`: a forwarded port, for instance. No
+    /// other address is ever revealed, and no hole is ever punched.
     pub advertise: Option<SocketAddr>,
-    /// The URL of a self-hosted relay, through which peers that share it reach each other by key.
-    pub relay: Option<String>,
     /// Whether to announce and find peers on the local network. It has no effect on a peer that
     /// listens on loopback or advertises an address.
     pub discovery: bool,
@@ -46,7 +49,7 @@ pub struct Config {
 impl Config {
     /// A peer that talks only to those whom it dials and those who dial it.
     pub fn new(secret: [u8; 32], listen: SocketAddr) -> Self {
-        Self { secret, listen, advertise: None, relay: None, discovery: false }
+        Self { secret, listen, advertise: None, discovery: false }
     }
 
     fn discovers(&self) -> bool {
@@ -66,41 +69,51 @@ struct Shared {
     quic: iroh::Endpoint,
     listen: SocketAddr,
     advertise: Option<SocketAddr>,
-    relay: Option<RelayUrl>,
-    is_pinned: bool,
+    hubs: Arc<Hubs>,
+    changes: broadcast::Sender<Change>,
     discovers: bool,
     arrivals: Mutex<mpsc::Receiver<Connection>>,
-    /// Held so that the lobby stops when the endpoint is dropped.
-    _lobby: JoinSet<()>,
+    /// Held so that the lobby and the watchers stop when the endpoint is dropped.
+    _tasks: JoinSet<()>,
 }
 
 impl Endpoint {
     /// Binds the socket and starts answering handshakes. Needs a Tokio runtime.
     pub async fn bind(config: Config) -> Result<Self, BindError> {
-        let relay = config.relay.as_deref().map(parse_relay).transpose()?;
-        let is_pinned = config.advertise.is_some() && relay.is_none();
-        let builder = builder(&config, relay.clone());
-        let (quic, listen) = if is_pinned {
+        let changes = broadcast::Sender::new(limits::UNREAD_CHANGES);
+        let secret = SecretKey::from_bytes(&config.secret);
+        let (hubs, builder) = Hubs::new(builder(&config), secret, changes.clone());
+        let (quic, listen) = if config.advertise.is_some() {
             bind_pinned(builder, config.listen).await?
         } else {
             bind_roaming(builder, config.listen).await?
         };
         let (arrived, arrivals) = mpsc::channel(1);
-        let mut lobby = JoinSet::new();
+        let mut tasks = JoinSet::new();
         let narrow = quic
             .create_server_config_builder(vec![PROTOCOL.to_vec()])
             .set_transport_config(limits::transport_config(limits::NARROW_WINDOW_BYTES));
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
-        lobby.spawn(lobby::run(own, Arc::new(narrow.build()), arrived));
+        tasks.spawn(lobby::run(own, Arc::new(narrow.build()), arrived));
+        if config.advertise.is_none() {
+            tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
+        }
+        if !listen.ip().is_loopback() {
+            let (hubs, changes) = (hubs.clone(), changes.clone());
+            tasks.spawn(changes::watch_network(move || {
+                hubs.reconnect();
+                _ = changes.send(Change::Network);
+            }));
+        }
         let shared = Shared {
             discovers: config.discovers(),
             quic,
             listen,
             advertise: config.advertise,
-            relay,
-            is_pinned,
+            hubs,
+            changes,
             arrivals: Mutex::new(arrivals),
-            _lobby: lobby,
+            _tasks: tasks,
         };
         Ok(Self { shared: Arc::new(shared) })
     }
@@ -124,10 +137,43 @@ impl Endpoint {
         }
     }
 
-    /// Connects to the holder of `key`, in one round trip. It tries all of `addresses` at once,
-    /// and the relay too if there is one.
+    /// Connects to these hubs and no others, so that whoever uses one of them can dial this peer.
+    /// The keys are those that this peer may dial through each. The hub learns them.
+    pub fn set_hubs(&self, hubs: BTreeMap<Hub, BTreeSet<Key>>) {
+        self.shared.hubs.set(hubs);
+    }
+
+    /// The hubs that were set, and how things stand with each.
+    pub fn hubs(&self) -> Vec<(Hub, HubState)> {
+        self.shared.hubs.states()
+    }
+
+    /// Whether some hub says that the holder of `key` is connected to it.
+    pub fn is_present(&self, key: &Key) -> bool {
+        self.shared.hubs.is_present(key)
+    }
+
+    /// Whether a connection has no path but through hubs that have failed. It had better be closed,
+    /// or it will hold up dials to its peer until its silence is noticed.
+    pub fn is_stranded(&self, connection: &Connection) -> bool {
+        let paths = connection.quic.paths();
+        !paths.is_empty() && paths.iter().all(|path| self.shared.hubs.is_lost(path.remote_addr()))
+    }
+
+    /// Reports what changes from now on.
+    pub fn changes(&self) -> broadcast::Receiver<Change> {
+        self.shared.changes.subscribe()
+    }
+
+    /// Connects to the holder of `key`, in one round trip. It tries all of `addresses` at once, and
+    /// the hubs at which the peer is or comes to be present.
     pub async fn dial(&self, key: Key, addresses: &[SocketAddr]) -> Result<Connection, DialError> {
-        self.dial_naming(key, addresses, &[]).await
+        let outcome = within_dial_timeout(self.dial_everywhere(key, addresses)).await;
+        if outcome.is_err() && self.is_present(&key) {
+            // A hub is slow to notice that a laptop's lid has been closed.
+            self.shared.hubs.call(key);
+        }
+        outcome
     }
 
     /// As [`Endpoint::dial`], but only an endpoint that knows itself to be at one of `addresses`
@@ -137,24 +183,31 @@ impl Endpoint {
         key: Key,
         addresses: &[SocketAddr],
     ) -> Result<Connection, DialError> {
-        self.dial_naming(key, addresses, addresses).await
+        within_dial_timeout(self.shake_hands(key, self.direct_routes(addresses), addresses)).await
     }
 
-    async fn dial_naming(
+    async fn dial_everywhere(
         &self,
         key: Key,
         addresses: &[SocketAddr],
-        named: &[SocketAddr],
     ) -> Result<Connection, DialError> {
-        let key = PublicKey::from_bytes(&key).map_err(|_| DialError::InvalidKey)?;
-        let direct = addresses.iter().map(|&address| self.route_to(address));
-        let relayed = self.shared.relay.clone().map(TransportAddr::Relay);
-        let remote = EndpointAddr::from_parts(key, direct.chain(relayed));
-        let handshake = timeout(limits::DIAL_TIMEOUT, self.shake_hands(remote, named));
-        let quic = handshake.await.map_err(|_| DialError::NoAnswer)??;
-        let connection = Connection::new(quic, Arc::default());
-        connection.admit();
-        Ok(connection)
+        let (hubs, direct) = (&self.shared.hubs, self.direct_routes(addresses));
+        if hubs.seeks(&key) && !hubs.is_present(&key) {
+            hubs.call(key);
+            // Whatever answers at an old address, the peer itself may yet come to a hub.
+            tokio::select! {
+                Ok(connection) = self.shake_hands(key, direct.clone(), &[]) => return Ok(connection),
+                () = self.arrival_of(key) => {}
+            }
+        }
+        self.shake_hands(key, [direct, hubs.routes_to(key)].concat(), &[]).await
+    }
+
+    async fn arrival_of(&self, key: Key) {
+        let mut changes = self.changes();
+        while !self.is_present(&key) {
+            _ = changes.recv().await;
+        }
     }
 
     /// Waits for a peer that dialled us and proved its key, or returns `None` once closed.
@@ -174,15 +227,24 @@ impl Endpoint {
         if timeout(limits::CLOSE_TIMEOUT, self.shared.quic.close()).await.is_err() {
             tracing::debug!("some peers did not confirm the close");
         }
+        self.set_hubs(BTreeMap::new());
+    }
+
+    /// Waits until [`Endpoint::close`] has been called.
+    pub async fn closed(&self) {
+        self.shared.quic.closed().await;
     }
 
     /// Starts afresh after silence. A crowded peer hands out a connection id with only 24 random
     /// bits, and if that is already in use, it never hears that attempt again.
     async fn shake_hands(
         &self,
-        remote: EndpointAddr,
+        key: Key,
+        routes: Vec<TransportAddr>,
         named: &[SocketAddr],
-    ) -> Result<iroh::endpoint::Connection, DialError> {
+    ) -> Result<Connection, DialError> {
+        let key = PublicKey::from_bytes(&key).map_err(|_| DialError::InvalidKey)?;
+        let remote = EndpointAddr::from_parts(key, routes);
         loop {
             let options = ConnectOptions::new().with_additional_alpns(addressee::encode(named));
             let attempt = async {
@@ -191,31 +253,33 @@ impl Endpoint {
             };
             match attempt.await {
                 Err(error) if is_silence(&error) => {}
-                outcome => return outcome.map_err(|error| DialError::Failed(error.into())),
+                Err(error) => return Err(DialError::Failed(error.into())),
+                Ok(quic) => {
+                    let connection = Connection::new(quic, Arc::default());
+                    connection.admit();
+                    return Ok(connection);
+                }
             }
         }
     }
 
-    fn route_to(&self, address: SocketAddr) -> TransportAddr {
-        if self.shared.is_pinned {
-            TransportAddr::Custom(pinned::encode(address))
-        } else {
-            TransportAddr::Ip(address)
-        }
+    fn direct_routes(&self, addresses: &[SocketAddr]) -> Vec<TransportAddr> {
+        let route_to = |&address| match self.shared.advertise {
+            Some(_) => TransportAddr::Custom(pinned::encode(address)),
+            None => TransportAddr::Ip(address),
+        };
+        addresses.iter().map(route_to).collect()
     }
 }
 
-fn parse_relay(text: &str) -> Result<RelayUrl, BindError> {
-    let url = text.parse::<RelayUrl>().ok();
-    url.filter(|url| matches!(url.scheme(), "http" | "https"))
-        .ok_or_else(|| BindError::RelayUrl(text.to_owned()))
+async fn within_dial_timeout(
+    dial: impl Future<Output = Result<Connection, DialError>>,
+) -> Result<Connection, DialError> {
+    timeout(limits::DIAL_TIMEOUT, dial).await.unwrap_or(Err(DialError::NoAnswer))
 }
 
-/// An endpoint with no socket yet, which knows of no server but the given relay.
-fn builder(config: &Config, relay: Option<RelayUrl>) -> Builder {
-    // A relay is not used until it has answered a probe, and a network may block all but HTTPS.
-    let mut probes = NetReportConfig::minimal();
-    probes.https_probes = relay.is_some();
+/// An endpoint with no socket yet, which knows of no server.
+fn builder(config: &Config) -> Builder {
     let builder = iroh::Endpoint::builder(presets::Minimal)
         .secret_key(SecretKey::from_bytes(&config.secret))
         .alpns(vec![PROTOCOL.to_vec()])
@@ -223,10 +287,9 @@ fn builder(config: &Config, relay: Option<RelayUrl>) -> Builder {
         // Resuming a session with a narrower first window than it began with is a protocol error,
         // so a member who redialled a besieged peer would be turned away.
         .max_tls_tickets(0)
-        .net_report_config(probes)
-        // By default, a name that the system cannot resolve is sent on to public resolvers.
-        .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
-        .relay_mode(relay.map_or(RelayMode::Disabled, |url| RelayMode::custom([url])))
+        .net_report_config(NetReportConfig::minimal())
+        .dns_resolver(hubs::system_resolver())
+        .relay_mode(RelayMode::Disabled)
         .clear_ip_transports();
     // A pinned endpoint needs this too: with no address to offer, iroh would try to punch a hole
     // ten times a second on every connection.

@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr};
 use iroh::endpoint::{ConnectionError, ReadError, WriteError};
 
 /// A cause from a library that callers should not depend on.
-type Cause = Box<dyn std::error::Error + Send + Sync>;
+pub type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// Why an endpoint could not start.
 #[derive(Debug, thiserror::Error)]
@@ -16,9 +16,6 @@ pub enum BindError {
     /// The address is not one of this machine's, or is forbidden to this user.
     #[error("cannot listen on {0}")]
     Socket(SocketAddr, #[source] io::Error),
-    /// The relay's address is not an HTTP or HTTPS URL.
-    #[error("the relay {0:?} is not an http:// or https:// URL")]
-    RelayUrl(String),
     /// The transport failed to start for a reason of its own.
     #[error("the transport could not start")]
     Transport(#[source] Cause),

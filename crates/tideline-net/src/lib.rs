@@ -27,7 +27,7 @@
 //!
 //! # What callers can rely on
 //!
-//! 1. Packets go only to addresses that were dialled or that dialled us, to a configured relay,
+//! 1. Packets go only to addresses that were dialled or that dialled us, to the hubs that were set,
 //!    and, with discovery on, to the local network.
 //! 2. Whoever dials us is a stranger until [`Connection::admit`]. Strangers share a bounded lobby
 //!    and get small windows, so that all of them together can pin only a few tens of MiB.
@@ -37,21 +37,25 @@
 //!    something with its key may still answer at the old address, use [`Endpoint::dial_exactly`].
 
 mod addressee;
+mod changes;
 mod congestion;
 mod connection;
 mod discovery;
 mod endpoint;
 mod error;
 mod frames;
+mod hubs;
 mod limits;
 mod lobby;
 mod pinned;
 
+pub use changes::Change;
 pub use connection::{Connection, Traffic};
 pub use discovery::{Circle, Discovery, Neighbour};
 pub use endpoint::{Config, Endpoint};
-pub use error::{BindError, DialError, Disconnected, StreamError};
+pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
+pub use hubs::{BadHub, Hub, HubState, Password};
 
 /// An Ed25519 public key, which names a peer.
 pub type Key = [u8; 32];

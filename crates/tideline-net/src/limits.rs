@@ -1,6 +1,6 @@
 //! Every limit and timer of the transport. `journal/transport.md` has the measurements behind them.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use iroh::endpoint::{QuicTransportConfig, VarInt};
 
@@ -64,6 +64,31 @@ pub(crate) const WAITING_CALLS: usize = 256;
 pub(crate) const NETWORK_REVIEW: Duration = Duration::from_millis(200);
 /// A gap of this long between two such looks means that the laptop slept, and may have moved.
 pub(crate) const SLEEP_NOTICED: Duration = Duration::from_secs(5);
+
+/// The most sockets in a hub's address.
+pub(crate) const HUB_SOCKETS: usize = 4;
+/// How long the handshakes with a hub may take: four round trips, on a link that loses packets.
+pub(crate) const HUB_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// The time between the starts of two attempts to connect to a hub. Each failure doubles it,
+pub(crate) const HUB_RETRY_SHORTEST: Duration = Duration::from_millis(50);
+/// but only up to this, since a router can come back online with no sign on this machine.
+pub(crate) const HUB_RETRY_LONGEST: Duration = Duration::from_secs(1);
+/// A hub is pinged when it has said nothing for this long. It pings every 15 to 20 s itself.
+pub(crate) const HUB_QUIET_IDLE: Duration = Duration::from_secs(25);
+/// The same once packets have been sent through it.
+pub(crate) const HUB_QUIET_BUSY: Duration = Duration::from_secs(1);
+/// A hub that says nothing for this long after a ping is taken for dead.
+pub(crate) const HUB_PING_PATIENCE: Duration = Duration::from_secs(3);
+/// How many batches of packets may wait to be sent to one hub, or to be read from all of them.
+pub(crate) const HUB_QUEUE: usize = 512;
+/// The most packets in such a batch, which must fit the relay's frame of 64 KiB.
+pub(crate) const HUB_BATCH_PACKETS: NonZeroUsize = NonZeroUsize::new(32).expect("it is not zero");
+/// How often the absent are called again. Whoever arrives calls at once, so this is only for repair.
+pub(crate) const ROLL_CALL_PERIOD: Duration = Duration::from_secs(60);
+/// Traffic moves to another path of the same kind only if that is quicker by this much.
+pub(crate) const PATH_SWITCH_GAIN: Duration = Duration::from_millis(5);
+/// How many changes a listener may fall behind: a roll call of the largest dossiers.
+pub(crate) const UNREAD_CHANGES: usize = 1024;
 
 /// The kernel's queue must absorb a burst while this process waits for a core.
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;

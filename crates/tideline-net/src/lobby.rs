@@ -128,7 +128,7 @@ async fn attend(
 type Eviction = oneshot::Receiver<()>;
 
 struct Place {
-    /// `None` for the relay, whose clients count as one source.
+    /// `None` for the hubs, whose clients all count as one source.
     source: Option<SocketAddr>,
     held: oneshot::Sender<()>,
 }

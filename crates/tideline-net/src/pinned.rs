@@ -40,7 +40,8 @@ pub(crate) fn encode(address: SocketAddr) -> CustomAddr {
 }
 
 pub(crate) fn decode(address: &CustomAddr) -> Option<SocketAddr> {
-    let (ip, port) = address.data().split_first_chunk::<16>()?;
+    let (ip, port) =
+        address.data().split_first_chunk::<16>().filter(|_| address.id() == TRANSPORT_ID)?;
     let port = u16::from_be_bytes(port.try_into().ok()?);
     Some(SocketAddr::new(IpAddr::from(*ip).to_canonical(), port))
 }

@@ -91,13 +91,14 @@ pub use dossier::{
     summary::Summary,
 };
 pub use error::Error;
+pub use limits::HUBS;
 pub use network::{
     connections::Network,
     request::Forced,
-    ticket::{BadTicket, Ticket},
+    ticket::{BadTicket, Ticket, Whereabouts},
 };
 pub use peer::Peer;
-pub use tideline_net::Traffic;
+pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{
     Access, Damage, Decline, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,

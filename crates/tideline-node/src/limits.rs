@@ -69,10 +69,24 @@ pub const fn partners(members: usize) -> usize {
 }
 /// It opens no more streams for a dossier that has this many.
 pub const ENOUGH_STREAMS: usize = 16;
-/// The most dials under way at once.
+/// The most dials under way at once to peers that are not likely to answer.
 pub const DIALS: usize = 32;
 /// A dial that has taken this long is probably to a closed laptop, so another is begun beside it.
 pub const DIAL_HOPE: Duration = Duration::from_millis(400);
+/// The time before each batch of a sweep, in which a peer with nobody dials every member.
+pub const SWEEP_PAUSE: Duration = Duration::from_millis(190);
+/// The time before its first batch while a hub may yet find someone.
+pub const SWEEP_DELAY_WITH_HUB: Duration = Duration::from_millis(1500);
+/// The size of its first batch. Each is three times the last,
+pub const SWEEP_FIRST_BATCH: usize = 16;
+/// up to this, which is about 150 kB for each address that a member has.
+pub const SWEEP_LARGEST_BATCH: usize = 128;
+/// A sweep's dial is given up after this, which is three packets.
+pub const SHORT_DIAL: Duration = Duration::from_secs(1);
+/// How many of those who answered last a peer with nobody keeps dialling in that way.
+pub const KEPT_TRYING: usize = 3;
+/// How many of those who last answered a direct dial are remembered.
+pub const REMEMBERED_ANSWERS: usize = 64;
 /// The wait before a peer that failed is tried again. Each failure in a row doubles it.
 pub const RETRY_SHORTEST: Duration = Duration::from_millis(250);
 /// The most that it grows to, for a member who was seen lately.
@@ -96,6 +110,8 @@ pub const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
 pub const GOSSIP_RECORDS: usize = 32;
 /// How many such frames are heard faster than that.
 pub const GOSSIP_BURST: u32 = 32;
+/// The most hubs that are used for one dossier.
+pub const HUBS: usize = 8;
 /// The most addresses kept for one peer.
 pub const ADDRESSES: usize = 8;
 /// How often the colleagues who are sought on the local network are brought up to date.

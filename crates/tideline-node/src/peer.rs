@@ -13,7 +13,7 @@ use tideline_sync::Millis;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::{
-    Error, OpenDossier, Summary,
+    Error, OpenDossier, Summary, Ticket,
     dossier::{
         disk,
         worker::{Job, Urgency, Worker},
@@ -38,6 +38,10 @@ pub(crate) struct Shared {
     pub endpoint: OnceLock<Endpoint>,
     loads: Arc<Semaphore>,
     pub partners_changed: Notify,
+    /// Wakes the dials that began on an earlier network.
+    pub network_changed: Notify,
+    /// Held while the address book is written, so that whoever saves it next waits for that.
+    saving_addresses: Mutex<()>,
     /// Changes whenever a dossier begins to open, which streams of closed dossiers wait for.
     pub openings: watch::Sender<()>,
 }
@@ -50,8 +54,10 @@ pub(crate) struct State {
     pub book: AddressBook,
     pub focus: Option<OpId>,
     pub is_manual: bool,
-    /// Whether peers can be dialled by key alone.
-    pub has_relay: bool,
+    /// The tickets with which first copies are being fetched.
+    pub tickets: Vec<Arc<Ticket>>,
+    /// When this peer went online, or last changed its network.
+    pub network_since: Option<Instant>,
     pub is_shutting_down: bool,
 }
 
@@ -113,6 +119,8 @@ impl Peer {
             endpoint: OnceLock::new(),
             loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
             partners_changed: Notify::new(),
+            network_changed: Notify::new(),
+            saving_addresses: Mutex::default(),
             openings: watch::Sender::new(()),
         })))
     }
@@ -310,6 +318,7 @@ impl Peer {
     pub(crate) fn set_summary(&self, summary: Summary) {
         let id = summary.id;
         self.state().dossiers.entry(id).or_default().summary = Some(Arc::new(summary));
+        self.update_hubs();
         self.reconsider_partners();
     }
 
@@ -335,7 +344,9 @@ impl Peer {
         }
     }
 
+    /// Returns once all that the address book held when this was called is durable, if it can be.
     pub(crate) fn save_addresses(&self) {
+        let _turn = self.0.saving_addresses.lock().unwrap_or_else(PoisonError::into_inner);
         let unsaved = {
             let book = &mut self.state().book;
             std::mem::take(&mut book.is_unsaved).then(|| book.encode())

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::Api;
 
@@ -64,17 +64,7 @@ impl Process {
     /// Runs a command made by [`up`], and waits until the peer is ready. What it writes to standard
     /// error is added to the file `log`.
     pub fn start(command: &mut Command, log: &Path) -> Result<Self> {
-        let errors = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors);
-        let mut child = Reaped(command.spawn().context("cannot start `tideline`")?);
-        let output = child.0.stdout.take().context("the peer has no standard output")?;
-        let (sender, first_line) = mpsc::channel();
-        thread::spawn(move || sender.send(BufReader::new(output).lines().next()));
-        let Ok(Some(Ok(line))) = first_line.recv_timeout(START_PATIENCE) else {
-            return Err(anyhow!("the peer never became ready: {}", last_words(log)));
-        };
-        let Ready { listen, api, token } =
-            serde_json::from_str(&line).with_context(|| format!("the peer printed {line:?}"))?;
+        let (child, Ready { listen, api, token }) = Reaped::start(command, log)?;
         Ok(Self { child, listen, api: Api::new(&api, &token) })
     }
 
@@ -100,17 +90,17 @@ impl Process {
 
     /// Freezes it, as closing a laptop's lid does.
     pub fn pause(&self) -> Result<()> {
-        self.signal(Signal::STOP)
+        self.child.signal(Signal::STOP)
     }
 
     /// Undoes [`Process::pause`].
     pub fn resume(&self) -> Result<()> {
-        self.signal(Signal::CONT)
+        self.child.signal(Signal::CONT)
     }
 
     /// Asks it to end, and waits until it has.
     pub fn shut_down(mut self) -> Result<()> {
-        self.signal(Signal::TERM)?;
+        self.child.signal(Signal::TERM)?;
         self.resume()?;
         let asked = Instant::now();
         while !self.has_died() {
@@ -119,15 +109,33 @@ impl Process {
         }
         Ok(())
     }
-
-    fn signal(&self, signal: Signal) -> Result<()> {
-        kill_process(Pid::from_child(&self.child.0), signal).context("cannot signal the peer")
-    }
 }
 
 /// A child that is killed, and waited for, when dropped.
 #[derive(Debug)]
-struct Reaped(Child);
+pub(crate) struct Reaped(pub Child);
+
+impl Reaped {
+    /// Runs a command, and waits for the line of JSON that it prints when it is ready.
+    pub fn start<T: DeserializeOwned>(command: &mut Command, log: &Path) -> Result<(Self, T)> {
+        let errors = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors);
+        let mut child = Self(command.spawn().context("cannot start `tideline`")?);
+        let output = child.0.stdout.take().context("the peer has no standard output")?;
+        let (sender, first_line) = mpsc::channel();
+        thread::spawn(move || sender.send(BufReader::new(output).lines().next()));
+        let Ok(Some(Ok(line))) = first_line.recv_timeout(START_PATIENCE) else {
+            return Err(anyhow!("the peer never became ready: {}", last_words(log)));
+        };
+        let ready =
+            serde_json::from_str(&line).with_context(|| format!("the peer printed {line:?}"))?;
+        Ok((child, ready))
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        kill_process(Pid::from_child(&self.0), signal).context("cannot signal the process")
+    }
+}
 
 impl Drop for Reaped {
     fn drop(&mut self) {

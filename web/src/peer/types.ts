@@ -479,6 +479,24 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/hubs": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The hubs of a dossier. */
+        get: operations["hubs"];
+        put?: never;
+        /** Adds and removes hubs, and answers with the new list. Only an admin can. */
+        post: operations["change_hubs"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/import": {
         parameters: {
             query?: never;
@@ -1304,6 +1322,13 @@ export interface components {
             /** @description Who. */
             person: components["schemas"]["Person"];
         };
+        /** @description Changes the list of a dossier's hubs. */
+        ChangeHubs: {
+            /** @description Each is what `tideline hub` printed, or the URL of an iroh relay. */
+            add?: string[];
+            /** @description Each is a listed address, or just its `IP:PORT`. */
+            remove?: string[];
+        };
         /** @description One character, wherever the text has moved it to. */
         Character: {
             /** @description The `name` that signing its insertion returned. */
@@ -1742,6 +1767,11 @@ export interface components {
             document: string;
             text: string;
         };
+        /** @description The hubs that a dossier's admins have listed. */
+        Hubs: {
+            /** @description Their addresses. Whoever has one can use that hub. */
+            hubs: string[];
+        };
         /** @description Whose peer this is. */
         Identity: {
             /** @description Their key as words, which an admin can check with them before giving them a role. */
@@ -1804,9 +1834,9 @@ export interface components {
             /** @description See [`Repair`]. */
             repair: components["schemas"]["Repair"];
         };
-        /** @description All that a new member needs to fetch a first copy. It is no secret, and grants nothing. */
+        /** @description All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs. */
         Invitation: {
-            /** @description The dossier, and some members' addresses. */
+            /** @description The dossier, its hubs, and some members' addresses. */
             ticket: string;
         };
         /**
@@ -2598,6 +2628,7 @@ export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
 export type BundleRead = components['schemas']['BundleRead'];
 export type Change = components['schemas']['Change'];
+export type ChangeHubs = components['schemas']['ChangeHubs'];
 export type Character = components['schemas']['Character'];
 export type Charter = components['schemas']['Charter'];
 export type CharterFate = components['schemas']['CharterFate'];
@@ -2639,6 +2670,7 @@ export type Grant = components['schemas']['Grant'];
 export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];
 export type Hit = components['schemas']['Hit'];
+export type Hubs = components['schemas']['Hubs'];
 export type Identity = components['schemas']['Identity'];
 export type IdentityCheck = components['schemas']['IdentityCheck'];
 export type Import = components['schemas']['Import'];
@@ -3707,6 +3739,70 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Version"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    hubs: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Hubs"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    change_hubs: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ChangeHubs"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Hubs"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Action, Char, Dossier, Edit, Op, Reason, Setting, View, graph::Effect};
 use utoipa::ToSchema;
 
-use crate::{Person, Problem, Service, count, excerpt, lookup};
+use crate::{Person, Problem, Service, count, excerpt, hubs, lookup};
 
 /// An operation and its verdict.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -150,6 +150,8 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::DocumentDeleted(op, false) => format!("brought back {}", document(*op)),
         Setting::Unfinished(_, Some(op)) => format!("began a large change to {}", document(*op)),
         Setting::Unfinished(_, None) => "marked a large change as finished".into(),
+        Setting::Hub(address, true) => format!("listed the hub at {}", hubs::place_of(address)),
+        Setting::Hub(address, false) => format!("removed the hub at {}", hubs::place_of(address)),
         Setting::Resolved(_, true) => "resolved a comment".into(),
         Setting::Resolved(_, false) => "reopened a comment".into(),
     }

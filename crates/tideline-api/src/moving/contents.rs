@@ -42,7 +42,8 @@ impl Contents {
                 document.comments.push(Comment::of(dossier, &view, &thread));
             }
         }
-        let settings = Vec::from_iter(view.title().map(|title| Setting::Title(title.into())));
+        let mut settings = Vec::from_iter(view.title().map(|title| Setting::Title(title.into())));
+        settings.extend(view.hubs().map(|address| Setting::Hub(address.into(), true)));
         Self { settings, documents }
     }
 

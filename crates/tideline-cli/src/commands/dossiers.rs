@@ -2,8 +2,8 @@
 
 use serde_json::json;
 use tideline_api::{
-    Charter, Charters, Created, Damage, Identity, Invitation, Kind, NewDossier, Summary, SyncWith,
-    Synced, count,
+    ChangeHubs, Charter, Charters, Created, Damage, Hubs, Identity, Invitation, Kind, NewDossier,
+    Summary, SyncWith, Synced, count,
 };
 use tideline_node::Ticket;
 
@@ -76,13 +76,30 @@ impl Context {
     }
 
     pub fn explain_ticket(&self, ticket: &str) {
-        if ticket.parse::<Ticket>().is_ok_and(|ticket| ticket.addresses().is_empty()) {
+        let Some(ticket) = ticket.parse::<Ticket>().ok().filter(|it| !it.has_hub()) else { return };
+        if ticket.addresses().is_empty() {
             self.console.warn(
-                "this ticket has no address, so it works only where both of you run `tideline up` \
-                 on one local network or relay. For one that has, start `tideline up` and run \
-                 `tideline ticket`.",
+                "this ticket has no address and no hub, so it works only where both of you run \
+                 `tideline up` on one local network. Start `tideline up`, or list a hub with \
+                 `tideline hubs`, and then run `tideline ticket`.",
             );
         }
+    }
+
+    pub async fn hubs(&self, dossier: &str, change: ChangeHubs) -> Outcome {
+        let path = within(dossier, "hubs");
+        let hubs: Hubs = match change.add.is_empty() && change.remove.is_empty() {
+            true => self.client.get(&path).await?,
+            false => self.client.post(&path, &change).await?,
+        };
+        self.console.report(&hubs, |Hubs { hubs }| match hubs.is_empty() {
+            false => hubs.clone(),
+            true => vec![
+                "No hub is listed, so laptops behind different routers cannot reach each other."
+                    .into(),
+                "Run `tideline hub` on a public machine, and give what it prints to --add.".into(),
+            ],
+        })
     }
 
     pub async fn join(&self, ticket: String) -> Outcome {

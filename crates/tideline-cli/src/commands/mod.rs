@@ -8,6 +8,7 @@ mod damage;
 mod dossiers;
 mod folders;
 mod history;
+mod hub;
 mod moving;
 mod people;
 mod status;
@@ -18,7 +19,8 @@ mod verify;
 
 use clap::CommandFactory;
 use tideline_api::{
-    Intention, Naming, Problem, Propose, Repair, ReplaceKey, Revoke, Subject, SyncWith, Vote,
+    ChangeHubs, Intention, Naming, Problem, Propose, Repair, ReplaceKey, Revoke, Subject, SyncWith,
+    Vote,
 };
 use tideline_store::Home;
 
@@ -41,6 +43,7 @@ struct Context {
 pub async fn run(Arguments { home, command, .. }: Arguments, console: Console) -> Outcome {
     match command {
         Command::Up(up) => up::run(&home::open(home)?, up, console).await,
+        Command::Hub(options) => hub::run(&home::open(home)?, options, console).await,
         Command::Ask(request) => {
             let home = home::open(home)?;
             let mut context = Context { client: Client::connect(&home).await?, home, console };
@@ -72,6 +75,9 @@ impl Context {
             Request::Grant(grant) => self.grant(grant).await,
             Request::Ticket { dossier } => self.ticket(&dossier).await,
             Request::Join { ticket } => self.join(ticket).await,
+            Request::Hubs { dossier, add, remove } => {
+                self.hubs(&dossier, ChangeHubs { add, remove }).await
+            }
             Request::Members { dossier } => self.members(&dossier).await,
             Request::Name { dossier, who, name, consent } => {
                 self.name(&dossier, Naming { who, name }, consent).await

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::Serialize;
-use tideline_api::{Entry, Kind, Problem, Server, Service};
+use tideline_api::{Entry, Kind, Problem, Server, Service, parse_hub};
 use tideline_node::{Network, Peer};
 use tideline_store::Home;
 use tokio::signal::unix::{SignalKind, signal};
@@ -35,7 +35,11 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     start_logging();
     let mut terminate = signal(SignalKind::terminate()).map_err(Problem::unexpected)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Problem::unexpected)?;
+    let relay = up.relay.as_deref().map(parse_hub).transpose()?;
     let peer = open_peer(home).await?;
+    if relay.is_some() || up.no_relay {
+        peer.set_relay(relay);
+    }
     peer.set_roaming(!up.manual);
     peer.resume();
     tokio::spawn(crate::allocator::release_after_closings(peer.clone()));
@@ -44,9 +48,8 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     let server = bind(up.api, USUAL_API, async |address| Server::bind(home, address).await).await?;
     let listen = bind(up.listen, USUAL_LISTEN, async |listen| {
         let advertise = up.advertise;
-        let relay = up.relay.clone();
         let discovery = !up.no_discovery;
-        service.go_online(Network { listen, advertise, relay, discovery }).await
+        service.go_online(Network { listen, advertise, discovery }).await
     });
     let (listen, access) = (listen.await?, server.access().clone());
     // With a full disk the peer can still serve others, though commands cannot find it.
@@ -107,7 +110,7 @@ fn greet(
 }
 
 /// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_sync=trace` says more.
-fn start_logging() {
+pub fn start_logging() {
     let asked = std::env::var("TIDELINE_LOG").unwrap_or_else(|_| "tideline=warn".into());
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
     tracing_subscriber::registry().with(layer).with(asked.parse::<Targets>().ok()).init();

@@ -8,6 +8,7 @@ mod damage;
 mod evidence;
 mod files;
 mod hostile;
+mod hubs;
 mod imports;
 mod local_network;
 mod log;

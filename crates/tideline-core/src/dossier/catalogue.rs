@@ -17,6 +17,8 @@ pub(super) enum Subject {
     DocumentName(Op),
     DocumentDeleted(Op),
     Resolved(Op),
+    /// A digest of the hub's address.
+    Hub([u8; 32]),
     MovedTo,
 }
 
@@ -29,6 +31,7 @@ impl Subject {
             Setting::DocumentName(document, _) => Self::DocumentName(document),
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
+            Setting::Hub(ref address, _) => Self::Hub(blake3::hash(address.as_bytes()).into()),
             Setting::MovedTo(_) => Self::MovedTo,
         }
     }

@@ -186,6 +186,16 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The addresses of the hubs that admins have listed, in the same order on every replica.
+    pub fn hubs(&self) -> impl Iterator<Item = &'a str> {
+        self.settings().of_hubs().filter_map(|op| match self.graph().piece(op).effect() {
+            Effect::Edit(Edit::Set { setting: Setting::Hub(address, true), .. }) => {
+                Some(&**address)
+            }
+            _ => None,
+        })
+    }
+
     /// The edit that gives a setting a new value in place of the one in force.
     pub fn set(&self, setting: Setting) -> Edit {
         Edit::Set { replaces: self.in_force(Subject::of(&setting)).map(|(op, _)| op), setting }

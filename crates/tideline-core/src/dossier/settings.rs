@@ -3,7 +3,7 @@
 
 use imbl::OrdSet;
 
-use super::catalogue::{Catalogue, LATEST, Subject, Succession};
+use super::catalogue::{Catalogue, EARLIEST, LATEST, Subject, Succession};
 use crate::{
     Edit, Op,
     graph::{Effect, Graph},
@@ -28,5 +28,13 @@ impl Settings {
     pub fn in_force(&self, subject: Subject) -> Option<Op> {
         let &(found, (.., op)) = self.0.get_prev(&(subject, LATEST))?;
         (found == subject).then_some(op)
+    }
+
+    /// The setting in force for each hub that has ever been listed.
+    pub fn of_hubs(&self) -> impl Iterator<Item = Op> {
+        let last = self.0.get_prev(&(Subject::Hub([u8::MAX; 32]), LATEST));
+        std::iter::successors(last, |(subject, _)| self.0.get_prev(&(*subject, EARLIEST)))
+            .take_while(|(subject, _)| matches!(subject, Subject::Hub(_)))
+            .map(|&(_, (.., op))| op)
     }
 }

@@ -183,7 +183,7 @@ impl Graph {
 
     fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
         match *setting {
-            Setting::Title(_) | Setting::MovedTo(_) => Ok(()),
+            Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
             Setting::PersonName(_, ref name) => require(
                 !name.is_empty() && !name.contains(char::is_control),
                 "a person's name must be one line of text",

@@ -71,6 +71,8 @@ pub enum Setting {
     DocumentDeleted(Op, bool),
     /// Whether this comment is resolved.
     Resolved(Op, bool),
+    /// Whether the members use the hub with this address, which only an admin can say.
+    Hub(String, bool),
     /// The document that this person's large change has reached, or none once it is finished.
     Unfinished(Key, Option<Op>),
     /// The dossier that this one has moved to, if any, which only an admin can say.
@@ -233,6 +235,7 @@ impl Edit {
             | Self::NewDocument { name: text }
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
+            | Self::Set { setting: Setting::Hub(text, _), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
             Self::Delete { .. } | Self::Set { .. } | Self::Settle { .. } => None,
         }
@@ -259,7 +262,7 @@ impl Edit {
 impl Setting {
     /// Whether it takes effect only if an admin seat covers it.
     pub fn needs_admin(&self) -> bool {
-        matches!(self, Self::PersonName(..) | Self::MovedTo(_))
+        matches!(self, Self::PersonName(..) | Self::Hub(..) | Self::MovedTo(_))
     }
 
     fn encode(&self, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
@@ -293,6 +296,11 @@ impl Setting {
                 links.op(*comment, out);
                 out.put_byte((*is_resolved).into());
             }
+            Self::Hub(address, is_listed) => {
+                out.put_byte(6);
+                out.put_bytes(address.as_bytes());
+                out.put_byte((*is_listed).into());
+            }
             Self::MovedTo(dossier) => {
                 out.put_byte(7);
                 out.put_option(*dossier, |dossier, out| out.put(&dossier.0));
@@ -307,6 +315,7 @@ impl Setting {
             2 => Self::DocumentName(links.op(from)?, name(from)?),
             3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
             4 => Self::Resolved(links.op(from)?, from.flag()?),
+            6 => Self::Hub(name(from)?, from.flag()?),
             7 => Self::MovedTo(from.option(OpId::decode)?),
             8 => Self::Unfinished(Key::decode(from)?, from.option(|from| links.op(from))?),
             _ => return Err(Malformed::Unknown("setting").into()),

@@ -4,7 +4,7 @@ use std::{net::UdpSocket, time::Duration};
 
 use anyhow::{Context, Result};
 use iroh_relay::server::{RelayConfig, Server, ServerConfig};
-use tideline_net::{BindError, Config, DialError, Disconnected, Endpoint};
+use tideline_net::{BindError, Config, DialError, Disconnected, Endpoint, Hub};
 use tokio::time::sleep;
 
 use crate::{carries_a_frame, connect, loopback};
@@ -41,12 +41,6 @@ async fn a_busy_port_is_named_as_such() -> Result<()> {
         assert!(matches!(outcome, Err(BindError::PortBusy(busy)) if busy == listen));
     }
     Ok(())
-}
-
-#[tokio::test]
-async fn a_relay_that_is_no_web_address_is_refused() {
-    let outcome = Endpoint::bind(Config { relay: Some("relay:443".into()), ..loopback(1) }).await;
-    assert!(matches!(outcome, Err(BindError::RelayUrl(_))));
 }
 
 #[tokio::test]
@@ -126,14 +120,16 @@ async fn a_peer_with_no_known_address_is_reached_through_the_relay() -> Result<(
     let mut settings = ServerConfig::default();
     settings.relay = Some(RelayConfig::new(loopback(0).listen));
     let server = Server::spawn(settings).await?;
-    let relay = Some(format!("http://{}", server.http_addr().context("no relay")?));
+    let relay: Hub = format!("http://{}", server.http_addr().context("no relay")?).parse()?;
 
     // One has only IPv4 and, if the machine allows, the other only IPv6: with no
     // direct route to find, everything must pass through the relay.
     let listen = UdpSocket::bind("[::1]:0")
         .map_or(loopback(0).listen, |_| (std::net::Ipv6Addr::LOCALHOST, 0).into());
-    let ana = Endpoint::bind(Config { relay: relay.clone(), ..loopback(1) }).await?;
-    let ben = Endpoint::bind(Config { relay, listen, ..loopback(2) }).await?;
+    let ana = Endpoint::bind(loopback(1)).await?;
+    let ben = Endpoint::bind(Config { listen, ..loopback(2) }).await?;
+    ana.set_hubs([(relay.clone(), [ben.key()].into())].into());
+    ben.set_hubs([(relay, [ana.key()].into())].into());
     let to_ben = ana.dial(ben.key(), &[]).await?;
     carries_a_frame(&to_ben, &ben.accept().await.context("closed")?).await?;
     assert!(listen.is_ipv4() || to_ben.remote_address().is_none());

@@ -160,8 +160,8 @@ async fn a_relay_whose_name_is_unknown_is_not_looked_up_at_public_resolvers() ->
     if !enter_namespace()? {
         return Ok(());
     }
-    let relay = Some("https://relay.example.org".into());
-    let _ana = Endpoint::bind(Config { relay, ..on_every_interface(1) }).await?;
+    let ana = Endpoint::bind(on_every_interface(1)).await?;
+    ana.set_hubs([("https://relay.example.org".parse()?, [].into())].into());
     sleep(Duration::from_secs(3)).await;
     assert_eq!(packets_sent_on_the_link()?, 0);
     Ok(())

@@ -7,8 +7,14 @@ use tideline_core::{
     Key, Malformed, OpId, Role,
     codec::{Put, Reader},
 };
+use tideline_net::Hub;
 use tideline_store::{Durability, Home, Records};
 use tideline_sync::{Access, Disk, Hello, Message, Replica};
+
+use crate::{
+    limits,
+    network::addresses::{AddressBook, decode_hub, encode_hub},
+};
 
 const RECORD: &str = "summary";
 
@@ -31,6 +37,8 @@ pub struct Summary {
     pub damaged: bool,
     /// The members who are served, by key. A notice or a lost revocation may leave some out.
     pub members: Vec<Key>,
+    /// The hubs that its admins have listed, as many as are used.
+    pub hubs: Vec<Hub>,
     /// The members who are admins.
     pub(crate) admins: Vec<Key>,
     /// Everyone whom a chain of admin grants has ever named, by key.
@@ -54,6 +62,12 @@ impl Summary {
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),
             members: members.filter(|&key| replica.access(key) == Access::Member).collect(),
+            hubs: dossier
+                .now()
+                .hubs()
+                .filter_map(|it| it.parse().ok())
+                .take(limits::HUBS)
+                .collect(),
             admins: admins.map(|(key, _)| key).collect(),
             named: replica.named().collect(),
             dialled: replica.named().filter(|&key| replica.is_worth_dialling(key)).collect(),
@@ -74,6 +88,12 @@ impl Summary {
         self.dialled.binary_search(&key).is_ok()
     }
 
+    /// Half a first copy lists people whose removal is in the other half, so it seeks only those
+    /// whose addresses it was given.
+    pub(crate) fn may_seek(&self, key: Key, book: &AddressBook) -> bool {
+        self.complete || book.knows(key)
+    }
+
     /// Saves it, once the log is closed.
     pub(crate) fn save(&self, home: &Home) -> Result<(), tideline_store::Error> {
         let mut out = Vec::new();
@@ -88,6 +108,7 @@ impl Summary {
         for keys in [&self.members, &self.admins, &self.named, &self.dialled] {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
+        out.put_list(&self.hubs, encode_hub);
         home.dossier_records(&self.id.0).put(RECORD, &out, Durability::Cache)
     }
 
@@ -120,6 +141,7 @@ impl Summary {
             admins: from.list(usize::MAX, WHAT, Key::decode)?,
             named: from.list(usize::MAX, WHAT, Key::decode)?,
             dialled: from.list(usize::MAX, WHAT, Key::decode)?,
+            hubs: from.list(usize::MAX, WHAT, decode_hub)?,
         })
     }
 }

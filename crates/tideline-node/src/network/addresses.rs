@@ -1,7 +1,7 @@
 //! Where peers were last seen. An address is only ever a hint: dialling proves the key.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     net::{IpAddr, SocketAddr},
 };
 
@@ -10,6 +10,7 @@ use tideline_core::{
     Key, Malformed, Signature, Signer,
     codec::{Put, Reader},
 };
+use tideline_net::Hub;
 use tokio::sync::watch;
 
 use crate::limits;
@@ -21,29 +22,30 @@ pub(crate) struct Record {
     /// The higher replaces the lower.
     serial: u32,
     addresses: Vec<SocketAddr>,
+    /// The hub that its user chose. Those of its dossiers are nobody else's business.
+    relay: Option<Hub>,
     signature: Signature,
 }
 
 impl Record {
-    fn message(serial: u32, addresses: &[SocketAddr]) -> Vec<u8> {
-        let mut message = b"tideline 1: addresses ".to_vec();
+    fn message(serial: u32, addresses: &[SocketAddr], relay: Option<&Hub>) -> Vec<u8> {
+        let mut message = b"tideline 3: addresses ".to_vec();
         message.put_number(serial);
         encode_addresses(addresses, &mut message);
+        message.put_option(relay, encode_hub);
         message
     }
 
     pub fn is_genuine(&self) -> bool {
-        tideline_core::verify(
-            self.key,
-            &Self::message(self.serial, &self.addresses),
-            &self.signature,
-        )
+        let message = Self::message(self.serial, &self.addresses, self.relay.as_ref());
+        tideline_core::verify(self.key, &message, &self.signature)
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put(&self.key.0);
         out.put_number(self.serial);
         encode_addresses(&self.addresses, out);
+        out.put_option(self.relay.as_ref(), encode_hub);
         out.put(&self.signature);
     }
 
@@ -52,6 +54,7 @@ impl Record {
             key: Key::decode(from)?,
             serial: from.number()?,
             addresses: decode_addresses(from)?,
+            relay: from.option(decode_hub)?,
             signature: from.array()?,
         })
     }
@@ -67,6 +70,10 @@ pub(crate) struct AddressBook {
     hints: BTreeMap<Key, Vec<SocketAddr>>,
     /// From colleagues who answered on the local network. Never saved.
     neighbours: BTreeMap<Key, Vec<SocketAddr>>,
+    /// The hubs that the user has accepted: their own, and those of the peers on their tickets.
+    relays: BTreeMap<Key, Hub>,
+    /// Those who last answered a dial without a hub's help, the latest first.
+    answered: VecDeque<Key>,
     pub is_unsaved: bool,
 }
 
@@ -103,14 +110,45 @@ impl AddressBook {
         self.neighbours.insert(key, addresses);
     }
 
+    /// The hub that the user has accepted for reaching a peer, or for being reached.
+    pub fn accepted_relay(&self, key: Key) -> Option<&Hub> {
+        self.relays.get(&key)
+    }
+
+    /// The hub that a peer names in its record. Using it shows this peer's address to that hub.
+    pub fn recorded_relay(&self, key: Key) -> Option<&Hub> {
+        self.record(key)?.relay.as_ref()
+    }
+
+    pub fn set_relay(&mut self, key: Key, relay: Option<Hub>) {
+        self.is_unsaved |= self.relays.get(&key) != relay.as_ref();
+        match relay {
+            Some(relay) => self.relays.insert(key, relay),
+            None => self.relays.remove(&key),
+        };
+    }
+
+    pub fn note_answer(&mut self, key: Key) {
+        self.is_unsaved |= !self.answered.contains(&key);
+        self.answered.retain(|&earlier| earlier != key);
+        self.answered.push_front(key);
+        self.answered.truncate(limits::REMEMBERED_ANSWERS);
+    }
+
+    /// Those who are likely to answer a direct dial, the likeliest first.
+    pub fn likely_to_answer(&self) -> impl Iterator<Item = Key> {
+        self.neighbours.keys().chain(&self.answered).copied()
+    }
+
     /// Signs a new record of our own, if our addresses have changed.
     pub fn announce(&mut self, signer: &Signer, mut addresses: Vec<SocketAddr>, now_s: u32) {
         addresses.truncate(limits::ADDRESSES);
         let (key, last) = (signer.key(), self.record(signer.key()));
-        if last.is_none_or(|last| last.addresses != addresses) {
+        let relay = self.accepted_relay(key).cloned();
+        if last.is_none_or(|last| last.addresses != addresses || last.relay != relay) {
             let serial = last.map_or(0, |last| last.serial.saturating_add(1)).max(now_s);
-            let signature = signer.sign(&Record::message(serial, &addresses));
-            self.accept(Record { key, serial, addresses, signature });
+            let signature = signer.sign(&Record::message(serial, &addresses, relay.as_ref()));
+            self.accept(Record { key, serial, addresses, relay, signature });
         }
     }
 
@@ -121,6 +159,10 @@ impl AddressBook {
     /// Takes a genuine record, if it is news.
     pub fn accept(&mut self, record: Record) {
         if self.is_news(&record) {
+            // The user accepted a peer's choice of hub, so that follows the peer's later choices.
+            if self.relays.contains_key(&record.key) && self.records.contains_key(&record.key) {
+                self.set_relay(record.key, record.relay.clone());
+            }
             self.edition.send_modify(|edition| *edition += 1);
             self.records.insert(record.key, (record, *self.edition.borrow()));
             self.is_unsaved = true;
@@ -155,6 +197,11 @@ impl AddressBook {
             out.put(&key.0);
             encode_addresses(addresses, out);
         });
+        out.put_list(&Vec::from_iter(&self.relays), |(key, relay), out| {
+            out.put(&key.0);
+            encode_hub(relay, out);
+        });
+        out.put_list(&Vec::from_iter(&self.answered), |key, out| out.put(&key.0));
         out
     }
 
@@ -164,7 +211,10 @@ impl AddressBook {
         let hint =
             |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_addresses(from)?));
         let hints = from.list(usize::MAX, "an address book", hint)?.into_iter().collect();
+        let relay = |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_hub(from)?));
         Ok(Self {
+            relays: from.list(usize::MAX, "an address book", relay)?.into_iter().collect(),
+            answered: from.list(usize::MAX, "an address book", Key::decode)?.into(),
             records: records.into_iter().map(|record| (record.key, (record, 0))).collect(),
             hints,
             ..Self::default()
@@ -192,4 +242,12 @@ pub(crate) fn decode_addresses(from: &mut Reader) -> Result<Vec<SocketAddr>, Mal
         };
         Ok(SocketAddr::new(ip, u16::from_be_bytes(from.array()?)))
     })
+}
+
+pub(crate) fn encode_hub(hub: &Hub, out: &mut Vec<u8>) {
+    out.put_bytes(hub.to_string().as_bytes());
+}
+
+pub(crate) fn decode_hub(from: &mut Reader) -> Result<Hub, Malformed> {
+    from.text(Hub::TEXT_BYTES, "a hub")?.parse().map_err(|_| Malformed::Unknown("hub"))
 }

@@ -16,8 +16,6 @@ pub struct Network {
     pub listen: SocketAddr,
     /// Where others reach this peer, if not there.
     pub advertise: Option<SocketAddr>,
-    /// The URL of a self-hosted relay.
-    pub relay: Option<String>,
     /// Whether to announce and find peers on the local network.
     pub discovery: bool,
 }
@@ -25,7 +23,7 @@ pub struct Network {
 impl Network {
     /// Direct connections only, on this socket.
     pub fn on(listen: SocketAddr) -> Self {
-        Self { listen, advertise: None, relay: None, discovery: false }
+        Self { listen, advertise: None, discovery: false }
     }
 }
 
@@ -82,19 +80,20 @@ impl Peer {
     /// Starts listening, and choosing partners. Returns the socket that was bound.
     pub async fn go_online(
         &self,
-        Network { listen, advertise, relay, discovery }: Network,
+        Network { listen, advertise, discovery }: Network,
     ) -> Result<SocketAddr, Error> {
         if let Some(endpoint) = self.0.endpoint.get() {
             return Ok(endpoint.listen_address());
         }
-        self.state().has_relay = relay.is_some();
         let bound =
-            Endpoint::bind(Config { secret: self.0.seed, listen, advertise, relay, discovery })
-                .await?;
+            Endpoint::bind(Config { secret: self.0.seed, listen, advertise, discovery }).await?;
         let endpoint = self.0.endpoint.get_or_init(|| bound);
         tokio::spawn(self.clone().answer_calls(endpoint.clone()));
         tokio::spawn(neighbours::search(self.clone(), endpoint.clone()));
-        tokio::spawn(partners::keep_company(self.clone()));
+        tokio::spawn(self.clone().follow_changes(endpoint.clone()));
+        self.state().network_since = Some(Instant::now());
+        self.update_hubs();
+        tokio::spawn(partners::keep_company(self.clone(), endpoint.clone()));
         Ok(endpoint.listen_address())
     }
 
@@ -176,6 +175,9 @@ impl Peer {
                 }
             }
         };
+        if connection.remote_address().is_some() {
+            self.state().book.note_answer(key);
+        }
         Ok(self.keep(connection))
     }
 

@@ -96,10 +96,8 @@ impl Gossip {
         records.retain(Record::is_genuine);
         let is_curious = records.len() > limits::GOSSIP_RECORDS / 8;
         if !records.is_empty() {
-            let mut state = self.peer.state();
-            for record in records {
-                state.book.accept(record);
-            }
+            records.into_iter().for_each(|record| self.peer.state().book.accept(record));
+            self.peer.update_hubs();
             self.peer.reconsider_partners();
         }
         Ok((wants_more || is_curious).then(|| self.offer(None, is_curious)).flatten())

@@ -1,8 +1,9 @@
 //! Choosing whom to be connected to.
 //!
-//! For each dossier a peer draws a few partners at random from the roster, where no attacker can
-//! bias the draw, and now and then replaces the oldest. Most laptops are closed, so it does not wait
-//! for one dial to fail before trying another.
+//! For each dossier a peer keeps a few partners, and now and then replaces the oldest. Most laptops
+//! are closed, so it first dials those who are likely to answer: members whom a hub says are present,
+//! and then those who answered last time. But a hub can lie, and an attacker can always answer. So the
+//! rest, and half the replacements, are drawn at random from the roster, where nobody can bias the draw.
 //!
 //! Only an admin's own peer can say that it holds the user's edits, which are provisional until it
 //! does. So after the user has signed something, half the replacements go to admins not met since.
@@ -14,11 +15,13 @@ use std::{
 
 use rand::{Rng, seq::IteratorRandom};
 use tideline_core::{Key, OpId};
+use tideline_net::{Endpoint, HubState};
 use tideline_sync::Opening;
 use tokio::time::{sleep, timeout};
 
 use super::{
     connections::{Contact, Link},
+    search::Search,
     stream::{self, Stream},
 };
 use crate::{
@@ -42,10 +45,29 @@ struct Company {
     rotations: BTreeMap<OpId, Instant>,
     /// Whether any dossier has fewer partners than it should, and someone left to try.
     is_searching: bool,
+    search: Search,
+}
+
+/// How long a dial is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Patience {
+    Full,
+    /// That of a dial from the [`Search`].
+    Short,
+}
+
+/// What a review knows besides the peer's state.
+struct Review<'a> {
+    me: Key,
+    is_present: &'a dyn Fn(Key) -> bool,
+    /// Whether some hub is connected, or may soon be.
+    has_hub: bool,
+    /// The peers to visit, for the dossiers that have been looked at so far.
+    chosen: BTreeMap<Key, Patience>,
 }
 
 /// Runs until the peer shuts down.
-pub(crate) async fn keep_company(peer: Peer) {
+pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
     let mut company = Company::default();
     let mut next_announcement = Instant::now();
     let mut next_save = Instant::now();
@@ -59,12 +81,23 @@ pub(crate) async fn keep_company(peer: Peer) {
             let saver = peer.clone();
             tokio::task::spawn_blocking(move || saver.save_addresses());
         }
-        let (unloaded, chosen) = company.review(&mut peer.state(), peer.key());
+        let (unloaded, chosen) = {
+            let mut review = Review {
+                me: peer.key(),
+                is_present: &|key| endpoint.is_present(&key.0),
+                has_hub: endpoint
+                    .hubs()
+                    .iter()
+                    .any(|(_, it)| !matches!(it, HubState::Unreachable(_))),
+                chosen: BTreeMap::new(),
+            };
+            (company.review(&mut peer.state(), &mut review), review.chosen)
+        };
+        for (key, patience) in chosen {
+            tokio::spawn(visit(peer.clone(), key, patience));
+        }
         if let Some(id) = unloaded {
             _ = peer.background_worker(id).await;
-        }
-        for key in chosen {
-            tokio::spawn(visit(peer.clone(), key));
         }
         sleep(PAUSE).await;
         let patience = if company.is_searching { REVIEW_SEARCHING } else { REVIEW };
@@ -73,91 +106,105 @@ pub(crate) async fn keep_company(peer: Peer) {
 }
 
 impl Company {
-    /// Returns a dossier that must be loaded to learn its members, and the peers to visit.
-    fn review(&mut self, state: &mut State, me: Key) -> (Option<OpId>, BTreeSet<Key>) {
+    /// Chooses the peers to visit, and returns a dossier that must be loaded to learn its members.
+    fn review(&mut self, state: &mut State, review: &mut Review) -> Option<OpId> {
         close_unused_connections(state);
         self.is_searching = false;
         if state.is_manual {
-            return (None, BTreeSet::new());
+            return None;
         }
         for Slot { unmet_admins, streams, .. } in state.dossiers.values_mut() {
             unmet_admins.retain(|admin| !streams.contains_key(admin));
         }
         let mut slots = Vec::from_iter(&state.dossiers);
         slots.sort_by_key(|(id, _)| state.focus != Some(**id));
-        let under_way =
-            state.contacts.values().filter(|contact| contact.dialling_since.is_some()).count();
-        let (mut unloaded, mut chosen) = (None, BTreeSet::new());
+        let (mut unloaded, mut lonely) = (None, Vec::new());
         for (&id, slot) in slots {
             match &slot.summary {
                 Some(summary) => {
-                    let room = limits::DIALS.saturating_sub(under_way + chosen.len());
-                    let picks = self.choose(state, slot, summary, &chosen, me);
-                    chosen.extend(picks.into_iter().take(room));
+                    let picks = self.choose(state, slot, summary, review);
+                    review.chosen.extend(picks.into_iter().map(|key| (key, Patience::Full)));
+                    lonely.extend(is_lonely(state, summary, review).then_some(&**summary));
                 }
                 None if slot.open_worker().is_none() => unloaded = unloaded.or(Some(id)),
                 None => {}
             }
         }
-        for &key in &chosen {
+        self.is_searching |= !lonely.is_empty();
+        for key in self.search.next_dials(state, &lonely, review.has_hub) {
+            if key != review.me {
+                review.chosen.entry(key).or_insert(Patience::Short);
+            }
+        }
+        for &key in review.chosen.keys() {
             state.contacts.entry(key).or_default().dialling_since = Some(Instant::now());
         }
-        (unloaded, chosen)
+        unloaded
     }
 
-    /// Whom to visit for one dossier, besides those already `chosen` for others.
+    /// Whom to visit for one dossier, besides those already chosen for others.
     fn choose(
         &mut self,
         state: &State,
         slot: &Slot,
         summary: &Summary,
-        chosen: &BTreeSet<Key>,
-        me: Key,
+        review: &Review,
     ) -> Vec<Key> {
         retire_a_partner(slot, summary);
-        let is_promising = |key: &&Key| {
-            let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
-            chosen.contains(key) || since.is_some_and(|since| since.elapsed() < limits::DIAL_HOPE)
-        };
         let enough = limits::partners(summary.members.len());
         let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
         let rotates = self.is_time_to_rotate(summary.id, slot.open_worker().is_some());
         if (missing == 0 || slot.streams.len() >= limits::ENOUGH_STREAMS) && !rotates {
             return Vec::new();
         }
-        let wanted = missing
-            .saturating_sub(summary.members.iter().filter(is_promising).count())
-            .max(rotates.into());
-        // Half a first copy lists people whose removal is in the other half, so it looks nobody up.
-        let may_look_up = state.has_relay && summary.complete;
-        let is_findable = |key: &Key| {
-            *key != me && !slot.streams.contains_key(key) && (may_look_up || state.book.knows(*key))
+        let is_findable = |&key: &Key| {
+            key != review.me
+                && !slot.streams.contains_key(&key)
+                && summary.may_seek(key, &state.book)
+                && (state.book.knows(key) || (review.is_present)(key))
         };
         let findable = Vec::from_iter(summary.dialled.iter().copied().filter(is_findable));
         self.is_searching |= findable
             .iter()
             .any(|&key| summary.is_member(key) && !is_long_absent(state.contacts.get(&key)));
 
-        let draw = |members: bool, count| {
-            let is_due = |key: &Key| {
-                summary.is_member(*key) == members && is_due(state.contacts.get(key), members)
-            };
-            findable.iter().copied().filter(is_due).choose_multiple(&mut rand::rng(), count)
+        let is_free = |key: &Key| {
+            !review.chosen.contains_key(key)
+                && is_due(state.contacts.get(key), summary.is_member(*key))
         };
+        let is_promising = |key: &&Key| {
+            let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
+            review.chosen.contains_key(key)
+                || since.is_some_and(|it| it.elapsed() < limits::DIAL_HOPE)
+        };
+        let (members, removed) = findable.into_iter().partition(|&key| summary.is_member(key));
+        let (members, removed): (Vec<Key>, Vec<Key>) = (members, removed);
+        let present =
+            Vec::from_iter(members.iter().copied().filter(|&key| (review.is_present)(key)));
+        let lacking =
+            |hopes: &[Key]| missing.saturating_sub(hopes.iter().filter(is_promising).count());
+        let rng = &mut rand::rng();
+
+        // Dials to the absent last long, and must not hold up those to the present.
+        let mut picks =
+            present.iter().copied().filter(is_free).choose_multiple(rng, lacking(&present));
+        let wanted = lacking(&members).max(rotates.into()).saturating_sub(picks.len());
+        let is_new = |key: &Key| is_free(key) && !picks.contains(key);
+        let mut more = if rotates {
+            Vec::from_iter(replacement(slot, &members, &present, is_new))
+        } else {
+            let likely = state.book.likely_to_answer().filter(|key| members.contains(key));
+            Vec::from_iter(likely.filter(is_new).take(wanted / 2))
+        };
+        let under_way = state.contacts.values().filter(|it| it.dialling_since.is_some()).count();
+        let room = limits::DIALS.saturating_sub(under_way + review.chosen.len());
+        let others = members.iter().copied().filter(|key| is_new(key) && !more.contains(key));
+        more.extend(others.choose_multiple(rng, wanted.saturating_sub(more.len()).min(room)));
         // A contestable removal may be half of a duel, so its subject is tried when members run out.
-        let mut picks = draw(true, wanted);
-        if rotates && rand::rng().random_ratio(1, 2) {
-            let is_unmet = |key: &&Key| {
-                slot.unmet_admins.contains(key) && is_due(state.contacts.get(key), true)
-            };
-            let admin = findable.iter().filter(is_unmet).choose(&mut rand::rng());
-            if let Some((first, admin)) = picks.first_mut().zip(admin) {
-                *first = *admin;
-            }
+        if room > more.len() && (more.len() < wanted || (rotates && rng.random_ratio(1, 8))) {
+            more.extend(removed.into_iter().filter(is_free).choose(rng));
         }
-        if picks.len() < wanted || (rotates && rand::rng().random_ratio(1, 8)) {
-            picks.extend(draw(false, 1));
-        }
+        picks.extend(more);
         picks
     }
 
@@ -172,6 +219,29 @@ impl Company {
         }
         is_due
     }
+}
+
+/// Half the time, a member who is worth more as a new partner than one drawn at random: an admin who
+/// lacks the user's work, or else someone who is present at a hub.
+fn replacement(
+    slot: &Slot,
+    members: &[Key],
+    present: &[Key],
+    is_free: impl Fn(&Key) -> bool,
+) -> Option<Key> {
+    let rng = &mut rand::rng();
+    let unmet = members.iter().copied().filter(|key| slot.unmet_admins.contains(key));
+    let admin = unmet.filter(&is_free).choose(rng);
+    admin.or_else(|| present.iter().copied().filter(is_free).choose(rng)).filter(|_| rng.random())
+}
+
+/// Whether a dossier has other members, and none of them is connected or present at a hub.
+fn is_lonely(state: &State, summary: &Summary, review: &Review) -> bool {
+    let is_at_hand = |&key: &Key| {
+        state.contacts.get(&key).is_some_and(|contact| !contact.connections.is_empty())
+            || (review.is_present)(key)
+    };
+    summary.members.len() > 1 && !summary.members.iter().any(is_at_hand)
 }
 
 /// The streams that we opened to members.
@@ -222,17 +292,32 @@ fn close_unused_connections(state: &mut State) {
     }
 }
 
-async fn visit(peer: Peer, key: Key) {
-    let connected = peer.connect(key).await;
-    if let Ok(link) = &connected {
-        peer.open_shared_streams(link, key);
+async fn visit(peer: Peer, key: Key, patience: Patience) {
+    let dial = async {
+        if patience == Patience::Full {
+            return peer.connect(key).await.ok();
+        }
+        tokio::select! {
+            Ok(link) = peer.connect(key) => Some(link),
+            () = sleep(limits::SHORT_DIAL) => None,
+        }
+    };
+    let (link, has_failed) = tokio::select! {
+        link = dial => (link.clone(), link.is_none()),
+        () = peer.0.network_changed.notified() => (None, false),
+    };
+    // A search may be answered by many more than were wanted.
+    if let Some(link) = link.filter(|_| patience == Patience::Full || peer.lacks_partners_like(key))
+    {
+        peer.open_shared_streams(&link, key);
         // Until the streams have registered, this peer must not be drawn again.
         sleep(PAUSE).await;
     }
     let mut state = peer.state();
     let contact = state.contacts.entry(key).or_default();
     contact.dialling_since = None;
-    if connected.is_err() {
+    // A short dial must not put off the next full one, which a slow line may need.
+    if has_failed && (patience == Patience::Full || contact.failures.is_none()) {
         contact.fail();
     }
     peer.reconsider_partners();
@@ -263,6 +348,14 @@ impl Peer {
         }
     }
 
+    /// Whether some dossier of which `key` is a member has fewer partners than it should.
+    fn lacks_partners_like(&self, key: Key) -> bool {
+        self.state().dossiers.values().any(|Slot { summary, streams, .. }| {
+            let summary = summary.as_ref().filter(|summary| summary.is_member(key));
+            summary.is_some_and(|summary| streams.len() < limits::partners(summary.members.len()))
+        })
+    }
+
     /// Whether `key` is worth dialling about a dossier that has no summary.
     async fn dials_once_loaded(&self, id: OpId, key: Key) -> bool {
         self.background_worker(id).await.is_ok()
@@ -287,6 +380,7 @@ mod tests {
             operations: 1,
             complete: true,
             damaged: false,
+            hubs: Vec::new(),
             admins: vec![members[1]],
             named: members.clone(),
             dialled: members.clone(),
@@ -295,19 +389,56 @@ mod tests {
         }
     }
 
+    /// The state of a peer that has an address for every member.
+    fn knowing_everyone() -> State {
+        let mut state = State::default();
+        for key in summary().members {
+            state.book.hint(key, &["127.0.0.1:1".parse().unwrap()]);
+        }
+        state
+    }
+
+    fn review(is_present: &dyn Fn(Key) -> bool) -> Review<'_> {
+        Review { me: Key([0; 32]), is_present, has_hub: true, chosen: BTreeMap::new() }
+    }
+
     /// Of 200 replacements of a partner, how many begin with the admin.
     fn visits_to_the_admin(has_signed: bool) -> usize {
         let summary = summary();
-        let (id, me, admin) = (summary.id, summary.members[0], summary.admins[0]);
-        let (mut state, mut slot) = (State::default(), Slot::default());
-        state.has_relay = true;
+        let (id, admin) = (summary.id, summary.admins[0]);
+        let (state, mut slot) = (knowing_everyone(), Slot::default());
         slot.unmet_admins.extend(has_signed.then_some(admin));
         let is_visited = |_: &u32| {
             let mut company = Company::default();
             company.rotations.insert(id, Instant::now());
-            company.choose(&state, &slot, &summary, &BTreeSet::new(), me)[0] == admin
+            company.choose(&state, &slot, &summary, &review(&|_| false))[0] == admin
         };
         (0..200).filter(is_visited).count()
+    }
+
+    #[test]
+    fn whoever_is_present_is_dialled_even_while_dials_to_the_absent_are_at_their_limit() {
+        let (summary, mut state) = (summary(), knowing_everyone());
+        for &absent in &summary.members[1..=limits::DIALS] {
+            state.contacts.entry(absent).or_default().dialling_since = Some(Instant::now());
+        }
+        let online = summary.members[200];
+        let is_present = |key| key == online;
+        let picks =
+            Company::default().choose(&state, &Slot::default(), &summary, &review(&is_present));
+        assert_eq!(picks, [online]);
+    }
+
+    #[test]
+    fn those_who_answered_last_are_dialled_first_but_take_only_half_the_places() {
+        let (summary, mut state) = (summary(), knowing_everyone());
+        let eager = &summary.members[1..=6];
+        eager.iter().rev().for_each(|&key| state.book.note_answer(key));
+        let picks =
+            || Company::default().choose(&state, &Slot::default(), &summary, &review(&|_| false));
+        assert_eq!(picks()[..3], eager[..3]);
+        let by_chance = (0..100).flat_map(|_| picks().split_off(3)).filter(|it| eager.contains(it));
+        assert!(by_chance.count() < 30);
     }
 
     #[test]
@@ -319,11 +450,10 @@ mod tests {
     #[test]
     fn half_a_first_copy_dials_only_those_whose_addresses_it_was_given() {
         let summary = Summary { complete: false, ..summary() };
-        let (me, inviter) = (summary.members[0], summary.members[7]);
-        let mut state = State { has_relay: true, ..State::default() };
+        let (mut state, inviter) = (State::default(), summary.members[7]);
         state.book.hint(inviter, &["127.0.0.1:1".parse().unwrap()]);
-        let chosen = BTreeSet::new();
-        let picks = Company::default().choose(&state, &Slot::default(), &summary, &chosen, me);
+        let picks =
+            Company::default().choose(&state, &Slot::default(), &summary, &review(&|_| true));
         assert_eq!(picks, [inviter]);
     }
 }

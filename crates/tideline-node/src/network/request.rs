@@ -16,7 +16,7 @@ use super::{
     stream::{self, Ending},
 };
 use crate::{
-    Error, OpenDossier, Peer, Ticket,
+    Error, OpenDossier, Peer, Ticket, Whereabouts,
     dossier::worker::{Urgency, Worker},
     limits,
 };
@@ -35,6 +35,34 @@ impl Drop for Forced {
     fn drop(&mut self) {
         let peer = self.peer;
         self.worker.post_as(Urgency::User, move |open| open.replica.set_forced(peer, false));
+    }
+}
+
+/// Keeps a peer connected to a ticket's hubs. Once the copy is here, that says which hubs to use.
+struct TicketInUse(Peer, Arc<Ticket>);
+
+impl TicketInUse {
+    fn new(peer: &Peer, ticket: &Ticket) -> Self {
+        let ticket = Arc::new(ticket.clone());
+        {
+            let mut state = peer.state();
+            for Whereabouts { key, relay, .. } in ticket.peers.iter().cloned() {
+                if key != peer.key() && relay.is_some() {
+                    state.book.set_relay(key, relay);
+                }
+            }
+            state.tickets.push(ticket.clone());
+        }
+        peer.update_hubs();
+        Self(peer.clone(), ticket)
+    }
+}
+
+impl Drop for TicketInUse {
+    fn drop(&mut self) {
+        let Self(peer, ticket) = self;
+        peer.state().tickets.retain(|other| !Arc::ptr_eq(other, ticket));
+        peer.update_hubs();
     }
 }
 
@@ -83,9 +111,13 @@ impl Peer {
         ticket: &Ticket,
         observe: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Result<OpId, Error> {
+        let _in_use = TicketInUse::new(self, ticket);
         let mut dials = JoinSet::new();
         let observe = Arc::new(observe);
-        for (key, addresses) in ticket.peers.iter().filter(|(key, _)| *key != self.key()).cloned() {
+        for Whereabouts { key, addresses, .. } in ticket.peers.iter().cloned() {
+            if key == self.key() {
+                continue;
+            }
             self.redirect(key, &addresses);
             let peer = self.clone();
             dials.spawn(async move { peer.connect(key).await.map(|_| key) });
@@ -99,7 +131,12 @@ impl Peer {
                 if is_complete { Ok(()) } else { Err(Error::NotShared) }
             };
             match copied.await {
-                Ok(()) => return Ok(ticket.dossier),
+                Ok(()) => {
+                    // A copy is of little use to a peer that does not remember where it came from.
+                    let peer = self.clone();
+                    _ = tokio::task::spawn_blocking(move || peer.save_addresses()).await;
+                    return Ok(ticket.dossier);
+                }
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
@@ -135,25 +172,30 @@ impl Peer {
         at_hand.map(|(&key, _)| key).filter(|&key| summary.is_member(key)).collect()
     }
 
-    /// A ticket to a dossier, naming this peer and members that it is connected to.
+    /// A ticket to a dossier. It names the dossier's hubs, this peer, and members that it is connected
+    /// to, or else admins, whom a hub may find.
     pub fn ticket(&self, id: OpId) -> Ticket {
-        let mut peers = vec![(self.key(), self.addresses())];
+        let (me, addresses) = (self.key(), self.addresses());
         let state = self.state();
-        if let Some(slot) = state.dossiers.get(&id) {
-            let is_member =
-                |key: &&Key| slot.summary.as_ref().is_some_and(|summary| summary.is_member(**key));
-            let others = slot.streams.keys().filter(is_member).take(Ticket::PEERS - 1);
-            peers.extend(others.map(|&key| (key, state.book.of(key))));
+        let mut peers = vec![Whereabouts { addresses, ..state.book.whereabouts(me) }];
+        let Some((slot, summary)) = state.dossiers.get(&id).zip(state.summary(id)) else {
+            return Ticket { dossier: id, peers, hubs: Vec::new() };
+        };
+        let admins = summary.admins.iter().filter(|_| !summary.hubs.is_empty());
+        for &key in slot.streams.keys().chain(admins).filter(|&&key| summary.is_member(key)) {
+            if peers.len() < Ticket::PEERS && peers.iter().all(|peer| peer.key != key) {
+                peers.push(state.book.whereabouts(key));
+            }
         }
-        Ticket { dossier: id, peers }
+        Ticket { dossier: id, peers, hubs: summary.hubs.clone() }
     }
 
     /// A ticket to the dossier `new`, to which `mover` has moved the work of `old`. It lists them,
     /// and then the members of `old` at hand, who may have followed already.
     pub fn ticket_after_move(&self, old: OpId, new: OpId, mover: Key) -> Ticket {
         let mut ticket = Ticket { dossier: new, ..self.ticket(old) };
-        ticket.peers.retain(|&(key, _)| key != self.key() && key != mover);
-        ticket.peers.insert(0, (mover, self.state().book.of(mover)));
+        ticket.peers.retain(|peer| peer.key != self.key() && peer.key != mover);
+        ticket.peers.insert(0, self.state().book.whereabouts(mover));
         ticket
     }
 

@@ -1,4 +1,5 @@
-//! An invitation: which dossier, and whom to ask for it. It is no secret and grants nothing.
+//! An invitation: which dossier, whom to ask for it, and through which hubs. It grants nothing in
+//! the dossier, but whoever has it can use those hubs.
 
 use std::{fmt, net::SocketAddr, str::FromStr};
 
@@ -6,8 +7,10 @@ use tideline_core::{
     Key, Malformed, OpId,
     codec::{Put, Reader},
 };
+use tideline_net::Hub;
 
-use super::addresses::{decode_addresses, encode_addresses};
+use super::addresses::{AddressBook, decode_addresses, decode_hub, encode_addresses, encode_hub};
+use crate::limits;
 
 const PREFIX: &str = "tideline3";
 const CHECK_BYTES: usize = 4;
@@ -17,8 +20,40 @@ const CHECK_BYTES: usize = 4;
 pub struct Ticket {
     /// The dossier.
     pub dossier: OpId,
-    /// Members to ask and where they were last seen, starting with whoever made the ticket.
-    pub peers: Vec<(Key, Vec<SocketAddr>)>,
+    /// Members to ask, starting with whoever made the ticket.
+    pub peers: Vec<Whereabouts>,
+    /// The hubs that the dossier's admins have listed.
+    pub hubs: Vec<Hub>,
+}
+
+/// Where a member was last seen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Whereabouts {
+    /// Who.
+    pub key: Key,
+    /// There are none for someone who has never been online.
+    pub addresses: Vec<SocketAddr>,
+    /// The hub that they chose for themselves.
+    pub relay: Option<Hub>,
+}
+
+impl AddressBook {
+    pub(crate) fn whereabouts(&self, key: Key) -> Whereabouts {
+        Whereabouts { key, addresses: self.of(key), relay: self.accepted_relay(key).cloned() }
+    }
+}
+
+impl Whereabouts {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put(&self.key.0);
+        encode_addresses(&self.addresses, out);
+        out.put_option(self.relay.as_ref(), encode_hub);
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        let (key, addresses) = (Key::decode(from)?, decode_addresses(from)?);
+        Ok(Self { key, addresses, relay: from.option(decode_hub)? })
+    }
 }
 
 /// Text that is not a whole ticket.
@@ -32,27 +67,29 @@ impl Ticket {
 
     /// Where its peers were last seen. There is no address for one that has never been online.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.peers.iter().flat_map(|(_, addresses)| addresses).copied().collect()
+        self.peers.iter().flat_map(|peer| &peer.addresses).copied().collect()
+    }
+
+    /// Whether it names any hub, the dossier's or a peer's own.
+    pub fn has_hub(&self) -> bool {
+        !self.hubs.is_empty() || self.peers.iter().any(|peer| peer.relay.is_some())
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut from = Reader::new(bytes);
         let dossier = OpId::decode(&mut from)?;
-        let peer =
-            |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_addresses(from)?));
-        let peers = from.list(Self::PEERS, "a ticket", peer)?;
+        let peers = from.list(Self::PEERS, "a ticket", Whereabouts::decode)?;
+        let hubs = from.list(limits::HUBS, "a ticket", decode_hub)?;
         from.finish()?;
-        Ok(Self { dossier, peers })
+        Ok(Self { dossier, peers, hubs })
     }
 }
 
 impl fmt::Display for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let mut bytes = self.dossier.0.to_vec();
-        bytes.put_list(&self.peers, |(key, addresses), out| {
-            out.put(&key.0);
-            encode_addresses(addresses, out);
-        });
+        bytes.put_list(&self.peers, Whereabouts::encode);
+        bytes.put_list(&self.hubs, encode_hub);
         let check = blake3::hash(&bytes);
         bytes.put(&check.as_bytes()[..CHECK_BYTES]);
         write!(formatter, "{PREFIX}{}", hex::encode(bytes))
@@ -81,7 +118,10 @@ mod tests {
     #[test]
     fn a_ticket_reads_back_and_a_mistyped_one_does_not() {
         let addresses = vec!["127.0.0.1:7".parse().unwrap(), "[::1]:8".parse().unwrap()];
-        let ticket = Ticket { dossier: OpId([1; 32]), peers: vec![(Key([2; 32]), addresses)] };
+        let relay = Some("https://relay.example.org".parse().unwrap());
+        let peers = vec![Whereabouts { key: Key([2; 32]), addresses, relay }];
+        let hubs = vec!["http://127.0.0.1:9".parse().unwrap()];
+        let ticket = Ticket { dossier: OpId([1; 32]), peers, hubs };
         let text = ticket.to_string();
         assert_eq!(text.parse(), Ok(ticket));
         assert_eq!(text.replacen("0101", "0103", 1).parse::<Ticket>(), Err(BadTicket));

@@ -1,0 +1,129 @@
+//! `tideline hub`: the public machine through which laptops find each other.
+
+use std::{
+    error::Error,
+    io::{self, ErrorKind, IsTerminal},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+};
+
+use serde::Serialize;
+use tideline_api::{Kind, Problem};
+use tideline_hub::{Config, Server, StartError};
+use tideline_store::{Durability, Home};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{Outcome, up::start_logging};
+use crate::{arguments::Hub, console::Console};
+
+/// A hotel may pass nothing but the first. Only a privileged user can bind it, hence the second.
+const USUAL_PORTS: [u16; 2] = [443, 7443];
+const USUAL_METRICS_PORT: u16 = 7435;
+/// The port is part of the hub's address, so one that the hub chose itself is kept.
+const PORT_RECORD: &str = "hub-port";
+
+#[derive(Serialize)]
+struct Ready {
+    hub: String,
+    listen: SocketAddr,
+    metrics: String,
+}
+
+pub async fn run(home: &Home, options: Hub, console: Console) -> Outcome {
+    start_logging();
+    let mut terminate = signal(SignalKind::terminate()).map_err(Problem::unexpected)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Problem::unexpected)?;
+    let mut server = start(home, &options).await?;
+    let metrics = serve_metrics(&mut server, options.metrics).await?;
+    let (hub, listen) = (server.address().to_string(), server.listen_address());
+    if server.is_private() && !listen.ip().is_loopback() {
+        console.warn(
+            "this hub's address is private, so only its own network can reach it. If the machine \
+             has a public address too, give that with --advertise.",
+        );
+    }
+    if options.listen.is_none() && options.advertise.is_empty() && listen.port() != USUAL_PORTS[0] {
+        console
+            .warn("this hub is not on port 443, which is all that some hotels and offices pass.");
+    }
+    greet(&Ready { hub, listen, metrics: format!("http://{metrics}/metrics") }, console)?;
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    server.stop().await;
+    Ok(())
+}
+
+async fn start(home: &Home, options: &Hub) -> Result<Server, Problem> {
+    let seed = home.seed()?;
+    let kept = home.records().get(PORT_RECORD)?.and_then(|bytes| bytes.try_into().ok());
+    let mut failure = StartError::Advertise;
+    for listen in sockets_to_try(options, kept.map(u16::from_be_bytes)) {
+        match Server::start(Config { seed, listen, advertise: options.advertise.clone() }).await {
+            Ok(server) => {
+                let port = server.listen_address().port().to_be_bytes();
+                home.records().put(PORT_RECORD, &port, Durability::Durable)?;
+                return Ok(server);
+            }
+            Err(error) => failure = error,
+        }
+    }
+    Err(explain(&failure))
+}
+
+/// A hub that cannot have its last port again fails, rather than change its address unnoticed.
+fn sockets_to_try(options: &Hub, kept_port: Option<u16>) -> Vec<SocketAddr> {
+    let ips: Vec<IpAddr> = match options.listen {
+        Some(listen) => vec![listen.ip()],
+        None => vec![Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()],
+    };
+    let ports = match (options.listen.map(|listen| listen.port()), options.advertise.first()) {
+        (Some(0), _) => vec![kept_port.unwrap_or(0)],
+        (Some(port), _) => vec![port],
+        (None, Some(advertised)) => vec![advertised.port()],
+        (None, None) => kept_port.map_or(USUAL_PORTS.into(), |port| vec![port]),
+    };
+    ports.into_iter().flat_map(|port| ips.iter().map(move |&ip| (ip, port).into())).collect()
+}
+
+fn explain(error: &StartError) -> Problem {
+    let cause = error.source().map_or(error.to_string(), |source| format!("{error}: {source}"));
+    match error {
+        StartError::Listen(_, source) if source.kind() == ErrorKind::AddrInUse => Kind::Conflict
+            .because(cause, "stop what uses that port, or give --listen another, which changes the hub's address"),
+        StartError::Listen(..) => Kind::Failed.because(
+            cause,
+            "give --listen an address of this machine; a port under 1024 needs root or CAP_NET_BIND_SERVICE",
+        ),
+        StartError::Advertise => Kind::Invalid.because(cause, "check what was given to --advertise"),
+        StartError::Certificate(_) => Problem::unexpected(error),
+    }
+}
+
+async fn serve_metrics(
+    server: &mut Server,
+    asked: Option<SocketAddr>,
+) -> Result<SocketAddr, Problem> {
+    let local = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+    let bound = match server.serve_metrics(asked.unwrap_or(local(USUAL_METRICS_PORT))).await {
+        Err(_) if asked.is_none() => server.serve_metrics(local(0)).await,
+        bound => bound,
+    };
+    bound.map_err(|error| {
+        Kind::Conflict
+            .because(format!("cannot serve metrics: {error}"), "give --metrics another address")
+    })
+}
+
+fn greet(ready: &Ready, console: Console) -> Outcome {
+    // Whatever waits at the other end of a pipe is a program.
+    let json = console.json || !io::stdout().is_terminal();
+    Console { json }.report(ready, |Ready { hub, listen, metrics }| {
+        vec![
+            format!("Your hub is running. Port {} must be open for TCP and UDP.", listen.port()),
+            "Whoever has its address can use it. An admin lists it for a dossier with:".into(),
+            format!("  tideline hubs DOSSIER --add '{hub}'"),
+            format!("Its metrics are at {metrics}. Press Ctrl-C to stop."),
+        ]
+    })
+}

@@ -1,0 +1,160 @@
+//! Laptops that can reach each other only through a hub.
+//!
+//! Each advertises a port at which nothing listens. That leaves it no direct route and no hole to
+//! punch, as behind the worst of routers. The tests of real routers are in `testing/netns`.
+
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tideline_harness::{HubProcess, Laptop, Sandbox};
+
+use crate::{await_agreement, colleague, founder, refusal};
+
+fn up_at_home(laptop: &mut Laptop, flags: &[&str]) -> Result<()> {
+    laptop.up_with(|command| command.args(["--advertise", "127.0.0.1:9"]).args(flags))
+}
+
+fn list(admin: &Laptop, dossier: &str, hub: &HubProcess) -> Result<()> {
+    admin.run(&format!("hubs {dossier} --add {}", hub.address())).map(drop)
+}
+
+/// Has `author` write, and waits until `reader` has that.
+fn passes_an_edit(author: &Laptop, reader: &Laptop) -> Result<()> {
+    author.run("edit d notes --at 0 --insert 'News. '")?;
+    await_agreement(reader, author)
+}
+
+fn await_clients(hub: &HubProcess, count: u64) -> Result<()> {
+    let began = Instant::now();
+    while hub.metric("clients")? != count {
+        ensure!(began.elapsed().as_secs() < 60, "the hub never had {count} clients");
+        sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+/// Ann and Dee, both running, who share `d` through these hubs. Dee joined before her first `up`.
+fn two_homes<'a>(sandbox: &'a Sandbox, hubs: &[&HubProcess]) -> Result<(Laptop<'a>, Laptop<'a>)> {
+    let (mut ann, mut dee) = (founder(sandbox)?, Laptop::new(sandbox, "Dee")?);
+    hubs.iter().try_for_each(|hub| list(&ann, "d", hub))?;
+    up_at_home(&mut ann, &[])?;
+    ann.invite("d", &dee, "editor")?;
+    up_at_home(&mut dee, &[])?;
+    Ok((ann, dee))
+}
+
+#[test]
+fn two_homes_share_a_dossier_through_its_hub_and_again_once_that_has_restarted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (ann, dee) = two_homes(&sandbox, &[&hub])?;
+    assert_eq!(dee.json("hubs d")?, json!({ "hubs": [hub.address()] }));
+    passes_an_edit(&dee, &ann)?;
+    assert!(hub.metric("sent_bytes_total")? > 0);
+
+    let address = hub.address().to_owned();
+    drop(hub);
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    assert_eq!(hub.address(), address);
+    passes_an_edit(&ann, &dee)
+}
+
+#[test]
+fn when_the_hub_in_use_falls_silent_the_other_takes_over() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [first, second] = ["first", "second"].map(|name| HubProcess::start(&sandbox, name));
+    let (first, second) = (first?, second?);
+    let (ann, dee) = two_homes(&sandbox, &[&first])?;
+    passes_an_edit(&dee, &ann)?;
+    list(&ann, "d", &second)?;
+    await_clients(&second, 2)?;
+    first.pause()?;
+    passes_an_edit(&ann, &dee)
+}
+
+#[test]
+fn someone_with_dossiers_at_two_hubs_is_reached_at_both() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ours, theirs] = ["ours", "theirs"].map(|name| HubProcess::start(&sandbox, name));
+    let (ours, theirs) = (ours?, theirs?);
+    let (ann, dee) = two_homes(&sandbox, &[&ours])?;
+    let cy = Laptop::new(&sandbox, "Cy")?;
+    ann.run("new other")?;
+    list(&ann, "other", &theirs)?;
+    ann.invite("other", &cy, "reader")?;
+    passes_an_edit(&ann, &dee)?;
+    // Only Ann and Cy ever came: Dee is not told of the other dossier's hub.
+    assert_eq!(theirs.metric("connections_total")?, 2);
+    Ok(())
+}
+
+#[test]
+fn a_hub_that_an_admin_removes_is_left() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [old, new] = ["old", "new"].map(|name| HubProcess::start(&sandbox, name));
+    let (old, new) = (old?, new?);
+    let (ann, dee) = two_homes(&sandbox, &[&old, &new])?;
+    await_clients(&old, 2)?;
+    let hubs = ann.json(&format!("hubs d --remove {}", old.listen_address()))?;
+    assert_eq!(hubs, json!({ "hubs": [new.address()] }));
+    await_clients(&old, 0)?;
+    passes_an_edit(&dee, &ann)
+}
+
+#[test]
+fn a_relay_that_only_the_inviter_names_is_remembered_by_both() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let ann = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let mut dee = Laptop::new(&sandbox, "Dee")?;
+    ann.run(&format!("grant d {} --role editor", dee.key))?;
+    ben.receive("d", &ann)?;
+    up_at_home(&mut ben, &["--relay", hub.address()])?;
+    dee.run(&format!("join {}", ben.field("ticket d", "ticket")?))?;
+    ben.down()?;
+    up_at_home(&mut ben, &[])?;
+    up_at_home(&mut dee, &[])?;
+    passes_an_edit(&ben, &dee)
+}
+
+#[test]
+fn a_members_own_relay_is_used_by_others_only_once_that_member_is_an_admin() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [listed, dees] = ["listed", "dees"].map(|name| HubProcess::start(&sandbox, name));
+    let (listed, dees) = (listed?, dees?);
+    let (ann, mut dee) = two_homes(&sandbox, &[&listed])?;
+    dee.down()?;
+    up_at_home(&mut dee, &["--relay", dees.address()])?;
+    passes_an_edit(&dee, &ann)?;
+    // Address records are passed on half a second after a stream opens.
+    sleep(Duration::from_secs(2));
+    assert_eq!(dees.metric("connections_total")?, 1);
+    ann.run(&format!("grant d {} --role admin", dee.key))?;
+    await_clients(&dees, 2)
+}
+
+#[test]
+fn only_an_admin_lists_a_hub_and_only_by_its_whole_address() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    assert!(refusal(&dee, "hubs d --add https://relay.example.org")?.contains("admin"));
+    assert!(refusal(&ann, "hubs d --add hub30011@127.0.0.1:1")?.contains("whole"));
+    assert!(refusal(&ann, "hubs d --remove 127.0.0.1:1")?.contains("not listed"));
+
+    crate::write_unchecked(&sandbox, &dee, |dossier, signer| {
+        let setting = tideline_core::Setting::Hub("http://127.0.0.1:1/".into(), true);
+        let edit = dossier.now().set(setting);
+        let mut author = dossier.author(signer, 0);
+        author.edit(&edit)?;
+        Ok(author.seal()?.commit())
+    })?;
+    ann.receive("d", &dee)?;
+    assert_eq!(ann.json("hubs d")?, json!({ "hubs": [] }));
+    Ok(())
+}

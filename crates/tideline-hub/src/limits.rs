@@ -1,0 +1,33 @@
+//! Every limit and timer of a hub. `journal/hubs.md` has the measurements behind them.
+
+use std::{num::NonZeroU32, time::Duration};
+
+/// How many callers may be shaking hands at once, before they have shown the password.
+pub const LOBBY_PLACES: usize = 512;
+/// How long a caller has for that: three round trips, on a link that loses packets.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The most that is read of a caller's HTTP request. It is the least that hyper allows.
+pub const REQUEST_BYTES: usize = 8192;
+/// How many connections the kernel holds until they are accepted, as when all return after a restart.
+pub const BACKLOG: i32 = 4096;
+/// The pause after a failure to accept, which usually means that no file can be opened.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// How many ports are tried, when any will do, to find one that is free for both TCP and UDP.
+pub const PORT_ATTEMPTS: usize = 16;
+
+/// The most clients at once, unless the limit on open files is lower.
+pub const CLIENTS: usize = 100_000;
+/// Files that clients may not take: the lobby's, and some for the hub itself.
+pub const RESERVED_FILES: usize = LOBBY_PLACES + 64;
+/// What one client may send in a second, on average: 32 Mbit/s.
+pub const CLIENT_BYTES_PER_SECOND: NonZeroU32 = NonZeroU32::new(4 << 20).expect("it is not zero");
+/// What it may send at once: a first copy of the largest dossier.
+pub const CLIENT_BURST_BYTES: NonZeroU32 = NonZeroU32::new(16 << 20).expect("it is not zero");
+/// How many clients' keys are kept parsed. Parsing one costs more than relaying a packet.
+pub const PARSED_KEYS: usize = 1 << 16;
+
+/// A client renews its connection for address discovery every 25 s, and is forgotten after this.
+pub const OBSERVED_SILENCE_MS: u32 = 35_000;
+/// How many such connections a host may hold for each of its clients. Those of a process that was
+/// killed linger until they are forgotten.
+pub const OBSERVED_PER_CLIENT: usize = 8;

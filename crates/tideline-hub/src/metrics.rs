@@ -1,0 +1,76 @@
+//! Figures for Prometheus. They name no key and no address.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::State, http::header, response::IntoResponse, routing::get};
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        gauge::ConstGauge,
+    },
+    registry::Registry,
+};
+use tokio::net::TcpListener;
+
+use crate::clients::Clients;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What the hub counts as it runs.
+pub(crate) struct Metrics {
+    pub clients: Arc<Clients>,
+    pub relay: Arc<iroh_relay::server::Metrics>,
+    pub turned_away: Counter,
+    pub addresses_told: Counter,
+}
+
+impl Metrics {
+    pub fn new(clients: Clients) -> Self {
+        Self {
+            clients: Arc::new(clients),
+            relay: Arc::default(),
+            turned_away: Counter::default(),
+            addresses_told: Counter::default(),
+        }
+    }
+
+    /// The figures in Prometheus's text format.
+    pub fn render(&self) -> String {
+        let mut registry = Registry::with_prefix("tideline_hub");
+        for (name, help, value) in [
+            ("clients", "Peers that are connected", self.clients.count()),
+            ("client_limit", "The most peers that can be", self.clients.capacity),
+        ] {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+        let relay = &self.relay;
+        for (name, help, value) in [
+            ("connections", "Connections that were admitted", relay.accepts.get()),
+            ("turned_away", "Callers that showed no password in time", self.turned_away.get()),
+            ("received_bytes", "Bytes that peers sent for others", relay.bytes_recv.get()),
+            ("sent_bytes", "Bytes that were passed on", relay.bytes_sent.get()),
+            ("received_packets", "Packets that peers sent", relay.send_packets_recv.get()),
+            ("sent_packets", "Packets that were passed on", relay.send_packets_sent.get()),
+            ("slowed", "Connections that sent too fast", relay.conns_rx_ratelimited_total.get()),
+            ("addresses_told", "Peers told their public address", self.addresses_told.get()),
+        ] {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        let mut text = String::new();
+        // Writing to a string cannot fail.
+        _ = encode(&mut text, &registry);
+        text
+    }
+}
+
+/// Answers `GET /metrics`, for ever.
+pub(crate) async fn serve(listener: TcpListener, metrics: Arc<Metrics>) {
+    let page = async |State(metrics): State<Arc<Metrics>>| {
+        ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.render()).into_response()
+    };
+    let router = Router::new().route("/metrics", get(page)).with_state(metrics);
+    if let Err(error) = axum::serve(listener, router).await {
+        tracing::warn!(%error, "the metrics are no longer served");
+    }
+}

@@ -1,0 +1,105 @@
+//! Starting and stopping a hub.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use tideline_net::Hub;
+use tokio::{net::TcpListener, task::JoinSet};
+
+use crate::{
+    StartError,
+    clients::Clients,
+    identity::Identity,
+    metrics::{self, Metrics},
+    observer,
+    relay::Relay,
+    sockets,
+};
+
+/// How to start a [`Server`].
+#[derive(Clone)]
+pub struct Config {
+    /// The secret from which the hub's key and password follow. Keep it, and the address is kept.
+    pub seed: [u8; 32],
+    /// The socket to bind, for both TCP and UDP. Port 0 picks a free port.
+    pub listen: SocketAddr,
+    /// Where peers reach that socket. With none, the hub goes by the machine's own addresses.
+    pub advertise: Vec<SocketAddr>,
+}
+
+impl Config {
+    /// A hub that is reached where it listens.
+    pub fn new(seed: [u8; 32], listen: SocketAddr) -> Self {
+        Self { seed, listen, advertise: Vec::new() }
+    }
+}
+
+/// A running hub. Call [`Server::stop`] before dropping it, or its clients stay connected.
+pub struct Server {
+    address: Hub,
+    listen: SocketAddr,
+    is_private: bool,
+    relay: Arc<Relay>,
+    observer: noq::Endpoint,
+    metrics: Arc<Metrics>,
+    tasks: JoinSet<()>,
+}
+
+impl Server {
+    /// Binds the port and starts serving. Needs a Tokio runtime.
+    pub async fn start(Config { seed, listen, mut advertise }: Config) -> Result<Self, StartError> {
+        let identity = Identity::from_seed(&seed);
+        let tls = identity.tls().map_err(StartError::Certificate)?;
+        let cannot_listen = |error| StartError::Listen(listen, error);
+        let (tcp, udp) = sockets::bind(listen).map_err(cannot_listen)?;
+        let observer = observer::open(udp, tls.clone()).map_err(cannot_listen)?;
+        let listen = tcp.local_addr().map_err(cannot_listen)?;
+        if advertise.is_empty() {
+            advertise = sockets::reachable_at(listen).await;
+        }
+        let is_private = advertise.iter().all(|socket| sockets::is_private(socket.ip()));
+        let address = Hub::new(identity.key(), identity.password, advertise)
+            .map_err(|_| StartError::Advertise)?;
+
+        let metrics = Arc::new(Metrics::new(Clients::new()));
+        let relay = Arc::new(Relay::new(tls, identity.password, metrics.clone()));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(relay.clone().serve(tcp));
+        tasks.spawn(observer::serve(observer.clone(), metrics.clone()));
+        Ok(Self { address, listen, is_private, relay, observer, metrics, tasks })
+    }
+
+    /// All that a peer needs to use this hub. It holds the password.
+    pub fn address(&self) -> &Hub {
+        &self.address
+    }
+
+    /// The socket that was bound, with its real port.
+    pub fn listen_address(&self) -> SocketAddr {
+        self.listen
+    }
+
+    /// Whether its address means nothing outside its own network, as on a machine behind a router.
+    pub fn is_private(&self) -> bool {
+        self.is_private
+    }
+
+    /// Its figures, in Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        self.metrics.render()
+    }
+
+    /// Serves those at `/metrics`, to anyone who can reach `listen`. Returns the socket that was bound.
+    pub async fn serve_metrics(&mut self, listen: SocketAddr) -> io::Result<SocketAddr> {
+        let listener = TcpListener::bind(listen).await?;
+        let bound = listener.local_addr()?;
+        self.tasks.spawn(metrics::serve(listener, self.metrics.clone()));
+        Ok(bound)
+    }
+
+    /// Frees the port and closes every connection.
+    pub async fn stop(mut self) {
+        self.tasks.shutdown().await;
+        self.observer.close(0_u8.into(), b"stopping");
+        self.relay.service.shutdown().await;
+    }
+}

@@ -1,0 +1,280 @@
+//! The connection to one hub, which is made again whenever it fails, and who else is at that hub.
+//!
+//! A relay does not say who is connected to it, and a dial to someone who is not costs kilobytes and
+//! seconds. So on connecting, a peer holds a *roll call*: it sends one byte to each key that it seeks
+//! there, and those that are present send one back. The call also tells them that the caller has come.
+
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use futures_util::{SinkExt, StreamExt};
+use iroh::{PublicKey, SecretKey};
+use iroh_relay::{
+    client::{Client, ClientSink, ClientStream},
+    protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg},
+};
+use tokio::{
+    sync::{Notify, broadcast, mpsc},
+    time::{Instant, interval, sleep_until},
+};
+
+use super::{
+    Hub,
+    transport::{Arrival, HubId},
+};
+use crate::{Cause, Change, Key, limits};
+
+/// No QUIC packet is as short as these two.
+const CALL: &[u8] = b"?";
+const ANSWER: &[u8] = b"!";
+
+/// How things stand between this peer and a hub.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum HubState {
+    /// The first attempt on this network has not ended.
+    #[default]
+    Connecting,
+    /// Packets can pass.
+    Connected,
+    /// The last attempt failed, for this reason. Another is under way, or soon will be.
+    Unreachable(String),
+}
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub hub: Hub,
+    id: HubId,
+    roll: Mutex<Roll>,
+    outbox: mpsc::Sender<ClientToRelayMsg>,
+    arrivals: mpsc::Sender<Arrival>,
+    changes: broadcast::Sender<Change>,
+    /// Says that `Roll::to_call` has grown.
+    has_calls: Notify,
+    /// Says that the network has changed, so that the connection is probably dead.
+    pub has_moved: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Roll {
+    state: HubState,
+    sought: BTreeSet<Key>,
+    /// Those of the sought who have been heard, and have not left since.
+    present: BTreeSet<Key>,
+    to_call: BTreeSet<Key>,
+}
+
+impl Link {
+    /// A link, and the work of keeping it connected, which never ends.
+    pub fn new(
+        hub: Hub,
+        secret: SecretKey,
+        arrivals: mpsc::Sender<Arrival>,
+        changes: broadcast::Sender<Change>,
+    ) -> (Arc<Self>, impl Future<Output = ()>) {
+        let (outbox, outgoing) = mpsc::channel(limits::HUB_QUEUE);
+        let link = Arc::new(Self {
+            id: HubId::of(&hub),
+            hub,
+            roll: Mutex::default(),
+            outbox,
+            arrivals,
+            changes,
+            has_calls: Notify::new(),
+            has_moved: Notify::new(),
+        });
+        (link.clone(), link.stay_connected(secret, outgoing))
+    }
+
+    pub fn state(&self) -> HubState {
+        self.roll().state.clone()
+    }
+
+    pub fn seeks(&self, key: &Key) -> bool {
+        self.roll().sought.contains(key)
+    }
+
+    pub fn is_present(&self, key: &Key) -> bool {
+        self.roll().present.contains(key)
+    }
+
+    /// Replaces the keys that are sought here, and calls the new ones.
+    pub fn seek(&self, keys: BTreeSet<Key>) {
+        let roll = &mut *self.roll();
+        roll.to_call.extend(keys.difference(&roll.sought));
+        roll.to_call.retain(|key| keys.contains(key));
+        roll.present.retain(|key| keys.contains(key));
+        roll.sought = keys;
+        self.has_calls.notify_one();
+    }
+
+    /// Takes a key for absent, if it is sought here, and asks whether it is.
+    pub fn call(&self, key: Key) {
+        let mut roll = self.roll();
+        if roll.sought.contains(&key) {
+            roll.present.remove(&key);
+            roll.to_call.insert(key);
+            self.has_calls.notify_one();
+        }
+    }
+
+    /// Packets that do not fit in the queue are lost, as in any router, and QUIC repairs that.
+    pub fn send(&self, to: PublicKey, datagrams: Datagrams) {
+        _ = self.outbox.try_send(ClientToRelayMsg::Datagrams { dst_endpoint_id: to, datagrams });
+    }
+
+    fn roll(&self) -> MutexGuard<'_, Roll> {
+        self.roll.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn stay_connected(
+        self: Arc<Self>,
+        secret: SecretKey,
+        mut outgoing: mpsc::Receiver<ClientToRelayMsg>,
+    ) {
+        let mut pause = limits::HUB_RETRY_SHORTEST;
+        loop {
+            let attempt = async {
+                let began = Instant::now();
+                let Err(error) = match self.hub.connect(&secret).await {
+                    Ok(client) => self.converse(client, &mut outgoing).await,
+                    Err(error) => Err(error),
+                };
+                self.enter(HubState::Unreachable(root_cause(&*error)));
+                // The pause counts from the start, so a link that had lasted is made again at once.
+                // Peers that lost a hub together must not all come back together.
+                sleep_until(began + pause.mul_f64(rand::random_range(0.5..1.0))).await;
+                began.elapsed() > limits::HUB_CONNECT_TIMEOUT
+            };
+            let is_fresh_start = tokio::select! {
+                has_lasted = attempt => has_lasted,
+                () = self.has_moved.notified() => {
+                    self.enter(HubState::Connecting);
+                    true
+                }
+            };
+            pause = match is_fresh_start {
+                true => limits::HUB_RETRY_SHORTEST,
+                false => limits::HUB_RETRY_LONGEST.min(2 * pause),
+            };
+        }
+    }
+
+    fn enter(&self, state: HubState) {
+        let mut roll = self.roll();
+        roll.present.clear();
+        if roll.state != state {
+            tracing::debug!(hub = self.hub.place(), ?state, "a hub's state changed");
+            roll.state = state;
+            _ = self.changes.send(Change::Hubs);
+        }
+    }
+
+    async fn converse(
+        &self,
+        client: Client,
+        outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
+    ) -> Result<Infallible, Cause> {
+        while outgoing.try_recv().is_ok() {}
+        self.enter(HubState::Connected);
+        let (stream, sink) = client.split();
+        let has_sent = Notify::new();
+        tokio::select! {
+            ending = self.read(stream, &has_sent) => ending,
+            ending = self.write(sink, outgoing, &has_sent) => ending,
+        }
+    }
+
+    async fn write(
+        &self,
+        mut sink: ClientSink,
+        outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
+        has_sent: &Notify,
+    ) -> Result<Infallible, Cause> {
+        // The first roll call is at once. Later ones make up for calls that a busy hub dropped.
+        let mut roll_calls = interval(limits::ROLL_CALL_PERIOD);
+        roll_calls.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut messages = Vec::new();
+        loop {
+            tokio::select! {
+                _ = outgoing.recv_many(&mut messages, limits::HUB_QUEUE) => {}
+                () = self.has_calls.notified() => {
+                    let keys = std::mem::take(&mut self.roll().to_call);
+                    messages.extend(keys.iter().filter_map(call_to));
+                }
+                _ = roll_calls.tick() => {
+                    let roll = &mut *self.roll();
+                    roll.to_call = &roll.sought - &roll.present;
+                    self.has_calls.notify_one();
+                }
+            }
+            for message in messages.drain(..) {
+                if matches!(message, ClientToRelayMsg::Datagrams { .. }) {
+                    has_sent.notify_one();
+                }
+                sink.feed(message).await?;
+            }
+            sink.flush().await?;
+        }
+    }
+
+    /// Reads until the hub closes the connection or falls silent. A hub is pinged after a long quiet,
+    /// or after a short one if packets have been sent, so a dead one is noticed when that matters.
+    async fn read(&self, mut stream: ClientStream, has_sent: &Notify) -> Result<Infallible, Cause> {
+        loop {
+            let silence = async {
+                if tokio::time::timeout(limits::HUB_QUIET_IDLE, has_sent.notified()).await.is_ok() {
+                    tokio::time::sleep(limits::HUB_QUIET_BUSY).await;
+                }
+                _ = self.outbox.try_send(ClientToRelayMsg::Ping([0; 8]));
+                tokio::time::sleep(limits::HUB_PING_PATIENCE).await;
+            };
+            let message = tokio::select! {
+                biased;
+                message = stream.next() => message,
+                () = silence => return Err("it stopped answering".into()),
+            };
+            match message.ok_or_else(|| io::Error::from(io::ErrorKind::ConnectionAborted))?? {
+                RelayToClientMsg::Datagrams { remote_endpoint_id: from, datagrams } => {
+                    self.hear(from, datagrams).await;
+                }
+                RelayToClientMsg::EndpointGone(key) => {
+                    _ = self.roll().present.remove(key.as_bytes())
+                }
+                RelayToClientMsg::Ping(data) => {
+                    _ = self.outbox.try_send(ClientToRelayMsg::Pong(data))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn hear(&self, from: PublicKey, datagrams: Datagrams) {
+        let key = *from.as_bytes();
+        let has_arrived = {
+            let mut roll = self.roll();
+            roll.sought.contains(&key) && (roll.present.insert(key) || datagrams.contents == CALL)
+        };
+        if has_arrived {
+            _ = self.changes.send(Change::Arrived(key));
+        }
+        match &datagrams.contents[..] {
+            // Anyone is answered, since a new member is a stranger until their grant has come.
+            CALL => self.send(from, ANSWER.into()),
+            ANSWER => {}
+            _ => _ = self.arrivals.send(Arrival { hub: self.id, from: key, datagrams }).await,
+        }
+    }
+}
+
+fn call_to(key: &Key) -> Option<ClientToRelayMsg> {
+    let dst_endpoint_id = PublicKey::from_bytes(key).ok()?;
+    Some(ClientToRelayMsg::Datagrams { dst_endpoint_id, datagrams: CALL.into() })
+}
+
+fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+}

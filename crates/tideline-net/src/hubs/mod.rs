@@ -1,0 +1,145 @@
+//! Reaching peers that are behind routers, through hubs.
+//!
+//! A hub speaks iroh's relay protocol, but iroh's own client for it is not used. That client can be
+//! reached at only one relay, waits up to 16 s to reconnect, and lets a dead relay hold up the others
+//! (`journal/hubs.md`). Here every hub has a [`Link`] of its own, and iroh sees them all as one more
+//! transport. A hub is trusted with nothing: what passes through it is QUIC between two proven keys.
+
+mod address;
+mod connect;
+mod link;
+mod punching;
+mod transport;
+mod trust;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex, PoisonError},
+};
+
+pub use address::{BadHub, Hub, Password};
+pub(crate) use connect::system_resolver;
+use iroh::{SecretKey, TransportAddr, endpoint::Builder};
+pub use link::HubState;
+use link::Link;
+use tokio::{
+    runtime::Handle,
+    sync::{broadcast, mpsc, watch},
+    task::JoinSet,
+};
+use transport::{Arrival, HubId, Links, Transport};
+
+use crate::{Change, Key, limits};
+
+/// The hubs that one endpoint uses.
+#[derive(Debug)]
+pub(crate) struct Hubs {
+    secret: SecretKey,
+    /// Hubs can be set from any thread.
+    runtime: Handle,
+    links: watch::Sender<Links>,
+    /// Each link's task, which stops when it is dropped.
+    tasks: Mutex<BTreeMap<HubId, JoinSet<()>>>,
+    connected: watch::Sender<BTreeSet<Hub>>,
+    arrivals: mpsc::Sender<Arrival>,
+    changes: broadcast::Sender<Change>,
+}
+
+impl Hubs {
+    /// No hubs yet, and the builder of an endpoint that sends through whichever come.
+    pub fn new(
+        builder: Builder,
+        secret: SecretKey,
+        changes: broadcast::Sender<Change>,
+    ) -> (Arc<Self>, Builder) {
+        let (arrivals, unread) = mpsc::channel(limits::HUB_QUEUE);
+        let (links, connected) = (watch::Sender::default(), watch::Sender::default());
+        let transport = Transport { links: links.subscribe(), arrivals: Mutex::new(Some(unread)) };
+        let builder = builder
+            .add_custom_transport(Arc::new(transport))
+            .path_selector(Arc::new(punching::PreferDirect))
+            .ca_tls_config(trust::trusting(connected.subscribe()));
+        let (runtime, tasks) = (Handle::current(), Mutex::default());
+        let hubs = Self { secret, runtime, links, tasks, connected, arrivals, changes };
+        (Arc::new(hubs), builder)
+    }
+
+    /// Has `quic` learn its public address from whichever hubs are connected. This never ends.
+    pub async fn help_to_punch_holes(self: Arc<Self>, quic: iroh::Endpoint) {
+        let mut changes = self.changes.subscribe();
+        let follow = async {
+            loop {
+                let states = self.states().into_iter();
+                let now = states.filter(|(_, state)| *state == HubState::Connected);
+                self.connected.send_replace(now.map(|(hub, _)| hub).collect());
+                while let Ok(Change::Arrived(_)) = changes.recv().await {}
+            }
+        };
+        tokio::select! {
+            () = punching::ask_for_address(quic, self.connected.subscribe()) => {}
+            never = follow => never,
+        }
+    }
+
+    /// Connects to these hubs and no others, and seeks the given keys at each.
+    pub fn set(&self, wanted: BTreeMap<Hub, BTreeSet<Key>>) {
+        let mut tasks = self.tasks.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut links = Links::new();
+        for (hub, keys) in wanted {
+            let id = HubId::of(&hub);
+            let known = self.links.borrow().get(&id).cloned();
+            let link = known.unwrap_or_else(|| {
+                let (secret, arrivals) = (self.secret.clone(), self.arrivals.clone());
+                let (link, work) = Link::new(hub, secret, arrivals, self.changes.clone());
+                tasks.entry(id).or_default().spawn_on(work, &self.runtime);
+                link
+            });
+            link.seek(keys);
+            links.insert(id, link);
+        }
+        let count = tasks.len();
+        tasks.retain(|id, _| links.contains_key(id));
+        self.links.send_replace(links);
+        if tasks.len() < count {
+            _ = self.changes.send(Change::Hubs);
+        }
+    }
+
+    pub fn states(&self) -> Vec<(Hub, HubState)> {
+        self.links.borrow().values().map(|link| (link.hub.clone(), link.state())).collect()
+    }
+
+    pub fn seeks(&self, key: &Key) -> bool {
+        self.links.borrow().values().any(|link| link.seeks(key))
+    }
+
+    pub fn is_present(&self, key: &Key) -> bool {
+        self.links.borrow().values().any(|link| link.is_present(key))
+    }
+
+    /// A route through each hub at which a peer is present.
+    pub fn routes_to(&self, key: Key) -> Vec<TransportAddr> {
+        let links = self.links.borrow();
+        let present = links.iter().filter(|(_, link)| link.is_present(&key));
+        present.map(|(&id, _)| TransportAddr::Custom(transport::encode(id, key))).collect()
+    }
+
+    /// Takes a peer for absent until it answers, at each hub where it is sought.
+    pub fn call(&self, key: Key) {
+        self.links.borrow().values().for_each(|link| link.call(key));
+    }
+
+    /// Whether a route goes through a hub that has failed, or is no longer used.
+    pub fn is_lost(&self, route: &TransportAddr) -> bool {
+        let TransportAddr::Custom(address) = route else { return false };
+        transport::decode(address).is_some_and(|(id, _)| {
+            let state = self.links.borrow().get(&id).map(|link| link.state());
+            matches!(state, None | Some(HubState::Unreachable(_)))
+        })
+    }
+
+    /// Connects to every hub afresh, as the network has changed.
+    pub fn reconnect(&self) {
+        self.links.borrow().values().for_each(|link| link.has_moved.notify_one());
+    }
+}

@@ -1,0 +1,168 @@
+//! The hubs as iroh sees them: a "custom transport" whose addresses are a hub and a peer's key.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, IoSliceMut},
+    num::{NonZeroU16, NonZeroUsize},
+    sync::{Arc, Mutex, PoisonError},
+    task::{Context, Poll},
+};
+
+use bytes::Bytes;
+use iroh::{
+    PublicKey,
+    endpoint::transports::{CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit},
+};
+use iroh_base::CustomAddr;
+use iroh_relay::protos::relay::Datagrams;
+use n0_watcher::Watchable;
+use noq_udp::RecvMeta;
+use tokio::sync::{mpsc, watch};
+
+use super::{Hub, link::Link};
+use crate::{Key, limits};
+
+/// Tells this transport's addresses from those of others. It never leaves the process.
+const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"tide-hub");
+
+/// A digest of a hub's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct HubId([u8; 32]);
+
+impl HubId {
+    pub fn of(hub: &Hub) -> Self {
+        Self(blake3::hash(hub.to_string().as_bytes()).into())
+    }
+}
+
+pub(super) type Links = BTreeMap<HubId, Arc<Link>>;
+
+pub(super) fn encode(hub: HubId, peer: Key) -> CustomAddr {
+    CustomAddr::from_parts(TRANSPORT_ID, [hub.0, peer].as_flattened())
+}
+
+pub(super) fn decode(address: &CustomAddr) -> Option<(HubId, Key)> {
+    let (hub, peer) = address.data().split_first_chunk().filter(|_| is_hub(address))?;
+    Some((HubId(*hub), peer.try_into().ok()?))
+}
+
+/// Whether packets to this address go through a hub.
+pub(crate) fn is_hub(address: &CustomAddr) -> bool {
+    address.id() == TRANSPORT_ID
+}
+
+/// Packets that a hub says came from a peer. Only QUIC can tell whether they did.
+#[derive(Debug)]
+pub(super) struct Arrival {
+    pub hub: HubId,
+    pub from: Key,
+    pub datagrams: Datagrams,
+}
+
+#[derive(Debug)]
+pub(super) struct Transport {
+    pub links: watch::Receiver<Links>,
+    /// Taken when iroh binds the transport, which it does once.
+    pub arrivals: Mutex<Option<mpsc::Receiver<Arrival>>>,
+}
+
+impl CustomTransport for Transport {
+    fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
+        let arrivals = self.arrivals.lock().unwrap_or_else(PoisonError::into_inner).take();
+        Ok(Box::new(Reader {
+            links: self.links.clone(),
+            arrivals: arrivals.ok_or(io::ErrorKind::AddrInUse)?,
+            unread: None,
+            addresses: Watchable::default(),
+        }))
+    }
+}
+
+#[derive(Debug)]
+struct Sender(watch::Receiver<Links>);
+
+impl CustomSender for Sender {
+    fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
+        is_hub(address)
+    }
+
+    fn poll_send(
+        &self,
+        _context: &mut Context,
+        destination: &CustomAddr,
+        _source: Option<&CustomAddr>,
+        transmit: &Transmit<'_>,
+    ) -> Poll<io::Result<()>> {
+        if let Some((hub, peer)) = decode(destination)
+            && let Some(link) = self.0.borrow().get(&hub)
+            && let Ok(peer) = PublicKey::from_bytes(&peer)
+        {
+            let segment_size = transmit.segment_size.and_then(|it| NonZeroU16::new(it as u16));
+            let contents = Bytes::copy_from_slice(transmit.contents);
+            link.send(peer, Datagrams { ecn: None, segment_size, contents });
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Hands what the hubs deliver to iroh, one datagram to a buffer.
+#[derive(Debug)]
+struct Reader {
+    links: watch::Receiver<Links>,
+    arrivals: mpsc::Receiver<Arrival>,
+    /// The rest of a batch that did not fit the last buffers.
+    unread: Option<Arrival>,
+    /// Stays empty: where a peer can be found is told by its dossiers, not by iroh.
+    addresses: Watchable<Vec<CustomAddr>>,
+}
+
+impl Reader {
+    fn poll_datagram(&mut self, context: &mut Context) -> Option<(CustomAddr, Bytes)> {
+        loop {
+            if let Some(Arrival { hub, from, datagrams }) = &mut self.unread
+                && !datagrams.contents.is_empty()
+            {
+                return Some((encode(*hub, *from), datagrams.take_segments(1).contents));
+            }
+            let Poll::Ready(arrival) = self.arrivals.poll_recv(context) else { return None };
+            self.unread = Some(arrival?);
+        }
+    }
+}
+
+impl CustomEndpoint for Reader {
+    fn watch_local_addrs(&self) -> n0_watcher::Direct<Vec<CustomAddr>> {
+        self.addresses.watch()
+    }
+
+    fn create_sender(&self) -> Arc<dyn CustomSender> {
+        Arc::new(Sender(self.links.clone()))
+    }
+
+    fn poll_recv(
+        &mut self,
+        context: &mut Context,
+        buffers: &mut [IoSliceMut<'_>],
+        metas: &mut [RecvMeta],
+        infos: &mut [RecvInfo],
+    ) -> Poll<io::Result<usize>> {
+        let mut count = 0;
+        while count < buffers.len()
+            && let Some((source, datagram)) = self.poll_datagram(context)
+        {
+            // An oversized datagram is cut short, and then fails to decrypt.
+            let length = datagram.len().min(buffers[count].len());
+            buffers[count][..length].copy_from_slice(&datagram[..length]);
+            metas[count] = RecvMeta::default();
+            metas[count].len = length;
+            metas[count].stride = length;
+            infos[count] = RecvInfo::new(source, None);
+            count += 1;
+        }
+        if count == 0 { Poll::Pending } else { Poll::Ready(Ok(count)) }
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        limits::HUB_BATCH_PACKETS
+    }
+}

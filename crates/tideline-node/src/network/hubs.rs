@@ -1,0 +1,113 @@
+//! Which hubs this peer connects to, and whom it seeks at each.
+//!
+//! A hub sees the address of whoever connects, and the keys that they seek. So a hub is used only if
+//! the user or an admin chose it, and it is asked only about the people whom that choice covers.
+//!
+//! | Hub | Who is sought there |
+//! |---|---|
+//! | Listed in a dossier, or the own hub of one of its admins | That dossier's members |
+//! | The user's own | The members of all their dossiers |
+//! | Listed on a ticket that is being used | The peers on that ticket |
+//! | The own hub of a peer on a ticket that was used | That peer |
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
+
+use tideline_core::Key;
+use tideline_net::{Change, Endpoint, Hub, HubState};
+use tokio::sync::broadcast::error::RecvError;
+
+use crate::{Peer, Summary, limits, peer::State};
+
+impl Peer {
+    /// The hubs that this peer is using, and how things stand with each.
+    pub fn hubs(&self) -> Vec<(Hub, HubState)> {
+        self.0.endpoint.get().map(Endpoint::hubs).unwrap_or_default()
+    }
+
+    /// Chooses a hub of the user's own, or none, for this run and later ones. It serves all their
+    /// dossiers, and their tickets and address records name it.
+    pub fn set_relay(&self, relay: Option<Hub>) {
+        self.state().book.set_relay(self.key(), relay);
+        self.save_addresses();
+        self.update_hubs();
+    }
+
+    /// Tells the transport which hubs to use, as something that decides it may have changed.
+    pub(crate) fn update_hubs(&self) {
+        if let Some(endpoint) = self.0.endpoint.get() {
+            // The lock is held to the end, so that an older choice cannot overtake a newer.
+            let state = self.state();
+            endpoint.set_hubs(wanted_hubs(&state, self.key()));
+        }
+    }
+
+    /// Forgets the failures, and closes the connections, that each change has made obsolete.
+    pub(crate) async fn follow_changes(self, endpoint: Endpoint) {
+        let mut changes = endpoint.changes();
+        loop {
+            let change = tokio::select! {
+                change = changes.recv() => change,
+                () = endpoint.closed() => return,
+            };
+            let State { contacts, network_since, .. } = &mut *self.state();
+            match change {
+                Ok(Change::Arrived(key)) => {
+                    contacts.entry(Key(key)).and_modify(|contact| contact.failures = None);
+                }
+                Ok(Change::Hubs) | Err(RecvError::Lagged(_)) => {
+                    for contact in contacts.values_mut() {
+                        contact.close("the hub is gone", |it| endpoint.is_stranded(&it.connection));
+                    }
+                }
+                // A connection that did not survive would hold up dials for seconds, until its
+                // silence was noticed. Replacing one that did takes a round trip.
+                Ok(Change::Network) => {
+                    for contact in contacts.values_mut() {
+                        contact.close("the network changed", |_| true);
+                        contact.failures = None;
+                    }
+                    *network_since = Some(Instant::now());
+                    self.0.network_changed.notify_waiters();
+                }
+                Err(RecvError::Closed) => return,
+            }
+            self.reconsider_partners();
+        }
+    }
+}
+
+fn wanted_hubs(state: &State, me: Key) -> BTreeMap<Hub, BTreeSet<tideline_net::Key>> {
+    let mut wanted = BTreeMap::<Hub, BTreeSet<_>>::new();
+    let mut seek = |hub: &Hub, keys: &[Key]| {
+        let others = keys.iter().filter(|&&key| key != me);
+        wanted.entry(hub.clone()).or_default().extend(others.map(|key| key.0));
+    };
+    let own = state.book.accepted_relay(me);
+    own.into_iter().for_each(|hub| seek(hub, &[]));
+    let of_dossiers = state.dossiers.values().filter_map(|slot| slot.summary.as_deref());
+    let of_dossiers =
+        of_dossiers.map(|summary| (hubs_of(state, summary), sought_in(state, summary)));
+    let of_tickets = state.tickets.iter().map(|ticket| {
+        (Vec::from_iter(&ticket.hubs), Vec::from_iter(ticket.peers.iter().map(|peer| peer.key)))
+    });
+    for (hubs, keys) in of_dossiers.chain(of_tickets).filter(|(_, keys)| !keys.is_empty()) {
+        hubs.into_iter().chain(own).for_each(|hub| seek(hub, &keys));
+        for &key in &keys {
+            state.book.accepted_relay(key).into_iter().for_each(|hub| seek(hub, &[key]));
+        }
+    }
+    wanted
+}
+
+fn hubs_of<'a>(state: &'a State, summary: &'a Summary) -> Vec<&'a Hub> {
+    let admins = summary.admins.iter().filter(|&&key| summary.complete && summary.is_member(key));
+    let of_admins = BTreeSet::from_iter(admins.filter_map(|&key| state.book.recorded_relay(key)));
+    summary.hubs.iter().chain(of_admins).take(limits::HUBS).collect()
+}
+
+fn sought_in(state: &State, summary: &Summary) -> Vec<Key> {
+    summary.dialled.iter().copied().filter(|&key| summary.may_seek(key, &state.book)).collect()
+}
