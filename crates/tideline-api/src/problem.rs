@@ -125,12 +125,19 @@ impl From<ActError> for Problem {
             }
             ActError::NotTrustee
             | ActError::StaleCharter
-            | ActError::VotedForLater
             | ActError::AlreadyVoted
             | ActError::NothingToRepair => (
                 Kind::Conflict,
                 "`tideline trustees` shows the trustees, and what awaits their votes",
             ),
+            ActError::UnaskedRepair => (Kind::Conflict, "if you mean that, add --repair"),
+            ActError::TrusteeNotMember(_) => {
+                (Kind::Conflict, "`tideline propose` names trustees without them")
+            }
+            ActError::UnnamedDrops(_) | ActError::Undecided(_) => {
+                (Kind::Conflict, "name it with --drop or --uphold")
+            }
+            ActError::UpheldEarlier(_) => (Kind::Conflict, "use `tideline repair --undo`"),
             ActError::TrusteeNotAdmin(_) => (Kind::Conflict, "grant them the role of admin first"),
             ActError::BadQuorum | ActError::NoTrusteeLeft => {
                 (Kind::Invalid, "name three or five trustees, and leave the quorum as it is")

@@ -105,6 +105,11 @@ impl Person {
         Self::new(key, view.person_name(key), view.name_warning(key).map(NameWarning::from))
     }
 
+    /// Their name alone, if they have one that nobody could mistake. Otherwise the same as `Display`.
+    pub fn plain(&self) -> String {
+        self.name.clone().filter(|_| self.warning.is_none()).unwrap_or_else(|| self.to_string())
+    }
+
     pub(crate) fn new(key: Key, name: Option<&str>, warning: Option<NameWarning>) -> Self {
         let name = name.map(|name| name.replace(appearance::is_hidden, "\u{fffd}"));
         Self { key: key.to_string(), name, warning }

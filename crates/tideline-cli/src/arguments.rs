@@ -91,6 +91,8 @@ pub enum Request {
         dossier: String,
         who: String,
         #[command(flatten)]
+        motions: Motions,
+        #[command(flatten)]
         consent: Consent,
     },
     /// Contest your own removal
@@ -109,6 +111,8 @@ pub enum Request {
         #[arg(long, value_name = "OP")]
         since: Option<String>,
         #[command(flatten)]
+        motions: Motions,
+        #[command(flatten)]
         consent: Consent,
     },
     /// Give someone's role and name to their new key, and remove the old one
@@ -123,9 +127,11 @@ pub enum Request {
         #[arg(long, value_name = "OP")]
         since: Option<String>,
         #[command(flatten)]
+        motions: Motions,
+        #[command(flatten)]
         consent: Consent,
     },
-    /// Write a charter that names other trustees, and vote for it
+    /// Propose other trustees, and vote for that
     Propose {
         dossier: String,
         /// An admin who is to be a trustee; list them all, yourself included
@@ -135,12 +141,19 @@ pub enum Request {
         #[arg(long, value_name = "N")]
         quorum: Option<u32>,
         #[command(flatten)]
+        motions: Motions,
+        #[command(flatten)]
         consent: Consent,
     },
     /// Vote, as a trustee, for a charter, a grant or a revocation
     Vote {
         dossier: String,
         op: String,
+        /// Vote for it even though it redoes an earlier change of trustees
+        #[arg(long)]
+        repair: bool,
+        #[command(flatten)]
+        motions: Motions,
         #[command(flatten)]
         consent: Consent,
     },
@@ -150,6 +163,8 @@ pub enum Request {
         /// Instead, stop upholding this grant or revocation
         #[arg(long, value_name = "OP")]
         undo: Option<String>,
+        #[command(flatten)]
+        motions: Motions,
         #[command(flatten)]
         consent: Consent,
     },
@@ -364,6 +379,17 @@ pub struct Revoke {
     pub everywhere: Option<String>,
     #[command(flatten)]
     pub consent: Consent,
+}
+
+/// What a trustee says of earlier decisions, when the trustees change.
+#[derive(Args)]
+pub struct Motions {
+    /// Withdraw the trustees' backing for this grant or revocation; --yes alone never does
+    #[arg(long, value_name = "OP")]
+    pub drop: Vec<String>,
+    /// Give the trustees' backing to this grant or revocation, whatever that changes
+    #[arg(long, value_name = "OP")]
+    pub uphold: Vec<String>,
 }
 
 #[derive(Args, Clone, Copy)]

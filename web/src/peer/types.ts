@@ -1345,6 +1345,8 @@ export interface components {
             author: components["schemas"]["Person"];
             /** @description Who has the last word under it, in words: "any 2 of Ann, Ben and Cat". */
             deciders: string;
+            /** @description Those that it drops, in words. */
+            drops: string[];
             /** @description Its id. */
             id: string;
             /** @description The trustees of the charter that it follows whom it leaves out. */
@@ -1463,13 +1465,17 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "dropped" | "heavy_writer" | "work_waiting";
+        Concern: "removed" | "removal_expected" | "suspended" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
             /** @description Risks that the signer might not expect, in sentences. */
             cautions: string[];
             charter?: components["schemas"]["Charter"] | null;
+            /** @description Who has the last word now, in words: "any 2 of Ann, Ben and Cat". */
+            deciders_now: string;
+            /** @description The motions that the charter could drop by name, and those that the signer must name. */
+            droppable: components["schemas"]["Droppable"][];
             /** @description Whose steps would still be missing, in sentences. */
             missing_steps: string[];
             /** @description Risks that come with any act of this kind, in sentences. */
@@ -1482,6 +1488,8 @@ export interface components {
             outline: string;
             /** @description Whom it revokes. Any work of theirs that has not reached this peer will be excluded too. */
             revoked: components["schemas"]["LastSeen"][];
+            /** @description Whether that is a new charter, written because the rule forbids a vote for the motion itself. */
+            rewrites: boolean;
             step?: components["schemas"]["NextStep"] | null;
             /** @description Whom it names, so that the signer can make sure of them. */
             subjects: components["schemas"]["IdentityCheck"][];
@@ -1620,6 +1628,17 @@ export interface components {
             document: components["schemas"]["Document"];
             /** @description Its text. */
             text: string;
+        };
+        /** @description A grant or revocation that a charter can drop by name. */
+        Droppable: {
+            /** @description Whether it may be named in `uphold` instead. */
+            may_uphold: boolean;
+            /** @description Whether the act is refused until it is named. The preview is then of the act that drops it. */
+            must_name: boolean;
+            /** @description Its id, to be given in `drop` or `uphold`. */
+            op: string;
+            /** @description What it is, as a noun: "the removal of Ann". */
+            words: string;
         };
         /** @description Replaces a stretch of a document, which is made if need be. */
         Edit: {
@@ -1819,8 +1838,8 @@ export interface components {
             /** @description Takes the next step toward making someone's removal final, or adopts one that lapsed. */
             confirm: components["schemas"]["Subject"];
         } | "contest" | {
-            /** @description Removes someone if they are still a member, and casts a trustee's vote to make that final. */
-            vote_out: components["schemas"]["Revoke"];
+            /** @description See [`VoteOut`]. */
+            vote_out: components["schemas"]["VoteOut"];
         } | {
             /** @description See [`ReplaceKey`]. */
             replace_key: components["schemas"]["ReplaceKey"];
@@ -2211,19 +2230,20 @@ export interface components {
         };
         /** @description A charter that awaits votes. */
         Proposal: {
-            /** @description Whether this person can vote for it now. */
-            awaits_you: boolean;
             /** @description What it says. */
             charter: components["schemas"]["Charter"];
             /** @description Whether it would replace the charter in force, rather than follow it. */
             is_repair: boolean;
             /** @description Who has voted for it and who has yet to, in a sentence. */
             progress: string;
+            remedy?: components["schemas"]["Intention"] | null;
             /** @description The same, as data. */
             step: components["schemas"]["NextStep"];
         };
         /** @description Writes a new charter, and votes for it. */
         Propose: {
+            /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
+            drop?: string[];
             /**
              * Format: int32
              * @description How many of them carry a motion. By default, a majority.
@@ -2231,6 +2251,8 @@ export interface components {
             quorum?: number | null;
             /** @description All of its trustees, who must be admins. */
             trustees: string[];
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
         };
         /** @description What removing them from one dossier would change, or why it cannot be done. */
         Prospect: {
@@ -2264,15 +2286,23 @@ export interface components {
         Removal: "final" | "contestable";
         /** @description Votes for the charter that would repair the line of charters, writing it if nobody has. */
         Repair: {
+            /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
+            drop?: string[];
             /** @description A grant or revocation that a charter upholds, and should not. */
             undo?: string | null;
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
         };
         /** @description Gives someone's role, name and trusteeship to their new key, and removes the old one. */
         ReplaceKey: {
+            /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
+            drop?: string[];
             /** @description The whole of their new key. */
             key: string;
             /** @description If the old key was stolen, keep only what is in the past of this operation. */
             since?: string | null;
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
             /** @description Their old key, the start of it, or their name. */
             who: string;
         };
@@ -2447,8 +2477,12 @@ export interface components {
             /** @description The start of what they insert. */
             text: string;
         };
-        /** @description Someone who is to be acted on. */
+        /** @description Someone whose removal is to be confirmed. */
         Subject: {
+            /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
+            drop?: string[];
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
             /** @description Their key, the start of it, or their name. */
             who: string;
         };
@@ -2581,10 +2615,30 @@ export interface components {
             claimed_at_s?: number | null;
             text: string;
         };
-        /** @description Casts a trustee's vote. */
+        /**
+         * @description Casts a trustee's vote. Where the rule forbids a vote for that very motion, it writes a charter that
+         *     does the same, and votes for that.
+         */
         Vote: {
+            /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
+            drop?: string[];
             /** @description The id of a charter, grant or revocation, or the start of it. */
             op: string;
+            /** @description Whether the voter knows it for a repair, which replaces the charter in force. */
+            repair?: boolean;
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
+        };
+        /** @description Removes someone if they are still a member, and casts a trustee's vote to make that final. */
+        VoteOut: {
+            /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */
+            drop?: string[];
+            /** @description Keep only what is in the past of this operation, and so not the operation itself. */
+            since?: string | null;
+            /** @description Those that it is to uphold, even if that changes who is a member or what counts. */
+            uphold?: string[];
+            /** @description Their key, the start of it, or their name. */
+            who: string;
         };
         Whereabouts: {
             address: string;
@@ -2655,6 +2709,7 @@ export type Destination = components['schemas']['Destination'];
 export type Dismissal = components['schemas']['Dismissal'];
 export type Document = components['schemas']['Document'];
 export type DocumentText = components['schemas']['DocumentText'];
+export type Droppable = components['schemas']['Droppable'];
 export type Edit = components['schemas']['Edit'];
 export type Effects = components['schemas']['Effects'];
 export type Entry = components['schemas']['Entry'];
@@ -2742,6 +2797,7 @@ export type Unfinished = components['schemas']['Unfinished'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
 export type Vote = components['schemas']['Vote'];
+export type VoteOut = components['schemas']['VoteOut'];
 export type Whereabouts = components['schemas']['Whereabouts'];
 export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
@@ -4920,7 +4976,7 @@ export interface operations {
         };
         requestBody: {
             content: {
-                "application/json": components["schemas"]["Revoke"];
+                "application/json": components["schemas"]["VoteOut"];
             };
         };
         responses: {

@@ -28,13 +28,13 @@ export function Trustees({ dossier }: Within) {
         </p>
         {dossier.isAdmin.value && <button onClick={change}>Change the trustees…</button>}
       </div>
-      {value.proposals.map(({ charter, progress, awaits_you }) => (
+      {value.proposals.map(({ charter, progress, remedy }) => (
         <div class="note attention" key={charter.id}>
           <p>
             <Name person={charter.author} /> proposes a charter that gives it to{" "}
             <Deciders {...charter} />. <Sentence text={progress} />
           </p>
-          {awaits_you && <button onClick={() => vote(dossier, charter.id)}>Vote…</button>}
+          {remedy && <button onClick={() => vote(dossier, charter.id)}>Vote…</button>}
         </div>
       ))}
     </section>

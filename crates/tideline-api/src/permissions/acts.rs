@@ -10,8 +10,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     consequences::Consequences,
+    droppable::Droppable,
     finality,
-    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     plan::Plan,
 };
 use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
@@ -114,12 +115,12 @@ pub(crate) async fn contest(
 /// Removes someone if they are still a member, and casts a trustee's vote to make that final.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/vote-out",
     params(("dossier" = String, Path), Agreement),
-    request_body = Revoke, responses((status = OK, body = Acted)))]
+    request_body = VoteOut, responses((status = OK, body = Acted)))]
 pub(crate) async fn vote_out(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
-    Json(request): Json<Revoke>,
+    Json(request): Json<VoteOut>,
 ) -> Answer<Acted> {
     service.act(&dossier, Intention::VoteOut(request), agreement).await.map(Json)
 }
@@ -200,6 +201,7 @@ impl Service {
         let carry_out = move |desk: &mut Desk| {
             let before = copy_to_plan_on(desk, &intention)?;
             let plan = Plan::make(&intention, &before, peer.signer())?;
+            Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
             agreement.check(&plan)?;
             desk.sign(|author| plan.sign(author))?;
             let view = desk.dossier().now();

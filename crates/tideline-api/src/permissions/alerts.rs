@@ -10,12 +10,13 @@ use tideline_core::{
 use utoipa::ToSchema;
 
 use super::{
-    charters::{deciders, motion_in_words},
+    charters::{any_of, latest_proposals, motion_in_words, motions_in_words},
     finality::{self, Finality},
-    intention::{Intention, Repair, Subject, Vote},
+    intention::Intention,
     next_step::NextStep,
+    remedies::Remedies,
 };
-use crate::Person;
+use crate::{Person, list};
 
 /// How many alerts of each kind are given. A removed admin can cause any number, with puppets.
 const LISTED: usize = 10;
@@ -59,7 +60,9 @@ pub enum Concern {
     VoteShort,
     /// A charter that someone wrote awaits this person's vote.
     Proposal,
-    /// A motion was carried while the trustees were changing, and is carried no more.
+    /// This person proposed a change of trustees, and another was adopted instead.
+    Overtaken,
+    /// A motion that was once carried is carried no more, though no charter dropped it by name.
     Dropped,
     /// Someone's work has used most of its daily quota here, or all of it.
     HeavyWriter,
@@ -81,7 +84,11 @@ impl Alerts<'_> {
         let sides = disputes.iter().filter_map(|it| self.dispute(it)).take(LISTED);
         // A trustee who is removed still has a vote.
         if let Some(Standing::Removed(removal)) = roster.standing(self.me) {
-            return [self.removed(removal)].into_iter().chain(sides).collect();
+            let naming_me = latest_proposals(view)
+                .into_iter()
+                .filter(|it| it.trustees.contains(&self.me) && !it.ballot.voted.contains(&self.me));
+            let ways_back = naming_me.take(LISTED).filter_map(|it| self.proposal(&it));
+            return [self.removed(removal)].into_iter().chain(sides).chain(ways_back).collect();
         }
         let members = || roster.members().map(|(who, _)| who);
         let contestable = roster.removed().filter(|&(_, it)| it == Removal::Contestable);
@@ -93,7 +100,7 @@ impl Alerts<'_> {
             Vec::from_iter(contestable.iter().take(LISTED).map(|&who| Finality::of(view, who)));
         let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
         let lingering = members().filter(|&who| finality::can_strike_back(view, who));
-        let mut proposals = view.proposals();
+        let mut proposals = latest_proposals(view);
         let is_explained = |charter| {
             contestable.iter().any(|it| it.awaits(charter))
                 || disputes.iter().any(|it| it.motions.contains(&charter))
@@ -104,15 +111,15 @@ impl Alerts<'_> {
         let asked = proposals.iter().filter(|it| is_explained(it.op));
         let asked = BTreeSet::from_iter(asked.map(terms));
         proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !asked.contains(&terms(it)));
-        let may_serve = |who: &Key| roster.role(*who).is_some() || roster.trustees().contains(who);
-        proposals.retain(|it| it.trustees.iter().all(may_serve));
+        proposals.retain(|it| !self.has_voted_for_better(it));
 
         let mut alerts = Vec::from_iter(sides);
+        alerts.extend(self.overtaken());
         alerts.extend(contestable.iter().map(|it| self.contestable(it)));
         alerts.extend(lapsed.take(LISTED).map(|who| self.lapsed(who)));
         alerts.extend(lingering.take(LISTED).map(|who| self.can_still_revoke(who)));
         alerts.extend(within_reach_of_outsiders(view).take(LISTED).map(|who| self.vote_short(who)));
-        alerts.extend(proposals.iter().filter_map(|it| self.proposal(it)).take(LISTED));
+        alerts.extend(proposals.iter().take(LISTED).filter_map(|it| self.proposal(it)));
         alerts.extend(
             view.dropped_motions().into_iter().filter_map(|it| self.dropped(it)).take(LISTED),
         );
@@ -161,19 +168,21 @@ impl Alerts<'_> {
 
     /// A junior's confirmation would change nothing but whom a contest removes, so it is no remedy.
     fn next_step(&self, Finality { who, obstacles, proposal }: &Finality) -> Option<Intention> {
-        let (view, me) = (self.view, self.me);
+        let me = self.me;
+        let is_senior = |obstacle: &Obstacle| {
+            matches!(obstacle, Obstacle::SeatCanRevoke { seniors, .. } if seniors.contains(&me))
+                && !self.view.roster().trustees().contains(who)
+        };
         if obstacles.iter().any(|it| matches!(it, Obstacle::NeedsRepair { .. })) {
-            return view.plan_repair(me).is_ok().then_some(Intention::Repair(Repair::default()));
+            return self.remedies().repair();
         }
-        if let Some(proposal) = proposal {
-            // Someone who has voted for a later charter cannot vote for this, and must write another.
+        if let Some(proposal) = proposal.as_ref().filter(|_| !obstacles.iter().any(is_senior)) {
             let is_awaited = proposal.ballot.awaited.contains(&me);
-            return self
-                .vote(proposal.op)
-                .or_else(|| self.confirmation(*who).filter(|_| is_awaited));
+            return is_awaited
+                .then(|| self.vote(proposal.op).or_else(|| self.confirmation(*who)))?;
         }
         let is_mine = |obstacle: &Obstacle| match obstacle {
-            Obstacle::SeatCanRevoke { seniors, ballot } => {
+            Obstacle::SeatCanRevoke { seniors, ballot, .. } => {
                 seniors.contains(&me) || ballot.awaited.contains(&me)
             }
             Obstacle::StillTrustee { ballot, .. } => ballot.awaited.contains(&me),
@@ -234,15 +243,33 @@ impl Alerts<'_> {
         let message = |it: &Person| {
             format!("Removed trustees could carry a motion about {it} with their votes.")
         };
-        let hint = "A charter that leaves them out makes the votes lapse.";
+        let hint = "Their votes lapse once the other trustees have voted them out.";
         self.alert(Concern::VoteShort, who, message, hint)
     }
 
+    /// Whether this person has voted for a later rival that can still be adopted. If two trustees were
+    /// each asked to vote for the other's charter, their votes would cross, and adopt both.
+    fn has_voted_for_better(&self, proposal: &Proposal) -> bool {
+        let (graph, ledger, roster) = (self.view.graph(), self.view.ledger(), self.view.roster());
+        let charters = graph.entry_of(proposal.op).zip(graph.entry_of(proposal.follows));
+        charters.is_some_and(|(charter, follows)| {
+            self.view.latest_vote(self.me, follows).is_some_and(|rival| {
+                ledger.lateness(rival) > ledger.lateness(charter)
+                    && ledger.trustees_of(rival).iter().all(|&it| roster.role(it).is_some())
+            })
+        })
+    }
+
     fn proposal(&self, proposal: &Proposal) -> Option<Alert> {
-        let remedy = Some(self.vote(proposal.op)?);
-        let deciders = deciders(self.view, self.view.graph().entry_of(proposal.op)?);
+        let (view, remedy) = (self.view, Some(self.vote(proposal.op)?));
+        let deciders = any_of(view, &proposal.trustees, proposal.quorum);
+        let drops = proposal.drops.iter().filter_map(|&op| view.graph().entry_of(op));
+        let drops = match motions_in_words(view, &Vec::from_iter(drops)) {
+            none if none.is_empty() => String::new(),
+            drops => format!(", and to withdraw their backing for {}", list(&drops, "and")),
+        };
         let message = |it: &Person| {
-            format!("{it} proposes a charter that gives the last word to {deciders}.")
+            format!("{} proposes to give the trustees' last word to {deciders}{drops}.", it.plain())
         };
         let hint = finality::progress(self.view, self.me, &proposal.ballot);
         let step = Some(NextStep::of_proposal(self.view, proposal));
@@ -253,12 +280,26 @@ impl Alerts<'_> {
         })
     }
 
+    fn overtaken(&self) -> Option<Alert> {
+        // A repair would replace whatever was adopted meanwhile, so it comes first.
+        let change =
+            self.view.overtaken_change(self.me).filter(|_| self.view.repair_needed().is_none())?;
+        let remedy = Some(self.remedies().propose_again(&change)?);
+        let message = "You proposed a change of trustees, but another change was made first.";
+        let hint = format!(
+            "If you still want yours, propose it again. With both, the last word goes to {}.",
+            any_of(self.view, &change.trustees, change.quorum)
+        );
+        Some(Alert { remedy, ..self.alert(Concern::Overtaken, self.me, |_| message.into(), hint) })
+    }
+
     fn dropped(&self, motion: Op) -> Option<Alert> {
         let entry = self.view.graph().entry_of(motion)?;
         let (who, what) = (self.view.ledger().get(entry).who()?, motion_in_words(self.view, entry));
         let message =
-            format!("The trustees carried {what}, but a new charter was adopted without it.");
-        let hint = "It is carried no more, unless the present trustees vote for it.";
+            format!("The trustees had backed {what}, but a change of trustees lost that.");
+        let hint = "That happens after a repair or a restored backup, if changes cross, or if a trustee \
+                    breaks the rules. If it should hold, the present trustees must vote for it again.";
         Some(Alert {
             remedy: self.vote(motion),
             ..self.alert(Concern::Dropped, who, |_| message, hint)
@@ -266,13 +307,15 @@ impl Alerts<'_> {
     }
 
     fn confirmation(&self, who: Key) -> Option<Intention> {
-        self.view.plan_confirmation(self.me, who).ok()?;
-        Some(Intention::Confirm(Subject { who: who.to_string() }))
+        self.remedies().confirm(who)
     }
 
     fn vote(&self, motion: Op) -> Option<Intention> {
-        self.view.plan_vote(self.me, motion).ok()?;
-        Some(Intention::Vote(Vote { op: self.view.graph().id(motion).to_string() }))
+        self.remedies().vote(motion)
+    }
+
+    fn remedies(&self) -> Remedies<'_> {
+        Remedies { view: self.view, me: self.me }
     }
 
     pub(super) fn alert(

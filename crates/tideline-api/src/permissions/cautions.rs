@@ -1,5 +1,7 @@
 //! The risks of an act that its signer might not expect, each as a sentence or two.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{Key, rule::Roster};
 
 use super::{charters::motions_in_words, finality, plan::Plan};
@@ -10,7 +12,6 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
     let cautions = [
         lost_quorum(plan),
         lapsing_motions(plan, outcome),
-        removed_trustees(plan, outcome),
         outsiders_charter(plan),
         unfinished_repair(plan),
     ];
@@ -31,7 +32,7 @@ fn contests(plan: &Plan) -> impl Iterator<Item = String> {
         format!(
             "You cannot make this final yourself, as you are not senior to {}. If they contest it \
              first, that removes you too, unless a senior or the trustees then side with you.",
-            Person::of(&plan.before.now(), who)
+            Person::of(&plan.before.now(), who).plain()
         )
     })
 }
@@ -67,12 +68,6 @@ fn new_trustees(plan: &Plan) -> Option<String> {
     })
 }
 
-fn removed_trustees(plan: &Plan, outcome: &Roster) -> Option<String> {
-    let who = plan.new_trustees().find(|&who| outcome.role(who).is_none())?;
-    let person = Person::of(&plan.before.now(), who);
-    Some(format!("{person} has been removed, and this would give them a trustee's vote."))
-}
-
 fn outsiders_charter(plan: &Plan) -> Option<String> {
     let (view, author) = (plan.before.now(), charter_author(plan)?);
     let is_outsider = author != plan.me() && view.roster().role(author).is_none();
@@ -82,17 +77,22 @@ fn outsiders_charter(plan: &Plan) -> Option<String> {
 
 fn unfinished_repair(plan: &Plan) -> Option<String> {
     let charter = plan.charter().filter(|it| !plan.after.roster().line().contains(it))?;
-    let caution = "This charter would replace the one in force. From its first vote until it is \
-        adopted, former trustees may be able to cast the deciding vote, so see it through.";
+    let caution = "This redoes an earlier change of trustees. Until it has enough votes, a former \
+        trustee may be able to cast the deciding one, so see it through.";
     (plan.after.graph().ledger().follows(charter) != plan.before.roster().charter())
         .then(|| caution.into())
 }
 
 fn rival_charter(plan: &Plan) -> Option<String> {
-    let (view, charter) = (plan.before.now(), plan.after.graph().op_of(plan.charter()?));
-    let rival = view.proposals().into_iter().find(|it| it.op != charter)?;
-    let (id, author) = (view.graph().id(rival.op), Person::of(&view, rival.author));
-    Some(format!("Another charter, {id:.12} by {author}, awaits votes. Only one can be in force."))
+    let view = plan.before.now();
+    let trustees = BTreeSet::from_iter(plan.after.graph().ledger().trustees_of(plan.charter()?));
+    let mut proposals = view.proposals().into_iter();
+    let rival = proposals.find(|it| BTreeSet::from_iter(&it.trustees) != trustees)?;
+    Some(format!(
+        "{} has proposed other trustees. Only one change can be made at a time, and whichever is not \
+         made can be proposed again afterwards.",
+        Person::of(&view, rival.author).plain()
+    ))
 }
 
 fn charter_author(plan: &Plan) -> Option<Key> {

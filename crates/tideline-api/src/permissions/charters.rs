@@ -1,5 +1,7 @@
 //! Who the trustees are, and the charters that would change that.
 
+use std::collections::BTreeSet;
+
 use axum::{
     Json,
     extract::{Path, State},
@@ -9,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Action, Dossier, Key, View, rule::Entry};
 use utoipa::ToSchema;
 
-use super::{finality, next_step::NextStep};
+use super::{finality, intention::Intention, next_step::NextStep, remedies::Remedies};
 use crate::{Person, Problem, Service, list};
 
 /// A hostile admin can write any number of charters, each upholding any number of motions.
@@ -52,6 +54,8 @@ pub struct Charter {
     pub leaves_out: Vec<Person>,
     /// The grants and revocations that it upholds, in words.
     pub upholds: Vec<String>,
+    /// Those that it drops, in words.
+    pub drops: Vec<String>,
     /// What is unsafe about so many trustees and such a quorum.
     pub weakness: Option<String>,
 }
@@ -67,8 +71,8 @@ pub struct Proposal {
     pub progress: String,
     /// The same, as data.
     pub step: NextStep,
-    /// Whether this person can vote for it now.
-    pub awaits_you: bool,
+    /// The request by which this person votes for it, if they can.
+    pub remedy: Option<Intention>,
 }
 
 /// The charter in force.
@@ -105,13 +109,29 @@ pub(crate) async fn charters(
                 is_repair: it.is_repair,
                 progress: finality::progress(&view, me, &it.ballot),
                 step: NextStep::of_proposal(&view, &it),
-                awaits_you: view.plan_vote(me, it.op).is_ok(),
+                remedy: Remedies { view: &view, me }
+                    .vote(it.op)
+                    .filter(|_| !it.ballot.voted.contains(&me)),
             })
         };
-        let proposals = view.proposals().into_iter().take(LISTED).filter_map(proposal).collect();
+        let proposals =
+            latest_proposals(&view).into_iter().take(LISTED).filter_map(proposal).collect();
         Ok(Json(Charters { in_force: Charter::of(&view, in_force(dossier)?), proposals }))
     };
     service.view(&dossier, describe).await
+}
+
+/// The charters that await votes, the latest first, but for those that a later one repeats and adds
+/// to. Asking for votes on both would split them.
+pub(crate) fn latest_proposals(view: &View) -> Vec<tideline_core::Proposal> {
+    let (mut proposals, mut seen) = (view.proposals(), BTreeSet::new());
+    proposals.retain(|it| {
+        let terms =
+            (it.follows, BTreeSet::from_iter(it.trustees.clone()), it.quorum, it.drops.clone());
+        // One that has no vote may be anybody's, so it hides no other.
+        if it.ballot.voted.is_empty() { !seen.contains(&terms) } else { seen.insert(terms) }
+    });
+    proposals
 }
 
 fn in_force(dossier: &Dossier) -> Result<Entry, Problem> {
@@ -133,6 +153,7 @@ impl Charter {
             deciders: deciders(view, charter),
             leaves_out: earlier.iter().filter(|it| !trustees.contains(it)).map(person).collect(),
             upholds: motions_in_words(view, ledger.upholds(charter)),
+            drops: motions_in_words(view, &Vec::from_iter(ledger.drops(charter))),
             weakness: weakness(trustees.len(), quorum as usize).map(String::from),
         }
     }
@@ -140,8 +161,13 @@ impl Charter {
 
 /// Who has the last word under a charter: "Ann alone", or "any 2 of Ann, Ben and Cat".
 pub(crate) fn deciders(view: &View, charter: Entry) -> String {
-    let (trustees, quorum) = (view.ledger().trustees_of(charter), view.ledger().quorum_of(charter));
-    let names = list(&Vec::from_iter(trustees.iter().map(|&who| Person::of(view, who))), "and");
+    any_of(view, view.ledger().trustees_of(charter), view.ledger().quorum_of(charter))
+}
+
+/// [`deciders`], for a charter that is yet to be written.
+pub(crate) fn any_of(view: &View, trustees: &[Key], quorum: u32) -> String {
+    let names =
+        list(&Vec::from_iter(trustees.iter().map(|&it| Person::of(view, it).plain())), "and");
     match trustees.len() {
         1 => format!("{names} alone"),
         all if all == quorum as usize => format!("{names} together"),
@@ -176,9 +202,9 @@ pub(crate) fn motions_in_words(view: &View, motions: &[Entry]) -> Vec<String> {
 pub(crate) fn motion_in_words(view: &View, motion: Entry) -> String {
     match view.ledger().get(motion).action {
         Action::Grant { who, role, .. } => {
-            format!("the appointment of {} as {role}", Person::of(view, who))
+            format!("the appointment of {} as {role}", Person::of(view, who).plain())
         }
-        Action::Revoke { who, .. } => format!("the removal of {}", Person::of(view, who)),
+        Action::Revoke { who, .. } => format!("the removal of {}", Person::of(view, who).plain()),
         _ => format!("the charter {:.12}", view.ledger().id(motion)),
     }
 }

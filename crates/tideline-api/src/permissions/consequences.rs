@@ -12,7 +12,8 @@ use utoipa::ToSchema;
 
 use super::{
     cautions::{cautions, notes},
-    charters::Charter,
+    charters::{Charter, deciders},
+    droppable::Droppable,
     names::IdentityCheck,
     next_step::NextStep,
     plan::Plan,
@@ -26,6 +27,12 @@ pub struct Consequences {
     pub subjects: Vec<IdentityCheck>,
     /// The charter that it writes or votes for.
     pub charter: Option<Charter>,
+    /// Whether that is a new charter, written because the rule forbids a vote for the motion itself.
+    pub rewrites: bool,
+    /// The motions that the charter could drop by name, and those that the signer must name.
+    pub droppable: Vec<Droppable>,
+    /// Who has the last word now, in words: "any 2 of Ann, Ben and Cat".
+    pub deciders_now: String,
     /// What would change at once.
     #[serde(flatten)]
     pub at_once: Effects,
@@ -109,7 +116,8 @@ impl Consequences {
 
         let revocations = plan.entries().filter(|&entry| after.ledger().is_revocation(entry));
         let revoked = revocations.filter_map(|entry| after.ledger().get(entry).who());
-        let terms = charter.as_ref().map(|it| json!([it.trustees, it.quorum, it.upholds]));
+        let terms =
+            charter.as_ref().map(|it| json!([it.trustees, it.quorum, it.upholds, it.drops]));
         let outline = json!([at_once.outline(), after_votes.as_ref().map(Effects::outline), terms]);
         Ok(Self {
             subjects: identities(plan),
@@ -120,6 +128,9 @@ impl Consequences {
             cautions: cautions(plan, &with_quorum.as_ref().unwrap_or(&preview).roster),
             outline: blake3::hash(outline.to_string().as_bytes()).to_string(),
             charter,
+            rewrites: plan.rewrites,
+            droppable: Droppable::all_of(plan),
+            deciders_now: view.roster().charter().map(|it| deciders(&view, it)).unwrap_or_default(),
             at_once,
             after_votes,
         })

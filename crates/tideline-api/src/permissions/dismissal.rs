@@ -37,7 +37,7 @@ pub struct Prospect {
     request_body = Subject, responses((status = OK, body = Dismissal)))]
 pub(crate) async fn preview_dismissal(
     State(service): State<Service>,
-    Json(Subject { who }): Json<Subject>,
+    Json(Subject { who, .. }): Json<Subject>,
 ) -> Answer<Dismissal> {
     let key = identify(&service, &who).await?;
     let mut dossiers = Vec::new();

@@ -5,8 +5,11 @@ use tideline_core::{
     rule::{Rank, Seat, Standing},
 };
 
-use super::replacement::replacement_in;
+use super::{remedies::Remedies, replacement::replacement_in};
 use crate::{Person, Removal, count, list};
+
+/// How many proposals are examined for one that replaces a key. A hostile trustee can write any number.
+const MOST_EXAMINED: usize = 10;
 
 /// Whether `who` can undo their removal. Someone who has never had a seat that passed cannot.
 pub(crate) fn removal(view: &View, who: Key) -> Option<Removal> {
@@ -43,18 +46,25 @@ pub(crate) struct Finality {
     pub obstacles: Vec<Obstacle>,
     /// If they are a trustee, the charter that would leave them out: the one that confirming their
     /// removal votes for, or else one that replaces their key. One that does more is no such step.
+    /// For anyone else, the charter that upholds their removal, if only that can still carry it.
     pub proposal: Option<Proposal>,
 }
 
 impl Finality {
     pub fn of(view: &View, who: Key) -> Self {
         let obstacles = view.obstacles(who);
-        let proposal = obstacles.iter().find_map(|obstacle| {
-            let Obstacle::StillTrustee { proposal: dismissal, .. } = obstacle else { return None };
-            view.proposals().into_iter().find(|it| match dismissal {
-                Some(op) => *op == it.op,
-                None => !it.ballot.voted.is_empty() && replacement_in(view, it, who).is_some(),
-            })
+        let is_trustee = view.roster().trustees().contains(&who);
+        let proposal = obstacles.iter().find_map(|obstacle| match *obstacle {
+            Obstacle::SeatCanRevoke { .. } if is_trustee => None,
+            Obstacle::SeatCanRevoke { proposal: Some(op), .. }
+            | Obstacle::StillTrustee { proposal: Some(op), .. } => {
+                view.proposals().into_iter().find(|it| it.op == op)
+            }
+            Obstacle::StillTrustee { .. } => {
+                let voted = view.proposals().into_iter().filter(|it| !it.ballot.voted.is_empty());
+                voted.take(MOST_EXAMINED).find(|it| replacement_in(view, it, who).is_some())
+            }
+            _ => None,
         });
         Self { who, obstacles, proposal }
     }
@@ -72,40 +82,41 @@ impl Finality {
     }
 
     fn in_words(&self, view: &View, me: Key, obstacle: &Obstacle) -> Option<String> {
-        let person = Person::of(view, self.who);
+        let person = Person::of(view, self.who).plain();
         let progress = |ballot| progress(view, me, ballot);
         Some(match obstacle {
             // The charter that leaves a trustee out closes their seat too.
             Obstacle::SeatCanRevoke { .. } if view.roster().trustees().contains(&self.who) => {
                 return None;
             }
-            Obstacle::SeatCanRevoke { seniors, ballot } if seniors.is_empty() => format!(
+            Obstacle::SeatCanRevoke { seniors, ballot, .. } if seniors.is_empty() => format!(
                 "The removal of {person} becomes final once the trustees confirm it. {}",
                 progress(ballot)
             ),
-            Obstacle::SeatCanRevoke { seniors, ballot } => format!(
+            Obstacle::SeatCanRevoke { seniors, ballot, .. } => format!(
                 "The removal of {person} becomes final once a more senior admin confirms it: {}. \
                  The trustees can do so too. {}",
                 people(view, me, seniors, "or"),
                 progress(ballot)
             ),
             Obstacle::StillTrustee { ballot, .. } => format!(
-                "{person} is still a trustee, until a new charter leaves them out. {}",
+                "{person} is still a trustee, until the others vote to leave them out. {}",
                 progress(self.proposal.as_ref().map_or(ballot, |it| &it.ballot))
             ),
             Obstacle::AdoptionUnseen { charter, awaited } => format!(
-                "A charter has left {person} out, but is not yet known to have reached {}. {}",
+                "The removal of {person} rests on a change of trustees that is not yet known to have \
+                 reached {}. {}",
                 people(view, me, awaited, "and"),
                 ways_to_acknowledge(view, me, *charter, awaited)
             ),
             Obstacle::NeedsRepair { ballot, .. } => format!(
-                "{person} could still help to undo a charter, until the line of charters is \
-                 repaired. {}",
+                "The removal of {person} rests on a change of trustees that a former trustee could \
+                 still undo. The trustees of that time must vote to repair it. {}",
                 progress(ballot)
             ),
             Obstacle::BeyondRepair { .. } => format!(
                 "The removal of {person} can never be final: too few trustees of their time are \
-                 still members to outvote the rest. Move the work to a new dossier."
+                 still members to outvote the rest. Move the work to a new dossier, with `tideline move`."
             ),
         })
     }
@@ -135,13 +146,16 @@ pub(crate) fn side_with_trustee(view: &View, me: Key, dispute: &Dispute) -> Opti
     let has_a_side = me == dispute.opponent
         || dispute.motions.iter().copied().chain([dispute.removal]).any(has_voted);
     let mut motions = dispute.motions.iter().copied();
-    motions.find(|&motion| !has_a_side && view.plan_vote(me, motion).is_ok())
+    motions.find(|&motion| !has_a_side && Remedies { view, me }.vote(motion).is_some())
 }
 
 /// How far a charter has got, unless it is adopted or can no longer be.
 pub(crate) fn progress_of(view: &View, me: Key, charter: Op) -> Option<String> {
     let proposal = view.proposals().into_iter().find(|it| it.op == charter)?;
-    Some(format!("The charter is not yet adopted. {}", progress(view, me, &proposal.ballot)))
+    Some(format!(
+        "The trustees do not change until enough of them agree. {}",
+        progress(view, me, &proposal.ballot)
+    ))
 }
 
 /// Who has voted, and who has yet to.
@@ -165,7 +179,6 @@ pub(crate) fn progress(view: &View, me: Key, Ballot { voted, awaited, needed }: 
 /// Some people, with the reader first.
 pub(crate) fn people(view: &View, me: Key, keys: &[Key], conjunction: &str) -> String {
     let you = keys.contains(&me).then(|| "you".to_owned());
-    let others =
-        keys.iter().filter(|&&key| key != me).map(|&key| Person::of(view, key).to_string());
+    let others = keys.iter().filter(|&&key| key != me).map(|&key| Person::of(view, key).plain());
     list(&Vec::from_iter(you.into_iter().chain(others)), conjunction)
 }

@@ -17,8 +17,8 @@ pub enum Intention {
     Confirm(Subject),
     /// Contests one's own removal.
     Contest,
-    /// Removes someone if they are still a member, and casts a trustee's vote to make that final.
-    VoteOut(Revoke),
+    /// See [`VoteOut`].
+    VoteOut(VoteOut),
     /// See [`ReplaceKey`].
     ReplaceKey(ReplaceKey),
     /// See [`Propose`].
@@ -27,6 +27,21 @@ pub enum Intention {
     Vote(Vote),
     /// See [`Repair`].
     Repair(Repair),
+}
+
+impl Intention {
+    /// The motions that it names to be dropped, and to be upheld.
+    pub fn named_motions(&self) -> (&[String], &[String]) {
+        match self {
+            Self::Confirm(Subject { drop, uphold, .. })
+            | Self::VoteOut(VoteOut { drop, uphold, .. })
+            | Self::ReplaceKey(ReplaceKey { drop, uphold, .. })
+            | Self::Propose(Propose { drop, uphold, .. })
+            | Self::Vote(Vote { drop, uphold, .. })
+            | Self::Repair(Repair { drop, uphold, .. }) => (drop, uphold),
+            Self::Grant(_) | Self::Revoke(_) | Self::Contest => (&[], &[]),
+        }
+    }
 }
 
 /// Gives someone exactly this role. To lower a role is to revoke, then grant.
@@ -52,12 +67,34 @@ pub struct Revoke {
     pub since: Option<String>,
 }
 
-/// Someone who is to be acted on.
+/// Removes someone if they are still a member, and casts a trustee's vote to make that final.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VoteOut {
+    /// Their key, the start of it, or their name.
+    pub who: String,
+    /// Keep only what is in the past of this operation, and so not the operation itself.
+    pub since: Option<String>,
+    /// The grants and revocations that a charter is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
+}
+
+/// Someone whose removal is to be confirmed.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Subject {
     /// Their key, the start of it, or their name.
     pub who: String,
+    /// The grants and revocations that a charter is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
 }
 
 /// Gives someone's role, name and trusteeship to their new key, and removes the old one.
@@ -70,6 +107,12 @@ pub struct ReplaceKey {
     pub key: String,
     /// If the old key was stolen, keep only what is in the past of this operation.
     pub since: Option<String>,
+    /// The grants and revocations that a charter is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
 }
 
 /// Writes a new charter, and votes for it.
@@ -80,14 +123,30 @@ pub struct Propose {
     pub trustees: Vec<String>,
     /// How many of them carry a motion. By default, a majority.
     pub quorum: Option<u32>,
+    /// The grants and revocations that a charter is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
 }
 
-/// Casts a trustee's vote.
+/// Casts a trustee's vote. Where the rule forbids a vote for that very motion, it writes a charter that
+/// does the same, and votes for that.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Vote {
     /// The id of a charter, grant or revocation, or the start of it.
     pub op: String,
+    /// Whether the voter knows it for a repair, which replaces the charter in force.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repair: bool,
+    /// The grants and revocations that a charter is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
 }
 
 /// Votes for the charter that would repair the line of charters, writing it if nobody has.
@@ -96,4 +155,10 @@ pub struct Vote {
 pub struct Repair {
     /// A grant or revocation that a charter upholds, and should not.
     pub undo: Option<String>,
+    /// The grants and revocations that a charter is to let go, by id. A plain yes drops none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// Those that it is to uphold, even if that changes who is a member or what counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uphold: Vec<String>,
 }

@@ -59,8 +59,8 @@ impl NextStep {
                 Some(proposal) => Self::of_proposal(view, proposal),
                 None => Self::of_ballot(view, ballot, None),
             },
-            Obstacle::SeatCanRevoke { seniors, ballot } => {
-                Self { seniors: people(view, seniors), ..Self::of_ballot(view, ballot, None) }
+            Obstacle::SeatCanRevoke { seniors, proposal, ballot } => {
+                Self { seniors: people(view, seniors), ..Self::of_ballot(view, ballot, *proposal) }
             }
             Obstacle::AdoptionUnseen { charter, awaited } => {
                 let voters = view.roster().voters(view.graph().entry_of(*charter)?);

@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Act, ActError, Author, Dossier, Key, Op, Preview, Proposal, Refusal, Role, Setting, Signer,
-    View,
+    View, Voter,
     rule::{Entry, Standing},
 };
 
 use super::{
     finality::{self, Finality},
-    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote},
+    intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     next_step::NextStep,
+    remedies::{Unnamed, plan_dropping_unnamed},
     replacement::{former_name, key_replaced_by, replacement_in, with_replacement},
 };
 use crate::{Kind, Person, Problem, lookup};
@@ -32,6 +33,12 @@ pub(crate) struct Plan<'a> {
     pub removed: Option<Key>,
     /// Someone whom it promotes, and who was not given by their whole key.
     pub unchecked_promotion: Option<Person>,
+    /// The motions that it drops though the person did not name them. It may be shown, but not signed.
+    pub unnamed: Vec<Unnamed>,
+    /// Whether it was asked to vote for a motion, and writes a charter that does the same instead.
+    pub rewrites: bool,
+    drops: Vec<Op>,
+    upholds: Vec<Op>,
     acts: Vec<Act>,
     signer: &'a Signer,
 }
@@ -45,12 +52,20 @@ impl<'a> Plan<'a> {
         dossier: &'a Dossier,
         signer: &'a Signer,
     ) -> Result<Self, Problem> {
+        let (drops, upholds) = intention.named_motions();
+        let find = |ids: &[String]| -> Result<Vec<Op>, Problem> {
+            ids.iter().map(|id| lookup::operation(dossier.graph(), id)).collect()
+        };
         let mut plan = Self {
             before: dossier,
             after: dossier.clone(),
             names: BTreeMap::new(),
             removed: None,
             unchecked_promotion: None,
+            unnamed: Vec::new(),
+            rewrites: false,
+            drops: find(drops)?,
+            upholds: find(upholds)?,
             acts: Vec::new(),
             signer,
         };
@@ -60,25 +75,28 @@ impl<'a> Plan<'a> {
             Intention::Revoke(Revoke { who, since }) => {
                 plan.revoke(lookup::person(&view, who)?, since.as_deref())?;
             }
-            Intention::Confirm(Subject { who }) => plan.confirm(lookup::person(&view, who)?)?,
+            Intention::Confirm(Subject { who, .. }) => plan.confirm(lookup::person(&view, who)?)?,
             Intention::Contest => _ = plan.add(|view, me| view.plan_contest(me))?,
             Intention::VoteOut(request) => plan.vote_out(request)?,
             Intention::ReplaceKey(request) => plan.replace_key(request)?,
-            Intention::Propose(Propose { trustees, quorum }) => {
+            Intention::Propose(Propose { trustees, quorum, .. }) => {
                 let trustees = trustees.iter().map(|typed| lookup::person(&view, typed));
                 let trustees = trustees.collect::<Result<Vec<_>, _>>()?;
-                plan.add(|view, me| view.plan_charter(me, &trustees, *quorum, &[]))?;
+                plan.add_vote(|voter| voter.propose(&trustees, *quorum))?;
             }
-            Intention::Vote(Vote { op }) => {
+            Intention::Vote(Vote { op, repair: false, .. }) => {
+                plan.vote(lookup::operation(view.graph(), op)?)?
+            }
+            Intention::Vote(Vote { op, repair: true, .. }) => {
+                let charter = lookup::operation(view.graph(), op)?;
+                plan.add_vote(|voter| voter.vote_for_repair(charter))?;
+            }
+            Intention::Repair(Repair { undo: None, .. }) => {
+                plan.add_vote(|voter| voter.repair())?
+            }
+            Intention::Repair(Repair { undo: Some(op), .. }) => {
                 let motion = lookup::operation(view.graph(), op)?;
-                plan.vote(motion)?;
-            }
-            Intention::Repair(Repair { undo: None }) => {
-                _ = plan.add(|view, me| view.plan_repair(me))?
-            }
-            Intention::Repair(Repair { undo: Some(op) }) => {
-                let motion = lookup::operation(view.graph(), op)?;
-                plan.add(|view, me| view.plan_repeal(me, motion))?;
+                plan.add_vote(|voter| voter.repeal(motion))?;
             }
         }
         Ok(plan)
@@ -213,8 +231,25 @@ impl<'a> Plan<'a> {
         Ok(first)
     }
 
+    /// Plans an act that may involve a charter, with the motions that the person has named.
+    fn add_vote(&mut self, plan: impl Fn(&Voter) -> Result<Act, ActError>) -> Result<(), Problem> {
+        let (drops, upholds, mut unnamed) = (self.drops.clone(), self.upholds.clone(), Vec::new());
+        self.add(|view, me| {
+            let voter = view.voter(me).dropping(&drops)?.upholding(&upholds)?;
+            let act;
+            (act, unnamed) = plan_dropping_unnamed(voter, plan)?;
+            Ok(act)
+        })?;
+        self.unnamed.append(&mut unnamed);
+        Ok(())
+    }
+
     /// Someone who can do nothing more for a removal is told who can.
     fn explain(&self, view: &View, error: ActError) -> Problem {
+        if let ActError::TrusteeNotMember(who) = error {
+            let cause = format!("{} is removed, so cannot be a trustee", Person::of(view, who));
+            return Problem { cause, ..error.into() };
+        }
         let steps = self.removed.map(|who| Finality::of(view, who).missing_steps(view, self.me()));
         let problem = Problem::from(error);
         match steps.filter(|steps| !steps.is_empty()) {
@@ -249,12 +284,14 @@ impl<'a> Plan<'a> {
 
     fn confirm(&mut self, who: Key) -> Result<(), Problem> {
         self.removed = Some(who);
-        self.add(|view, me| view.plan_confirmation(me, who)).map(drop)
+        self.add_vote(|voter| voter.confirm(who))
     }
 
     fn vote(&mut self, motion: Op) -> Result<(), Problem> {
-        self.add(|view, me| view.plan_vote(me, motion))?;
+        self.add_vote(|voter| voter.vote(motion))?;
         let ledger = self.after.graph().ledger();
+        let rewrites = self.entries().any(|entry| ledger.is_charter(entry));
+        self.rewrites = rewrites;
         let revocations = self.backed().filter(|&entry| ledger.is_revocation(entry));
         let removed = BTreeSet::from_iter(revocations.filter_map(|entry| ledger.get(entry).who()));
         self.removed = removed.first().copied().filter(|_| removed.len() == 1);
@@ -262,7 +299,7 @@ impl<'a> Plan<'a> {
     }
 
     /// Every trustee can ask for the same: the first removes and proposes, and the others vote.
-    fn vote_out(&mut self, Revoke { who, since }: &Revoke) -> Result<(), Problem> {
+    fn vote_out(&mut self, VoteOut { who, since, .. }: &VoteOut) -> Result<(), Problem> {
         let who = lookup::person(&self.before.now(), who)?;
         if !self.before.roster().trustees().contains(&self.me()) {
             return Err(ActError::NotTrustee.into());
@@ -289,7 +326,10 @@ impl<'a> Plan<'a> {
     }
 
     /// Every trustee can ask for the same here too, as long as they give the same new key.
-    fn replace_key(&mut self, ReplaceKey { who, key, since }: &ReplaceKey) -> Result<(), Problem> {
+    fn replace_key(
+        &mut self,
+        ReplaceKey { who, key, since, .. }: &ReplaceKey,
+    ) -> Result<(), Problem> {
         let view = self.before.now();
         let (named, new) = (lookup::person(&view, who)?, lookup::key(key)?);
         // The first trustee's step has moved the name to the new key.
@@ -326,9 +366,8 @@ impl<'a> Plan<'a> {
         let revocation = self.revoke(old, since.as_deref())?;
         if is_trustee {
             let (trustees, quorum) = with_replacement(&view, old, new);
-            self.add(|view, me| {
-                view.plan_charter(me, &trustees, Some(quorum), &[grant, revocation])
-            })?;
+            self.upholds.extend([grant, revocation]);
+            self.add_vote(|voter| voter.propose(&trustees, Some(quorum)))?;
         }
         if let (Some(name), None) = (view.person_name(old), view.person_name(new)) {
             self.names.extend(former_name(&view, old).map(|former| (old, former)));

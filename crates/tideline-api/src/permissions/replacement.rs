@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Action, Key, Proposal, View};
+use tideline_core::{Action, Key, Proposal, View, rule::Entry};
 
 use crate::{Kind, Person, Problem, lookup};
 
@@ -11,16 +11,18 @@ pub(crate) fn replacement_in(view: &View, proposal: &Proposal, old: Key) -> Opti
     let (ledger, roster) = (view.ledger(), view.roster());
     let new = *proposal.trustees.iter().find(|it| !roster.trustees().contains(it))?;
     let (trustees, quorum) = with_replacement(view, old, new);
-    let is_harmless = |entry| match ledger.get(entry).action {
-        Action::Grant { who, .. } if who == new => true,
-        Action::Revoke { who, .. } if who == old => true,
-        _ => roster.is_carried(entry),
+    let is_part_of_it = |&entry: &Entry| match ledger.get(entry).action {
+        Action::Grant { who, .. } => who == new,
+        Action::Revoke { who, .. } => who == old,
+        _ => false,
     };
+    let charter = view.graph().entry_of(proposal.op)?;
+    let asked = ledger.upholds(charter).iter().copied().filter(is_part_of_it).collect();
     let does_nothing_else = !proposal.is_repair
         && roster.role(new).is_some()
         && BTreeSet::from_iter(&proposal.trustees) == BTreeSet::from_iter(&trustees)
         && proposal.quorum == quorum
-        && proposal.upholds.iter().all(|&op| view.graph().entry_of(op).is_some_and(is_harmless));
+        && view.does_no_more(charter, &asked, &BTreeSet::new());
     does_nothing_else.then_some(new)
 }
 

@@ -3,8 +3,8 @@
 use serde::Serialize;
 use serde_json::json;
 use tideline_api::{
-    self as api, Acted, Consequences, Dismissal, Granted, Intention, Kind, Problem, Prospect,
-    Refreshed, Signed, Standing,
+    self as api, Acted, Consequences, Dismissal, Droppable, Granted, Intention, Kind, Problem,
+    Prospect, Refreshed, Signed, Standing,
 };
 use tideline_core::Key;
 
@@ -53,6 +53,7 @@ impl Context {
         }
         if !self.console.json {
             let consequences = self.preview(dossier, &act).await?;
+            Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
             self.ask_to_sign(consent).await?;
             verb = as_shown(&verb, &consequences, consent);
@@ -164,9 +165,19 @@ fn route(act: &Intention) -> (&'static str, serde_json::Value) {
 pub fn command_for(dossier: &str, act: &Intention) -> String {
     let (verb, request) = route(act);
     let subject = request["who"].as_str().or(request["op"].as_str());
-    let subject = subject.map(|id| format!(" {id:.16}")).unwrap_or_default();
-    let since = request["since"].as_str().map(|op| format!(" --since {op:.16}"));
-    format!("tideline {verb} {dossier:.12}{subject}{}", since.unwrap_or_default())
+    let mut words = vec![format!("tideline {verb} {dossier}")];
+    words.extend(subject.map(|id| format!("{id:.16}")));
+    words.extend(request["since"].as_str().map(|op| format!("--since {op:.16}")));
+    match act {
+        Intention::Propose(api::Propose { trustees, quorum, .. }) => {
+            words.extend(trustees.iter().map(|key| format!("--trustee {key:.16}")));
+            words.extend(quorum.map(|quorum| format!("--quorum {quorum}")));
+        }
+        Intention::Vote(api::Vote { repair: true, .. }) => words.push("--repair".into()),
+        _ => {}
+    }
+    words.extend(act.named_motions().0.iter().map(|op| format!("--drop {op:.16}")));
+    words.join(" ")
 }
 
 /// Whether a grant only brings in a new reader or editor, whom nobody could mistake for another.

@@ -4,53 +4,75 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use indicatif::HumanDuration;
 use tideline_api::{
-    Change, Charter, Consequences, Effects, IdentityCheck, LastSeen, Removal, Standing, Work,
-    count, list,
+    Change, Charter, Consequences, Effects, IdentityCheck, LastSeen, Person, Removal, Standing,
+    Work, count, list,
 };
 
+/// What is true now, what saying yes will do, whose step is next, and what follows from that step.
 pub fn describe(consequences: &Consequences) -> Vec<String> {
-    let Consequences {
-        subjects,
-        charter,
-        at_once,
-        after_votes,
-        revoked,
-        missing_steps,
-        cautions,
-        notes,
-        ..
-    } = consequences;
+    let Consequences { subjects, after_votes, missing_steps, cautions, notes, .. } = consequences;
     let mut lines = Vec::from_iter(subjects.iter().flat_map(identify));
-    if let Some(charter) = charter {
-        lines.push(format!("The charter, by {}:", charter.author));
-        lines.extend(terms(charter));
-    }
-    lines.extend(effects(at_once));
-    if at_once.excluded.is_empty()
-        && after_votes.iter().all(|it| it.excluded.is_empty())
-        && !revoked.is_empty()
-    {
-        lines.push("No edit that you hold will be excluded.".into());
-    }
-    lines.extend(revoked.iter().map(unseen));
-    lines.extend(missing_steps.iter().cloned());
-    if let Some(after_votes) = after_votes {
-        lines.push("Only once the trustees have carried this, and seen that they have:".into());
-        lines.extend(effects(after_votes).map(|line| format!("  {line}")));
+    for (heading, sentences) in [
+        ("Now:", present_state(consequences)),
+        ("If you say yes:", immediate_effects(consequences)),
+        ("Next:", missing_steps.clone()),
+        ("After that:", after_votes.iter().flat_map(effects).collect()),
+    ] {
+        lines.extend((!sentences.is_empty()).then(|| heading.to_owned()));
+        lines.extend(sentences.iter().map(|sentence| format!("  {sentence}")));
     }
     lines.extend(notes.iter().chain(cautions).map(|caution| format!("Beware: {caution}")));
     lines
 }
 
+fn present_state(
+    Consequences { at_once, charter, deciders_now, .. }: &Consequences,
+) -> Vec<String> {
+    let standing = |Change { person, is_you, before, .. }: &Change| {
+        let who = if *is_you { "You are".into() } else { format!("{} is", person.plain()) };
+        Some(match (*before)? {
+            Standing::Member(role) => format!("{who} a member, as {role}."),
+            Standing::Removed(Removal::Final) => format!("{who} removed for good."),
+            Standing::Removed(Removal::Contestable) => {
+                format!("{who} removed, but not yet for good.")
+            }
+        })
+    };
+    let trustees = format!("The trustees settle disputes: {deciders_now}.");
+    at_once.people.iter().filter_map(standing).chain(charter.as_ref().map(|_| trustees)).collect()
+}
+
+fn immediate_effects(consequences: &Consequences) -> Vec<String> {
+    let Consequences { charter, rewrites, at_once, after_votes, revoked, .. } = consequences;
+    let mut lines = Vec::from_iter(effects(at_once));
+    let excludes_work = after_votes.iter().chain([at_once]).any(|it| !it.excluded.is_empty());
+    if !excludes_work && !revoked.is_empty() {
+        lines.push("No edit that you hold will be excluded.".into());
+    }
+    lines.extend(revoked.iter().map(unseen));
+    if let Some(charter) = charter {
+        lines.push(match rewrites {
+            true => "You make a new proposal, which joins this with your earlier votes:".into(),
+            false => format!("You support this proposal by {}:", charter.author.plain()),
+        });
+        lines.extend(terms(charter));
+    }
+    lines
+}
+
 /// What a charter says, indented.
-pub fn terms(Charter { deciders, leaves_out, upholds, weakness, .. }: &Charter) -> Vec<String> {
+pub fn terms(
+    Charter { deciders, leaves_out, upholds, drops, weakness, .. }: &Charter,
+) -> Vec<String> {
+    let leaves_out = Vec::from_iter(leaves_out.iter().map(Person::plain));
+    let lists = [
+        ("It leaves out", &leaves_out),
+        ("It gives the trustees' backing to", upholds),
+        ("It withdraws their backing for", drops),
+    ];
+    let lists = lists.into_iter().filter(|(_, items)| !items.is_empty());
     let mut lines = vec![format!("  It gives the last word to {deciders}.")];
-    if !leaves_out.is_empty() {
-        lines.push(format!("  It leaves out {}.", list(leaves_out, "and")));
-    }
-    if !upholds.is_empty() {
-        lines.push(format!("  It upholds {}.", list(upholds, "and")));
-    }
+    lines.extend(lists.map(|(start, items)| format!("  {start} {}.", list(items, "and"))));
     lines.extend(weakness.iter().map(|weakness| format!("  {weakness}")));
     lines
 }
@@ -75,7 +97,7 @@ pub fn identify(
 }
 
 fn change(Change { person, is_you, before, after }: &Change) -> String {
-    let who = if *is_you { "You".into() } else { person.to_string() };
+    let who = if *is_you { "You".into() } else { person.plain() };
     let verb = if before == after { "stay" } else { "be" };
     match after {
         Some(Standing::Member(role)) => format!("{who} will {verb} a member, as {role}."),

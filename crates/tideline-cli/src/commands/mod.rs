@@ -19,13 +19,13 @@ mod verify;
 
 use clap::CommandFactory;
 use tideline_api::{
-    ChangeHubs, Intention, Naming, Problem, Propose, Repair, ReplaceKey, Revoke, Subject, SyncWith,
-    Vote,
+    ChangeHubs, Intention, Naming, Problem, Propose, Repair, ReplaceKey, Subject, SyncWith, Vote,
+    VoteOut,
 };
 use tideline_store::Home;
 
 use crate::{
-    arguments::{Arguments, Bundle, Command, Request},
+    arguments::{Arguments, Bundle, Command, Motions, Request},
     client::Client,
     console::Console,
     home,
@@ -83,28 +83,62 @@ impl Context {
                 self.name(&dossier, Naming { who, name }, consent).await
             }
             Request::Revoke(revoke) => self.revoke(revoke).await,
-            Request::Confirm { dossier, who, consent } => {
-                self.act(&dossier, Intention::Confirm(Subject { who }), consent).await
+            Request::Confirm { dossier, who, motions: Motions { drop, uphold }, consent } => {
+                self.act(&dossier, Intention::Confirm(Subject { who, drop, uphold }), consent).await
             }
             Request::Contest { dossier, consent } => {
                 self.act(&dossier, Intention::Contest, consent).await
             }
             Request::Trustees { dossier } => self.trustees(&dossier).await,
-            Request::VoteOut { dossier, who, since, consent } => {
-                self.act(&dossier, Intention::VoteOut(Revoke { who, since }), consent).await
+            Request::VoteOut {
+                dossier,
+                who,
+                since,
+                motions: Motions { drop, uphold },
+                consent,
+            } => {
+                self.act(
+                    &dossier,
+                    Intention::VoteOut(VoteOut { who, since, drop, uphold }),
+                    consent,
+                )
+                .await
             }
-            Request::ReplaceKey { dossier, who, key, since, consent } => {
-                self.act(&dossier, Intention::ReplaceKey(ReplaceKey { who, key, since }), consent)
+            Request::ReplaceKey {
+                dossier,
+                who,
+                key,
+                since,
+                motions: Motions { drop, uphold },
+                consent,
+            } => {
+                self.act(
+                    &dossier,
+                    Intention::ReplaceKey(ReplaceKey { who, key, since, drop, uphold }),
+                    consent,
+                )
+                .await
+            }
+            Request::Propose {
+                dossier,
+                trustees,
+                quorum,
+                motions: Motions { drop, uphold },
+                consent,
+            } => {
+                self.act(
+                    &dossier,
+                    Intention::Propose(Propose { trustees, quorum, drop, uphold }),
+                    consent,
+                )
+                .await
+            }
+            Request::Vote { dossier, op, repair, motions: Motions { drop, uphold }, consent } => {
+                self.act(&dossier, Intention::Vote(Vote { op, repair, drop, uphold }), consent)
                     .await
             }
-            Request::Propose { dossier, trustees, quorum, consent } => {
-                self.act(&dossier, Intention::Propose(Propose { trustees, quorum }), consent).await
-            }
-            Request::Vote { dossier, op, consent } => {
-                self.act(&dossier, Intention::Vote(Vote { op }), consent).await
-            }
-            Request::Repair { dossier, undo, consent } => {
-                self.act(&dossier, Intention::Repair(Repair { undo }), consent).await
+            Request::Repair { dossier, undo, motions: Motions { drop, uphold }, consent } => {
+                self.act(&dossier, Intention::Repair(Repair { undo, drop, uphold }), consent).await
             }
             Request::Move(request) => self.move_dossier(request).await,
             Request::Follow { dossier, consent } => self.follow(&dossier, consent).await,

@@ -1,6 +1,6 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
-use tideline_api::{Alert, Partner, Review, Status, SyncState, Unfinished, count};
+use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, Unfinished, count};
 
 use super::{Context, Outcome, acts::command_for, moving};
 use crate::client::within;
@@ -82,9 +82,14 @@ fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> S
 }
 
 fn alerts(status: &Status) -> Vec<String> {
-    let lines = |Alert { message, hint, remedy, .. }: &Alert| {
-        let step =
-            remedy.as_ref().map(|it| format!("  your step: {}", command_for(&status.dossier, it)));
+    let lines = |Alert { concern, message, hint, remedy, .. }: &Alert| {
+        let step = remedy.as_ref().map(|act| {
+            // Nobody should drop a decision at another's request merely by following the steps.
+            let drops_at_request =
+                *concern == Concern::Proposal && !act.named_motions().0.is_empty();
+            let label = if drops_at_request { "only if you agree" } else { "your step" };
+            format!("  {label}: {}", command_for(&format!("{:.12}", status.dossier), act))
+        });
         [String::new(), format!("! {message}"), format!("  {hint}")].into_iter().chain(step)
     };
     status.alerts.iter().flat_map(lines).collect()

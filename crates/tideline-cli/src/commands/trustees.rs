@@ -2,7 +2,7 @@
 
 use tideline_api::{Charters, Deed, DeedKind, Proposal, Trustees};
 
-use super::{Context, Outcome, consequences::terms};
+use super::{Context, Outcome, acts::command_for, consequences::terms};
 use crate::{client::within, console::table};
 
 impl Context {
@@ -13,19 +13,19 @@ impl Context {
         }
         let Charters { in_force, proposals } =
             self.client.get(&within(dossier, "charters")).await?;
-        self.console.say([format!("The charter in force is {:.12}.", in_force.id)])?;
+        self.console.say([format!(
+            "The trustees are named by a charter. The one in force is {:.12}.",
+            in_force.id
+        )])?;
         self.console.say(terms(&in_force))?;
-        for Proposal { charter, is_repair, progress, awaits_you, .. } in proposals {
+        for Proposal { charter, is_repair, progress, remedy, .. } in proposals {
             let purpose = if is_repair { ", in place of the one in force" } else { "" };
             let heading =
                 format!("{} proposes the charter {:.12}{purpose}.", charter.author, charter.id);
             self.console.say([String::new(), heading])?;
             self.console.say(terms(&charter).into_iter().chain([format!("  {progress}")]))?;
-            let vote = format!(
-                "  `tideline vote {dossier} {:.12}` shows what it would change.",
-                charter.id
-            );
-            self.console.say(awaits_you.then_some(vote))?;
+            let vote = remedy.map(|vote| command_for(dossier, &vote));
+            self.console.say(vote.map(|it| format!("  `{it}` shows what it would change.")))?;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ mod files;
 mod hostile;
 mod hubs;
 mod imports;
+mod lasting;
 mod local_network;
 mod log;
 mod moving;

@@ -15,7 +15,7 @@ use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, founder, import, refusal};
 
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     _ = fs::remove_dir_all(to);
     ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
     Ok(())

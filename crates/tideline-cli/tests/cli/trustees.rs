@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, refusal, terminal::answering};
+use crate::{colleague, quotas::copy_folder, refusal, terminal::answering};
 
 /// The trustees of a dossier `d`, most senior first, who each hold it. A majority is the quorum.
 pub fn trustees<'a, const N: usize>(
@@ -23,12 +23,12 @@ pub fn trustees<'a, const N: usize>(
     laptops.try_into().map_err(|_| anyhow::anyhow!("there is a laptop for each name"))
 }
 
-fn as_trustees(laptops: &[&Laptop]) -> String {
+pub fn as_trustees(laptops: &[&Laptop]) -> String {
     Vec::from_iter(laptops.iter().map(|it| format!("--trustee {}", it.key))).join(" ")
 }
 
 /// Passes everything round, and then the endorsements that adoptions drew.
-fn share(laptops: &[&Laptop]) -> Result<()> {
+pub fn share(laptops: &[&Laptop]) -> Result<()> {
     for _ in 0..2 {
         laptops[1..].iter().try_for_each(|other| laptops[0].receive("d", other))?;
         laptops[1..].iter().try_for_each(|other| other.receive("d", laptops[0]))?;
@@ -36,11 +36,11 @@ fn share(laptops: &[&Laptop]) -> Result<()> {
     Ok(())
 }
 
-fn removal(viewer: &Laptop, who: &Laptop) -> Result<Value> {
+pub fn removal(viewer: &Laptop, who: &Laptop) -> Result<Value> {
     Ok(viewer.json("members d")?["removed"][&who.key].take())
 }
 
-fn assert_trustees(viewer: &Laptop, expected: &[&Laptop], quorum: u32) -> Result<()> {
+pub fn assert_trustees(viewer: &Laptop, expected: &[&Laptop], quorum: u32) -> Result<()> {
     let charter = viewer.json("trustees d")?;
     let mut found: Vec<String> = serde_json::from_value(charter["trustees"].clone())?;
     let mut expected = Vec::from_iter(expected.iter().map(|it| it.key.clone()));
@@ -50,7 +50,7 @@ fn assert_trustees(viewer: &Laptop, expected: &[&Laptop], quorum: u32) -> Result
     Ok(())
 }
 
-fn alerts(laptop: &Laptop) -> Result<Vec<Value>> {
+pub fn alerts(laptop: &Laptop) -> Result<Vec<Value>> {
     Ok(serde_json::from_value(laptop.json("status d")?["alerts"].take())?)
 }
 
@@ -76,21 +76,19 @@ fn the_founder_is_voted_out_in_one_step_each_and_nothing_says_final_too_soon() -
     let unsigned = answering(&ben, "vote-out d Ann", "n")?;
     assert_eq!(removal(&ben, &ann)?, Value::Null);
 
-    let (now, later) = unsigned.split_once("Only once the trustees").unwrap_or_default();
+    let (now, later) = unsigned.split_once("After that:").unwrap_or_default();
     assert!(now.contains("can contest") && !now.contains("That is final"), "{unsigned}");
-    assert!(now.contains(&format!("needs 1 more, from {}", named(&cat))), "{unsigned}");
+    assert!(now.contains(&format!("needs 1 more, from {}", cat.name)), "{unsigned}");
     assert!(later.contains("That is final"), "{unsigned}");
     let charter = ben.field("vote-out d Ann", "op")?;
-    assert!(refusal(&ben, "confirm d Ann --yes")?.contains(&named(&cat)));
+    assert!(refusal(&ben, "confirm d Ann --yes")?.contains("from Cat"));
 
     cat.receive("d", &ben)?;
     assert!(take_step(&cat)?.ends_with("They are removed (contestable).\n"));
     assert_eq!(cat.field("trustees d", "charter")?, charter);
     // Until Ben has seen it adopted, he and Ann could adopt another.
     assert_eq!(removal(&cat, &ann)?, "contestable");
-    assert!(
-        cat.run("status d")?.contains(&format!("not yet known to have reached {}", named(&ben)))
-    );
+    assert!(cat.run("status d")?.contains(&format!("not yet known to have reached {}", ben.name)));
 
     ben.up()?;
     cat.up()?;
@@ -178,9 +176,14 @@ fn a_trustee_who_was_voted_out_cannot_complete_an_old_motion() -> Result<()> {
     ann.run("edit d notes --at 8 --insert ' turns'")?;
     share(&[&ann, &bob, &cy])?;
 
-    ann.run("vote-out d Cy --yes")?;
-    bob.receive("d", &ann)?;
-    bob.run("vote-out d Cy --yes")?;
+    // Bob backed his contest, so a plain yes will not do for him, nor for those who vote after him.
+    assert!(
+        refusal(&bob, "vote-out d Cy --yes")?.contains("you once voted for the removal of Ann")
+    );
+    bob.run(&format!("vote-out d Cy --drop {contest} --yes"))?;
+    ann.receive("d", &bob)?;
+    assert!(refusal(&ann, "vote-out d Cy --yes")?.contains("--drop"));
+    take_step(&ann)?;
     share(&[&ann, &bob])?;
     assert_eq!(removal(&ann, &cy)?, "final");
     let digest = ann.field("status d", "digest")?;
@@ -216,7 +219,7 @@ fn a_proposal_takes_effect_with_a_quorum_and_is_refused_if_it_is_unsound() -> Re
     assert!(ben.run("trustees d")?.contains(&format!("tideline vote d {charter:.12}")));
     let preview = take_step(&ben)?;
     assert!(preview.contains(&dee.field("id", "fingerprint")?), "{preview}");
-    assert!(preview.contains(&format!("leaves out {}", named(&cat))), "{preview}");
+    assert!(preview.contains(&format!("leaves out {}", cat.name)), "{preview}");
     assert_eq!(ben.field("trustees d", "charter")?, charter);
     assert_trustees(&ben, &[&ann, &ben, &dee], 2)
 }
@@ -270,10 +273,7 @@ fn an_admin_who_cannot_make_a_removal_final_is_told_what_confirming_risks() -> R
     [&ann, &dee].iter().try_for_each(|it| it.receive("d", &cat))?;
 
     let alert = &alerts(&dee)?[0];
-    assert!(
-        alert["remedy"].is_null() && alert["hint"].to_string().contains(&named(&ann)),
-        "{alert}"
-    );
+    assert!(alert["remedy"].is_null() && alert["hint"].to_string().contains(&ann.name), "{alert}");
     assert!(dee.run("confirm d Ben --yes")?.contains("removes you too"));
     ben.receive("d", &dee)?;
     ben.run("contest d --yes")?;
@@ -294,10 +294,7 @@ fn a_demotion_of_a_senior_is_offered_for_confirming_only_to_those_who_can_settle
     let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
     assert!(dee.run("grant d Cat --role editor")?.contains("removes you too"));
     let alert = &alerts(&dee)?[0];
-    assert!(
-        alert["remedy"].is_null() && alert["hint"].to_string().contains(&named(&ben)),
-        "{alert}"
-    );
+    assert!(alert["remedy"].is_null() && alert["hint"].to_string().contains(&ben.name), "{alert}");
     ben.receive("d", &dee)?;
     take_step(&ben)?;
     assert_eq!(alerts(&ben)?, [Value::Null; 0]);
@@ -339,7 +336,7 @@ fn the_line_is_repaired_in_one_step_each() -> Result<()> {
     ben.run("vote-out d Eve --yes")?;
     share(&[&ann, &ben])?;
     assert_eq!(removal(&ann, &eve)?, "contestable");
-    assert!(ann.run("status d")?.contains("until the line of charters is repaired"));
+    assert!(ann.run("status d")?.contains("must vote to repair it"));
 
     let preview = take_step(&ann)?;
     assert!(preview.contains("see it through"), "{preview}");
@@ -352,23 +349,24 @@ fn the_line_is_repaired_in_one_step_each() -> Result<()> {
     Ok(())
 }
 
+/// Ben's backup does not know what he backed, so he votes for a charter that omits it.
 #[test]
-fn trustees_are_alerted_to_a_motion_that_a_new_charter_dropped() -> Result<()> {
+fn trustees_are_alerted_to_a_motion_that_a_restored_backup_lost() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
     let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
     share(&[&ann, &ben, &cat])?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ben.home(), &backup)?;
     let charter =
         ann.field(&format!("propose d {} --quorum 3", as_trustees(&[&ann, &ben, &cat])), "op")?;
     let revocation = ben.field(&format!("revoke d {}", dee.key), "op")?;
     ben.run(&format!("vote d {revocation} --yes"))?;
     cat.receive("d", &ben)?;
     cat.run(&format!("vote d {revocation} --yes"))?;
-    cat.receive("d", &ann)?;
-    assert!(
-        cat.run(&format!("vote d {charter} --yes"))?
-            .contains("backing would lapse for the removal of Dee")
-    );
+    copy_folder(&backup, ben.home())?;
+    ben.receive("d", &ann)?;
+    ben.run(&format!("vote d {charter} --yes"))?;
     share(&[&ann, &ben, &cat])?;
 
     for trustee in [&ann, &ben, &cat] {
@@ -405,8 +403,13 @@ fn contested_vote(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
 
 /// Votes as the alert about a dispute suggests.
 fn take_sides(laptop: &Laptop) -> Result<String> {
-    let dispute = alerts(laptop)?.into_iter().find(|it| it["concern"] == "dispute");
-    let motion = dispute.unwrap_or_default()["remedy"]["vote"]["op"].take();
+    take_step_for(laptop, "dispute")
+}
+
+/// Votes as the alert with this concern suggests.
+fn take_step_for(laptop: &Laptop, concern: &str) -> Result<String> {
+    let alert = alerts(laptop)?.into_iter().find(|it| it["concern"] == concern);
+    let motion = alert.unwrap_or_default()["remedy"]["vote"]["op"].take();
     laptop.run(&format!("vote d {} --yes", motion.as_str().unwrap_or("none")))
 }
 
@@ -436,24 +439,26 @@ fn voting_out_does_not_carry_a_removed_trustees_motion_that_excludes_work() -> R
 
     // That has left Cat as the only trustee who is a member. She can still bring Ben back.
     assert!(take_sides(&cat)?.contains("is out”"));
-    take_step(&cat)?;
     share(&[&cat, &ben])?;
-    take_step(&ben)?;
+    take_step_for(&ben, "proposal")?;
     share(&[&cat, &ben])?;
     assert_eq!(cat.json("members d")?["removed"], json!({ &ann.key: "final" }));
     Ok(())
 }
 
 #[test]
-fn trustees_who_begin_the_same_vote_at_once_leave_the_others_one_step() -> Result<()> {
+fn trustees_who_begin_the_same_vote_at_once_are_led_to_one_charter() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann, ben, cat, dee, _asleep] = trustees(&sandbox, ["Ann", "Ben", "Cat", "Dee", "Eve"])?;
     ben.run("vote-out d Ann --yes")?;
     cat.run("vote-out d Ann --yes")?;
-    share(&[&dee, &ben, &cat])?;
-    for laptop in [&ben, &cat, &dee] {
-        if laptop.run("status d")?.contains("your step") {
-            take_step(laptop)?;
+    // Each has backed their own revocation, so the first step is to write a charter that upholds both.
+    for _ in 0..2 {
+        share(&[&dee, &ben, &cat])?;
+        for laptop in [&ben, &cat, &dee] {
+            if laptop.run("status d")?.contains("your step") {
+                take_step(laptop)?;
+            }
         }
     }
     share(&[&dee, &ben, &cat])?;
@@ -520,7 +525,7 @@ fn a_charter_for_a_key_that_was_given_by_mistake_is_nobodys_step() -> Result<()>
     ann.run(&format!("revoke d {} --yes", wrong.key))?;
     ben.receive("d", &ann)?;
     assert!(alerts(&ben)?.iter().all(|it| it["remedy"]["vote"]["op"] != charter));
-    assert!(ben.run(&format!("vote d {charter} --yes"))?.contains("has been removed"));
+    assert!(refusal(&ben, &format!("vote d {charter} --yes"))?.contains("cannot be a trustee"));
     Ok(())
 }
 

@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use std::{collections::BTreeMap, ops::Range};
 
-pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Proposal};
+pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Overtaken, Proposal, Voter};
 pub use author::Author;
 pub use batch::{Batch, Preview, Update};
 pub use collision::{Choice, Collision, Wording};

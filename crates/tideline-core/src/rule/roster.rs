@@ -66,16 +66,40 @@ impl Roster {
         Self::decide_assuming(ledger, &|_| true, motions)
     }
 
-    fn decide_assuming(
+    /// [`Roster::decide_among`] and [`Roster::decide_with_quorum_for`] at once.
+    pub(crate) fn decide_assuming(
         ledger: &Ledger,
         present: &dyn Fn(Entry) -> bool,
         assumed: &[Entry],
     ) -> Self {
         let line = Line::count(ledger, present, assumed);
+        let carried = BTreeSet::from_iter(line.carried(ledger));
+        let mut roster = Self::decide_seats(ledger, present, line, &carried);
+        roster.judge_trustees(ledger, present, assumed);
+        roster
+    }
+
+    /// The members and the verdicts if just these motions were carried. It says nothing reliable of
+    /// charters, or of whether a removal is final.
+    pub(crate) fn supposing_carried(
+        &self,
+        ledger: &Ledger,
+        present: &dyn Fn(Entry) -> bool,
+        carried: &BTreeSet<Entry>,
+    ) -> Self {
+        Self::decide_seats(ledger, present, self.line.clone(), carried)
+    }
+
+    fn decide_seats(
+        ledger: &Ledger,
+        present: &dyn Fn(Entry) -> bool,
+        line: Line,
+        carried: &BTreeSet<Entry>,
+    ) -> Self {
         let mut sweeps = Sweeps::default();
         sweeps.grow(ledger);
         let Some(in_force) = line.in_force() else { return Self { sweeps, ..Self::default() } };
-        line.carried(ledger).chain([Entry::CREATE]).for_each(|entry| sweeps.carry(entry));
+        carried.iter().chain([&Entry::CREATE]).for_each(|&entry| sweeps.carry(entry));
         sweeps.run(ledger, &Vec::from_iter(ledger.entries().filter(|&entry| present(entry))));
 
         let (trustees, quorum) =
@@ -85,7 +109,6 @@ impl Roster {
             ledger.seats_of(who).iter().for_each(|seat| roster.note_seat(seat));
             roster.judge_seats(ledger, who);
         }
-        roster.judge_trustees(ledger, present, assumed);
         roster
     }
 
@@ -288,17 +311,21 @@ impl Roster {
             .any(|step| step.successor == charter && step.was_seen_by(who, present))
     }
 
-    /// "A motion that is carried while a new charter is being adopted, and that it does not uphold, is
-    /// carried no more." These are those, by the votes that are `present`.
+    /// The motions that were once carried, by the votes that are `present`, and are carried no more
+    /// though no charter on the line drops them. Each exception to a firm motion's lasting ends so, and
+    /// so does a motion that was overtaken before it was firm.
     pub fn dropped_motions(
         &self,
         ledger: &Ledger,
         present: &dyn Fn(Entry) -> bool,
     ) -> BTreeSet<Entry> {
-        let is_member = |who| self.role(who).is_some();
-        let steps = self.line.steps(ledger);
-        let overlooked = steps.flat_map(|step| step.overlooked_motions(is_member, present));
-        overlooked.filter(|&motion| !self.is_carried(motion)).collect()
+        // A removed trustee can complete any old motion, which nobody need be told of.
+        let is_heeded = |vote| {
+            present(vote) && (self.passed(vote) || self.role(ledger.get(vote).author).is_some())
+        };
+        let dropped = BTreeSet::from_iter(self.line().iter().flat_map(|&it| ledger.drops(it)));
+        let earlier = self.line.steps(ledger).flat_map(|step| step.carried_before(is_heeded));
+        earlier.filter(|motion| !self.is_carried(*motion) && !dropped.contains(motion)).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Whether an earlier charter on the line could yet get another successor. This is the third ground
 //! on which a removal is contestable, under "Deciding" in `docs/RULE.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::{Entry, Ledger, line::Line};
 use crate::Key;
@@ -65,33 +65,28 @@ impl Succession<'_> {
         })
     }
 
-    /// The grants and revocations that the step has dropped, though the author of the charter in force
-    /// knew nothing of their being carried. They are those that an adopted rival upholds, and those for
-    /// which a quorum of members voted before seeing the successor adopted.
-    pub fn overlooked_motions(
-        &self,
-        is_member: impl Fn(Key) -> bool,
-        present: &dyn Fn(Entry) -> bool,
-    ) -> Vec<Entry> {
-        let Self { ledger, line, charter, .. } = *self;
-        let is_known =
-            |entry| line.in_force().is_some_and(|it| it == entry || ledger.in_past(entry, it));
-        let is_timely = |&vote: &Entry| {
-            present(vote) && ledger.is_vote_under(vote, charter) && !self.is_adopted_as_of(&[vote])
-        };
-        let is_overlooked = |&motion: &Entry| {
-            let mut voters = BTreeMap::<Key, bool>::new();
-            for vote in ledger.endorsements_of(motion).iter().copied().filter(is_timely) {
-                *voters.entry(ledger.get(vote).author).or_default() |= is_known(vote);
-            }
-            let known = voters.values().filter(|&&is_known| is_known).count();
-            let members = voters.keys().filter(|&&voter| is_member(voter)).count();
-            (known + 1..=members).contains(&(ledger.quorum_of(charter) as usize))
-        };
-        let voted = ledger.endorsed().filter(|&it| !ledger.is_charter(it)).filter(is_overlooked);
-        let rivals =
-            line.followers(charter).filter(|&it| line.has_quorum(ledger, it) && !is_known(it));
-        voted.chain(rivals.flat_map(|rival| ledger.upholds(rival)).copied()).collect()
+    /// The grants and revocations that some peer may have seen carried before it saw this step: under
+    /// the earlier charter, or on a line of adopted rivals that the successor has displaced.
+    pub fn carried_before(&self, is_heeded: impl Fn(Entry) -> bool) -> Vec<Entry> {
+        let Self { ledger, line, charter, successor } = *self;
+        let (mut carried, mut charters) = (Vec::new(), vec![charter]);
+        while let Some(under) = charters.pop() {
+            let is_timely = |&vote: &Entry| {
+                is_heeded(vote)
+                    && ledger.is_vote_under(vote, under)
+                    && !self.is_adopted_as_of(&[vote])
+            };
+            let has_quorum = |&motion: &Entry| {
+                let votes = ledger.endorsements_of(motion).iter().copied().filter(is_timely);
+                let voters = BTreeSet::from_iter(votes.map(|vote| ledger.get(vote).author));
+                voters.len() >= ledger.quorum_of(under) as usize
+            };
+            carried
+                .extend(ledger.endorsed().filter(|&it| !ledger.is_charter(it)).filter(has_quorum));
+            carried.extend(ledger.upholds(under));
+            charters.extend(line.followers(under).filter(|&it| it != successor).filter(has_quorum));
+        }
+        carried
     }
 
     /// Every vote for the successor that the ledger holds.

@@ -67,7 +67,7 @@ fn the_second_endorsement_of_a_charter_waits_for_a_copy_that_lacks_nothing() -> 
     office.act("ann", |view, by| view.plan_charter(by, &both[1..], None, &[]))?;
     office.sync("bob", "ann")?;
     office.fleet.isolate(key("bob"));
-    office.act("bob", |view, by| view.plan_vote(by, view.proposals()[0].op))?;
+    office.act("bob", |view, by| view.voter(by).vote(view.proposals()[0].op))?;
 
     let whole = office.peer("bob").home();
     let incomplete = Home { is_complete: false, ..whole.clone() };

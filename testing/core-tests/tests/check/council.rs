@@ -51,6 +51,16 @@ impl Council {
         self.view(observer).roster().standing(self.key(who))
     }
 
+    pub fn charter_in_force(&self, observer: usize) -> Option<OpId> {
+        let view = self.view(observer);
+        view.roster().charter().map(|charter| view.ledger().id(charter))
+    }
+
+    pub fn is_carried(&self, observer: usize, motion: OpId) -> bool {
+        let view = self.view(observer);
+        view.ledger().find(motion).is_some_and(|entry| view.roster().is_carried(entry))
+    }
+
     /// The handle that `who` has for an operation.
     pub fn op(&self, who: usize, id: OpId) -> Result<Op> {
         self.view(who).graph().find(id).context("they do not hold that operation")
@@ -106,7 +116,7 @@ impl Council {
 
     pub fn vote(&mut self, by: usize, motion: OpId) -> Result<OpId> {
         let motion = self.op(by, motion)?;
-        self.act(by, |view, by| view.plan_vote(by, motion))
+        self.act(by, |view, by| view.voter(by).vote(motion))
     }
 
     /// Gives `to` all that `from` holds.

@@ -21,6 +21,7 @@ mod staging;
 mod text;
 mod traces;
 mod trustees;
+mod voting;
 mod writer;
 
 use std::ops::Range;

@@ -6,23 +6,13 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{ActError, Ballot, Deed, Obstacle, Op, OpId, Role, rule::Standing};
+use tideline_core::{ActError, Ballot, Deed, Obstacle, Op, Role, rule::Standing};
 use tideline_core_tests::oracle;
 
 use crate::{
     council::{ANN, BEN, CAT, CONTESTABLE, Council, DAN, EVE, FAY, FINAL, refusal},
     seeds,
 };
-
-fn charter_in_force(council: &Council, observer: usize) -> Option<OpId> {
-    let view = council.view(observer);
-    view.roster().charter().map(|charter| view.ledger().id(charter))
-}
-
-fn is_carried(council: &Council, observer: usize, motion: OpId) -> bool {
-    let view = council.view(observer);
-    view.ledger().find(motion).is_some_and(|entry| view.roster().is_carried(entry))
-}
 
 /// Ben and Cat vote Ann out, and then hear of all that the other has signed.
 fn without_ann() -> Result<Council> {
@@ -45,7 +35,7 @@ fn voting_a_trustee_out_takes_one_step_from_each_and_names_whose_is_missing() ->
     let ballot = Ballot { voted: vec![ben], awaited: vec![cat], needed: 1 };
     let proposal = Some(council.op(BEN, charter)?);
     let obstacles = [
-        Obstacle::SeatCanRevoke { seniors: Vec::new(), ballot: ballot.clone() },
+        Obstacle::SeatCanRevoke { seniors: Vec::new(), proposal: None, ballot: ballot.clone() },
         Obstacle::StillTrustee { proposal, ballot },
     ];
     assert_eq!(council.view(BEN).obstacles(ann), obstacles);
@@ -59,7 +49,7 @@ fn voting_a_trustee_out_takes_one_step_from_each_and_names_whose_is_missing() ->
 
     council.tell(CAT, BEN)?;
     assert_eq!(council.standing(BEN, ANN), FINAL);
-    assert_eq!(charter_in_force(&council, BEN), Some(charter));
+    assert_eq!(council.charter_in_force(BEN), Some(charter));
     Ok(())
 }
 
@@ -98,7 +88,7 @@ fn confirming_a_removal_never_votes_for_a_charter_that_does_more() -> Result<()>
             council.act(BEN, |view, by| view.plan_charter(by, &trustees, None, &upholds))?;
         council.tell(BEN, CAT)?;
         council.confirm(CAT, ANN)?;
-        assert_ne!(charter_in_force(&council, CAT), Some(takeover));
+        assert_ne!(council.charter_in_force(CAT), Some(takeover));
     }
     Ok(())
 }
@@ -112,64 +102,6 @@ fn confirming_a_removal_does_not_carry_the_one_that_its_subject_wrote() -> Resul
     council.tell(ANN, BEN)?;
     council.confirm(BEN, ANN)?;
     assert_eq!(council.view(BEN).proposals()[0].upholds, [council.op(BEN, honest)?]);
-    Ok(())
-}
-
-#[test]
-fn a_charter_upholds_what_is_carried_unless_that_needed_someone_whom_it_leaves_out() -> Result<()> {
-    let mut council = Council::found(3, [0; 32])?;
-    let [doubtful, sound] = [council.remove(BEN, EVE)?, council.remove(BEN, FAY)?];
-    council.meet(&[ANN, BEN, CAT])?;
-    for (voter, motion) in [(ANN, doubtful), (BEN, doubtful), (BEN, sound), (CAT, sound)] {
-        council.vote(voter, motion)?;
-    }
-    council.meet(&[ANN, BEN, CAT])?;
-    let charter = council.propose(BEN, &[BEN, CAT, DAN])?;
-    council.tell(BEN, CAT)?;
-    assert!(is_carried(&council, CAT, doubtful));
-    council.vote(CAT, charter)?;
-    assert_eq!([doubtful, sound].map(|motion| is_carried(&council, CAT, motion)), [false, true]);
-    assert_eq!(council.view(CAT).dropped_motions(), []);
-    Ok(())
-}
-
-#[test]
-fn a_motion_that_was_carried_during_an_adoption_is_reported_until_it_is_carried_again() -> Result<()>
-{
-    let mut council = Council::found(3, [0; 32])?;
-    let charter = council.propose(ANN, &[BEN, CAT, DAN])?;
-    let removal = council.remove(CAT, EVE)?;
-    council.vote(CAT, removal)?;
-    council.tell(CAT, BEN)?;
-    council.vote(BEN, removal)?;
-    council.tell(ANN, BEN)?;
-    council.vote(BEN, charter)?;
-    assert_eq!(council.view(BEN).dropped_motions(), [council.op(BEN, removal)?]);
-
-    council.meet(&[BEN, CAT])?;
-    council.vote(BEN, removal)?;
-    council.vote(CAT, removal)?;
-    council.meet(&[BEN, CAT])?;
-    assert_eq!(council.view(BEN).dropped_motions(), []);
-    Ok(())
-}
-
-#[test]
-fn an_honest_trustee_is_refused_a_vote_that_could_split_the_line() -> Result<()> {
-    let mut council = Council::found(3, [0; 32])?;
-    let earlier = council.propose(ANN, &[ANN, BEN, DAN])?;
-    council.tell(ANN, BEN)?;
-    let later = council.propose(BEN, &[ANN, BEN, EVE])?;
-    assert_eq!(refusal(council.vote(BEN, earlier)), Some(ActError::VotedForLater));
-    assert_eq!(refusal(council.vote(BEN, later)), Some(ActError::AlreadyVoted));
-    council.tell(BEN, DAN)?;
-    assert_eq!(refusal(council.vote(DAN, later)), Some(ActError::NotTrustee));
-
-    council.tell(BEN, ANN)?;
-    council.vote(ANN, later)?;
-    council.tell(ANN, CAT)?;
-    assert_eq!(refusal(council.vote(CAT, earlier)), Some(ActError::StaleCharter));
-    assert_eq!(council.view(CAT).proposals(), []);
     Ok(())
 }
 
@@ -200,19 +132,17 @@ fn a_rival_that_a_removed_trustee_could_complete_is_outbid_by_a_repair() -> Resu
     assert_eq!(council.standing(CAT, ANN), CONTESTABLE);
     assert_eq!(council.view(CAT).repair_needed(), Some(Op(0)));
 
-    let repair = council.act(CAT, |view, by| view.plan_repair(by))?;
+    let repair = council.act(CAT, |view, by| view.voter(by).repair())?;
     council.tell(CAT, BEN)?;
     assert!(council.view(BEN).proposals()[0].is_repair);
+    assert_eq!(refusal(council.vote(BEN, repair)), Some(ActError::UnaskedRepair));
     council.confirm(BEN, ANN)?;
     council.meet(&[BEN, CAT, ANN])?;
     council.deed(ANN, Deed::Endorse(council.op(ANN, rival)?))?;
     council.tell(ANN, BEN)?;
+    assert_eq!((council.charter_in_force(BEN), council.standing(BEN, ANN)), (Some(repair), FINAL));
     assert_eq!(
-        (charter_in_force(&council, BEN), council.standing(BEN, ANN)),
-        (Some(repair), FINAL)
-    );
-    assert_eq!(
-        refusal(council.act(BEN, |it, by| it.plan_repair(by))),
+        refusal(council.act(BEN, |it, by| it.voter(by).repair())),
         Some(ActError::NothingToRepair)
     );
     Ok(())
@@ -240,13 +170,13 @@ fn what_a_charter_upholds_can_be_repealed_by_the_trustees_before_it() -> Result<
     let charter = council.act(ANN, |view, by| view.plan_charter(by, &trustees, None, &upholds))?;
     council.tell(ANN, BEN)?;
     council.vote(BEN, charter)?;
-    assert!(is_carried(&council, BEN, removal));
+    assert!(council.is_carried(BEN, removal));
     for trustee in [BEN, CAT] {
         council.meet(&[ANN, BEN, CAT])?;
         let removal = council.op(trustee, removal)?;
-        council.act(trustee, |view, by| view.plan_repeal(by, removal))?;
+        council.act(trustee, |view, by| view.voter(by).repeal(removal))?;
     }
-    assert!(!is_carried(&council, CAT, removal));
+    assert!(!council.is_carried(CAT, removal));
     assert!(council.view(CAT).roster().trustees().contains(&council.key(DAN)));
     Ok(())
 }
@@ -254,8 +184,7 @@ fn what_a_charter_upholds_can_be_repealed_by_the_trustees_before_it() -> Result<
 #[test]
 fn a_former_trustees_later_votes_oblige_nobody_to_fetch_them() -> Result<()> {
     let mut council = without_ann()?;
-    let (charter, digest) =
-        (charter_in_force(&council, BEN), council.view(BEN).essentials_digest());
+    let (charter, digest) = (council.charter_in_force(BEN), council.view(BEN).essentials_digest());
     council.tell(BEN, ANN)?;
     let trustees = council.keys(&[ANN]);
     let rival = council.deed(
@@ -280,7 +209,7 @@ fn a_removed_trustees_vote_is_essential_if_the_line_rests_on_it() -> Result<()> 
     council.remove(ANN, CAT)?;
     council.tell(ANN, DAN)?;
     council.tell(CAT, DAN)?;
-    assert_eq!(charter_in_force(&council, DAN), Some(charter));
+    assert_eq!(council.charter_in_force(DAN), Some(charter));
     assert_ne!(council.view(DAN).essentials_digest(), council.view(ANN).essentials_digest());
     Ok(())
 }

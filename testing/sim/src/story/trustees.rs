@@ -25,7 +25,7 @@ impl Story {
                 "votes" => {
                     let proposals = view.proposals();
                     let choice = proposals.get(roll % proposals.len().max(1));
-                    view.plan_vote(by, choice.ok_or(ActError::NotAMotion)?.op)
+                    view.voter(by).vote_for_repair(choice.ok_or(ActError::NotAMotion)?.op)
                 }
                 "ousts" => {
                     match view.roster().removed().find(|it| roster.trustees().contains(&it.0)) {
@@ -33,7 +33,7 @@ impl Story {
                         None => view.plan_removal(by, other, None),
                     }
                 }
-                _ => view.plan_repair(by),
+                _ => view.voter(by).repair(),
             })
         })?;
         Ok(format!("{who} {verb} as a trustee{fate}"))

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Act, ActError, Obstacle};
+use super::{Act, ActError, Obstacle, Voter};
 use crate::{
     Deed, Key, Role, View,
     graph::Effect,
@@ -16,63 +16,81 @@ use crate::{
 /// past. If none of those will do, a fresh revocation does as well.
 const MOST_CONSIDERED: usize = 16;
 
-impl View<'_> {
+impl Voter<'_> {
     /// Confirms the removal or demotion of `who`, or adopts one that lapsed. For a trustee, past or
-    /// present, it takes whichever step is next: see [`View::obstacles`].
-    pub fn plan_confirmation(&self, by: Key, who: Key) -> Result<Act, ActError> {
+    /// present, and for a removal that is carried but not firm, it takes whichever step is next: see
+    /// [`View::obstacles`].
+    pub fn confirm(&self, who: Key) -> Result<Act, ActError> {
+        let (view, by) = (self.view, self.key);
         let mut refusal = None;
         // What is said of the trustees comes last among the obstacles, and settles the most.
-        for obstacle in self.obstacles(who).into_iter().rev() {
+        for obstacle in view.obstacles(who).into_iter().rev() {
             let plan = match obstacle {
                 Obstacle::BeyondRepair { .. } => Err(ActError::BeyondRepair),
-                Obstacle::NeedsRepair { .. } => self.plan_repair(by),
-                Obstacle::AdoptionUnseen { charter, awaited } if awaited.contains(&by) => {
-                    Ok(vec![Deed::Endorse(charter)].into())
+                Obstacle::NeedsRepair { .. } => self.repair(),
+                Obstacle::AdoptionUnseen { awaited, .. } if awaited.contains(&by) => {
+                    Ok(vec![Deed::Endorse(view.graph().op_of(view.charter_in_force()?))].into())
                 }
                 Obstacle::AdoptionUnseen { .. } => Err(ActError::NothingToConfirm),
-                Obstacle::StillTrustee { .. } if self.roster().trustees().contains(&by) => {
-                    self.plan_dismissal(by, who)
+                Obstacle::StillTrustee { .. } if view.roster().trustees().contains(&by) => {
+                    self.dismiss(who)
                 }
                 Obstacle::StillTrustee { .. } => Err(ActError::NotTrustee),
-                Obstacle::SeatCanRevoke { .. } => self.plan_endorsement(by, who),
+                // The charter that they have voted for closes the seat too.
+                Obstacle::SeatCanRevoke { .. } if refusal == Some(ActError::AlreadyVoted) => break,
+                Obstacle::SeatCanRevoke { .. } => self.endorse_removal(who),
             };
             match plan {
-                Ok(act) => return Ok(act),
+                Ok(_) | Err(ActError::UnnamedDrops(_) | ActError::Undecided(_)) => return plan,
                 Err(error) => refusal = refusal.or(Some(error)),
             }
         }
-        refusal.map_or_else(|| self.plan_endorsement(by, who), Err)
+        refusal.map_or_else(|| self.endorse_removal(who), Err)
     }
 
     /// "Endorse the revocation. If that would not close the seat for good, or would exclude more than
     /// was shown, revoke afresh instead."
-    fn plan_endorsement(&self, by: Key, who: Key) -> Result<Act, ActError> {
+    fn endorse_removal(&self, who: Key) -> Result<Act, ActError> {
+        let (view, by, roster) = (self.view, self.key, self.view.roster());
         // A trustee's vote counts whatever has become of them.
-        let is_trustee = self.roster().trustees().contains(&by);
+        let is_trustee = roster.trustees().contains(&by);
         if !is_trustee {
-            self.require(by, Role::Admin)?;
+            view.require(by, Role::Admin)?;
         }
         let has_endorsed = |motion| match is_trustee {
-            true => self.has_voted(by, motion),
-            false => self.endorsers(motion).any(|(endorser, _)| endorser == by),
+            true => view.has_voted(by, motion) && (roster.is_carried(motion) || !self.is_bound()),
+            false => view.endorsers(motion).any(|(endorser, _)| endorser == by),
         };
-        let is_member = self.roster().role(who).is_some();
-        let doubtful = self.doubtful_revocations(who);
-        let mut settling = self.settling_revocations(who);
-        match settling.find(|&motion| is_trustee || self.endorsement_passes(by, motion)) {
+        let doubtful = view.doubtful_revocations(who);
+        let motion = match self.is_bound() {
+            true => view.revocation_to_uphold(who),
+            false => view
+                .settling_revocations(who)
+                .find(|&motion| is_trustee || view.endorsement_passes(by, motion)),
+        };
+        match motion {
             Some(motion) if has_endorsed(motion) => Err(ActError::NothingToConfirm),
-            Some(motion) => Ok(vec![Deed::Endorse(self.graph().op_of(motion))].into()),
-            None if self.roster().standing(who).is_none() => Err(ActError::Stranger),
-            None if is_member && doubtful.is_empty() => Err(ActError::NothingToConfirm),
+            Some(motion) => self.back(motion),
+            None if roster.standing(who).is_none() => Err(ActError::Stranger),
+            None if roster.role(who).is_some() && doubtful.is_empty() => {
+                Err(ActError::NothingToConfirm)
+            }
             None => {
-                let mut deeds = vec![self.fresh_revocation(who)];
-                let was_demoted = doubtful.iter().all(|&motion| self.roster().stands(motion));
-                if was_demoted && let Some(role) = self.roster().role(who) {
+                let mut deeds = vec![view.fresh_revocation(who)];
+                let was_demoted = doubtful.iter().all(|&motion| roster.stands(motion));
+                if was_demoted && let Some(role) = roster.role(who) {
                     deeds.push(Deed::Grant(who, role));
                 }
-                Ok(Act { deeds, endorses: is_trustee })
+                self.back_new(deeds)
             }
         }
+    }
+}
+
+impl View<'_> {
+    /// [`Voter::confirm`], with a plain yes.
+    pub fn plan_confirmation(&self, by: Key, who: Key) -> Result<Act, ActError> {
+        self.voter(by).confirm(who)
     }
 
     /// Revocations of `who` that are worth confirming, the likeliest first: those that close a seat

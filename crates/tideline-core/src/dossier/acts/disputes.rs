@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::charters::Terms;
+use super::{backing::Motions, terms::Terms};
 use crate::{Key, Op, View, graph::Effect, rule::Entry};
 
 /// A quarrel that the other trustees can decide either way.
@@ -54,22 +54,18 @@ impl View<'_> {
     fn dispute(&self, trustee: Key, removal: Entry) -> Option<Dispute> {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
         let opponent = Some(ledger.get(removal).author).filter(|&it| it != trustee)?;
-        let is_backed = |motion: &Entry| self.has_voted(trustee, *motion);
+        let in_force = roster.charter()?;
         let overruled = ledger.revocations_of(opponent).iter().filter(|&&it| !roster.stands(it));
-        let overruled = BTreeSet::from_iter(overruled.copied());
+        let overruled =
+            &Motions::from_iter(overruled.copied()) & &self.backed_by(trustee, in_force);
 
-        // Any number of puppets can be opponents, so the ledger is read only for a trustee.
-        let terms = roster.trustees().contains(&opponent).then(|| self.dismissal_terms(opponent));
-        let ousting = terms.and_then(Result::ok).and_then(|terms| {
-            let charters = ledger.entries().filter(|&it| ledger.is_charter(it)).filter(is_backed);
-            charters
-                .filter_map(|charter| self.ousting(charter, &terms))
-                .filter(|it| overruled.contains(&it.revocation))
-                .max_by_key(|it| ledger.lateness(it.charter))
-        });
-        let upheld = ousting.as_ref().map(|it| it.revocation);
-        let revocation = upheld.or_else(|| overruled.iter().copied().rfind(is_backed))?;
-        let motions = ousting.iter().map(|it| it.charter).chain([revocation]).filter(is_backed);
+        // Any number of puppets can be opponents, so a charter is sought only against a trustee.
+        let charter = self.latest_vote(trustee, in_force);
+        let charter = charter.filter(|_| roster.trustees().contains(&opponent));
+        let ousting = charter.and_then(|charter| self.ousting(charter, opponent, &overruled));
+        let revocation = ousting.as_ref().map(|it| it.revocation).or(overruled.last().copied())?;
+        let motions = ousting.iter().map(|it| it.charter).chain([revocation]);
+        let motions = motions.filter(|&motion| self.has_voted(trustee, motion));
         Some(Dispute {
             trustee,
             opponent,
@@ -80,22 +76,25 @@ impl View<'_> {
         })
     }
 
-    /// Reads a charter that has the terms of a `dismissal`, or that also puts one new key in the
-    /// vacant place. Besides that key's grant, it must uphold exactly one motion more.
-    fn ousting(&self, charter: Entry, dismissal: &Terms) -> Option<Ousting> {
+    /// Reads a charter that leaves out `opponent`, or that also puts one new key in the vacant place.
+    /// It must uphold one of the `overruled` revocations, and do no more.
+    fn ousting(&self, charter: Entry, opponent: Key, overruled: &Motions) -> Option<Ousting> {
         let (ledger, roster) = (self.ledger(), self.roster());
+        let mut terms = Terms::like(ledger, roster.charter()?, roster.charter()?);
+        terms.leave_out(opponent);
         let mut trustees = ledger.trustees_of(charter).iter().copied();
         let newcomer = trustees.find(|who| !roster.trustees().contains(who));
-        let mut terms = dismissal.clone();
         if let Some(newcomer) = newcomer {
             terms.trustees.insert(newcomer);
             terms.quorum = roster.quorum();
         }
-        let mut upholds = BTreeSet::from_iter(ledger.upholds(charter).iter().copied());
-        let keeps_all = terms.upholds.iter().all(|kept| upholds.remove(kept));
-        upholds.retain(|&it| !ledger.is_grant(it) || ledger.get(it).who() != newcomer);
-        let is_plain = terms.names_the_same(ledger, charter) && keeps_all && upholds.len() == 1;
-        Some(Ousting { charter, revocation: *upholds.first().filter(|_| is_plain)?, newcomer })
+        let upheld = || ledger.upholds(charter).iter().copied();
+        let revocation = upheld().find(|motion| overruled.contains(motion))?;
+        let appoints = |&it: &Entry| ledger.is_grant(it) && ledger.get(it).who() == newcomer;
+        let asked = upheld().filter(appoints).chain([revocation]).collect();
+        let is_plain = terms.names_the_same(ledger, charter)
+            && self.does_no_more(charter, &asked, &Motions::new());
+        is_plain.then_some(Ousting { charter, revocation, newcomer })
     }
 
     fn keeps_all_edits(&self, revocation: Entry, who: Key) -> bool {

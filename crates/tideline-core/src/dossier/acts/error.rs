@@ -1,9 +1,9 @@
 //! Why an act is refused.
 
-use crate::{Key, Role, rule::Standing};
+use crate::{Key, Op, Role, rule::Standing};
 
 /// Why something that a person asked for would not work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ActError {
     /// Their role is too low, or they have none.
     #[error("this needs the role of {needed}, and you are {}", describe(*.standing))]
@@ -55,13 +55,27 @@ pub enum ActError {
         "that charter was written before the one in force, or follows one that was not adopted"
     )]
     StaleCharter,
-    /// The signer has voted for a later charter that follows the same one.
-    #[error("you have already voted for a later charter")]
-    VotedForLater,
+    /// The charter is a repair, and the signer asked for an ordinary vote.
+    #[error("that charter would replace the one in force, instead of following it")]
+    UnaskedRepair,
+    /// With the charter in force, this trustee of it would be no member.
+    #[error("that would make a trustee of {0:.8}, who is removed")]
+    TrusteeNotMember(Key),
+    /// The charter drops these motions, and the signer has not named them.
+    #[error("that charter takes back a decision, and you have not named it")]
+    UnnamedDrops(Vec<Op>),
+    /// The signer has backed these motions, which are not carried and would change who is a member or
+    /// what counts. The charter must uphold or drop each, and they have not said which.
+    #[error("you once voted for something that has not taken effect, and must keep or drop it")]
+    Undecided(Vec<Op>),
+    /// The signer asked to drop these motions, which a charter that stays on the line upholds.
+    #[error("an earlier charter upholds that, so only a repair can drop it")]
+    UpheldEarlier(Vec<Op>),
     /// The signer's vote is counted already.
     #[error("you have already voted for that, and it awaits the other trustees if it needs them")]
     AlreadyVoted,
-    /// The operation is not a grant, a revocation or a charter, or is a charter that was to be upheld.
+    /// The operation is not a grant, a revocation or a charter, or is a charter that was to be upheld
+    /// or dropped.
     #[error("that operation is not a motion")]
     NotAMotion,
     /// No earlier charter could get another successor, or none upholds the motion.

@@ -1,6 +1,6 @@
 //! Why a removal is not final, whose step is missing, and what the trustees have yet to decide.
 
-use super::Act;
+use super::{Act, backing::Motions};
 use crate::{
     Key, Op, Role, View,
     rule::{Entry, Removal, Roster, Standing, UnsafeStep},
@@ -32,6 +32,8 @@ pub struct Proposal {
     pub quorum: u32,
     /// The grants and revocations that it upholds.
     pub upholds: Vec<Op>,
+    /// Those that it drops, which each voter must name.
+    pub drops: Vec<Op>,
     /// Whether it follows an earlier charter than the one in force, which it would take off the line.
     pub is_repair: bool,
     /// The votes so far.
@@ -46,7 +48,10 @@ pub enum Obstacle {
     SeatCanRevoke {
         /// The admins who outrank every such seat, any one of whom can close it for good.
         seniors: Vec<Key>,
-        /// The trustees' votes for the revocation, which would do the same.
+        /// The charter that upholds the revocation, if so many trustees have voted for a charter that
+        /// endorsements can no longer carry it.
+        proposal: Option<Op>,
+        /// The trustees' votes for that charter or else for the revocation, which would do the same.
         ballot: Ballot,
     },
     /// They are a trustee of the charter in force.
@@ -56,7 +61,8 @@ pub enum Obstacle {
         /// The votes for it.
         ballot: Ballot,
     },
-    /// A charter has left them out, but too few of the former trustees have shown that they know.
+    /// Too few former trustees have shown that they know of a charter's adoption. Either it left the
+    /// removed person out, or their removal is carried under it and so is not yet firm.
     AdoptionUnseen {
         /// The charter that was adopted.
         charter: Op,
@@ -92,14 +98,23 @@ impl View<'_> {
             let admins = roster.members().filter(|&(_, role)| role == Role::Admin);
             let is_senior =
                 |&it: &Key| self.best_revoking_seat(it).is_some_and(|it| it.rank < seat.rank);
+            let (proposal, ballot) = self.ballot_on_removal(in_force, who);
             obstacles.push(Obstacle::SeatCanRevoke {
                 seniors: admins.map(|(admin, _)| admin).filter(is_senior).collect(),
-                ballot: self.ballot(in_force, self.settling_revocations(who).next()),
+                proposal: self.op_of(proposal),
+                ballot,
             });
         }
         if roster.trustees().contains(&who) {
             let terms = self.dismissal_terms(who).ok();
-            let proposal = terms.and_then(|terms| self.dismissal_proposal(who, &terms));
+            let proposal = terms.filter(|terms| !terms.upholds.is_empty()).and_then(|terms| {
+                let charter = self.proposal_within(&terms, &Motions::new())?;
+                terms
+                    .upholds
+                    .iter()
+                    .all(|it| ledger.upholds(charter).contains(it))
+                    .then_some(charter)
+            });
             let ballot = self.ballot(in_force, proposal);
             obstacles.push(Obstacle::StillTrustee { proposal: self.op_of(proposal), ballot });
         }
@@ -121,7 +136,7 @@ impl View<'_> {
     /// Whether the removal of `who` would be final once `by` had confirmed it.
     pub fn would_make_final(&self, by: Key, who: Key) -> bool {
         let act = self.plan_confirmation(by, who).ok();
-        let standing = act.and_then(|act| self.roster_after(by, &act)?.standing(who));
+        let standing = act.and_then(|act| self.roster_after(by, &act, false)?.standing(who));
         standing == Some(Standing::Removed(Removal::Final))
     }
 
@@ -137,6 +152,7 @@ impl View<'_> {
                 trustees: ledger.trustees_of(charter).to_vec(),
                 quorum: ledger.quorum_of(charter),
                 upholds: ledger.upholds(charter).iter().map(|&it| graph.op_of(it)).collect(),
+                drops: ledger.drops(charter).map(|it| graph.op_of(it)).collect(),
                 is_repair: Some(follows) != self.roster().charter(),
                 ballot: self.ballot(follows, Some(charter)),
             })
@@ -145,14 +161,14 @@ impl View<'_> {
     }
 
     /// The charter that a repair must follow, if trustees who are no longer members could change the
-    /// line and members can stop them. See [`View::plan_repair`].
+    /// line and members can stop them. See [`Voter::repair`](super::Voter::repair).
     pub fn repair_needed(&self) -> Option<Op> {
         let terms = self.repair_terms(self.broken_charter()?).ok();
         self.op_of(terms.map(|terms| terms.follows))
     }
 
-    /// The grants and revocations that were carried while the line was changing, unknown to the author
-    /// of the charter in force, and that are carried no more. The trustees can vote for them again.
+    /// The grants and revocations that were once carried and are no more, though no charter on the
+    /// line drops them. The trustees can vote for them again.
     pub fn dropped_motions(&self) -> Vec<Op> {
         let graph = self.graph();
         let dropped =
@@ -172,11 +188,26 @@ impl View<'_> {
         let Ok(terms) = self.repair_terms(broken) else {
             return Obstacle::BeyondRepair { charter: self.graph().op_of(broken) };
         };
-        let proposal = self.matching_proposal(&terms);
+        let proposal = self.proposal_within(&terms, &Motions::new());
         Obstacle::NeedsRepair {
             charter: self.graph().op_of(terms.follows),
             proposal: self.op_of(proposal),
             ballot: self.ballot(terms.follows, proposal),
+        }
+    }
+
+    /// The votes for the revocation of `who`. A trustee who has backed it by voting for a charter can
+    /// give it no other vote, so if the rest are too few, these are the votes for that charter.
+    fn ballot_on_removal(&self, in_force: Entry, who: Key) -> (Option<Entry>, Ballot) {
+        let settling = Vec::from_iter(self.settling_revocations(who));
+        let mut ballot = self.ballot(in_force, settling.first().copied());
+        let Some((charter, revocation)) = self.proposal_upholding(&settling) else {
+            return (None, ballot);
+        };
+        ballot.awaited.retain(|&it| !self.backed_by(it, in_force).contains(&revocation));
+        match ballot.awaited.len() < ballot.needed as usize {
+            true => (Some(charter), self.ballot(in_force, Some(charter))),
+            false => (None, ballot),
         }
     }
 
@@ -190,20 +221,24 @@ impl View<'_> {
         Ballot { voted, awaited, needed }
     }
 
-    /// The roster if `by` signed `act` on this version. It is drafted on a copy, and needs no key.
-    fn roster_after(&self, by: Key, act: &Act) -> Option<Roster> {
+    /// The roster if `by` signed `act` on this version; and if `is_adopted`, once the other trustees had
+    /// voted for the charter that it writes or votes for. It is drafted on a copy, and needs no key.
+    pub(super) fn roster_after(&self, by: Key, act: &Act, is_adopted: bool) -> Option<Roster> {
         let (mut copy, links) = (self.dossier.clone(), self.next_links(by));
         let mut draft = copy.draft();
         let (mut prev, mut basis) = (links.last_permission, links.basis);
-        act.perform(|deed| {
-            let op = draft.deed(by, prev, &basis, &[], deed)?;
-            (prev, basis) = (Some(op), vec![op]);
-            Ok(op)
-        })
-        .ok()?;
+        let principal = act
+            .perform(|deed| {
+                let op = draft.deed(by, prev, &basis, &[], deed)?;
+                (prev, basis) = (Some(op), vec![op]);
+                Ok(op)
+            })
+            .ok()??;
         let (graph, added) = (draft.graph(), draft.added());
         let is_present = |op| added.contains(&op) || self.holds(op);
-        Some(Roster::decide_among(graph.ledger(), &|entry| is_present(graph.op_of(entry))))
+        let (ledger, principal) = (graph.ledger(), graph.entry_of(principal)?);
+        let adopted = is_adopted.then(|| ledger.motion(principal).unwrap_or(principal));
+        Some(Roster::decide_assuming(ledger, &|it| is_present(graph.op_of(it)), adopted.as_slice()))
     }
 
     fn op_of(&self, entry: Option<Entry>) -> Option<Op> {

@@ -1,17 +1,24 @@
 //! From what a person means to the operations that do it: "A person's act" in `docs/RULE.md`.
 //! These only plan. [`Batch::preview`](super::Batch::preview) shows what a plan would change.
 
+mod backing;
 mod charters;
 mod confirmation;
 mod disputes;
 mod error;
 mod finality;
 mod keep;
+mod overtaken;
+mod proposals;
 mod removals;
+mod terms;
+mod voting;
 
 pub use disputes::Dispute;
 pub use error::ActError;
 pub use finality::{Ballot, Obstacle, Proposal};
+pub use overtaken::Overtaken;
+pub use voting::Voter;
 
 use crate::{Deed, Key, Op, Refusal, Role, View};
 
@@ -20,7 +27,8 @@ use crate::{Deed, Key, Op, Refusal, Role, View};
 pub struct Act {
     /// In order. Never empty.
     pub deeds: Vec<Deed>,
-    /// Whether the signer, a trustee, also votes for each revocation and charter among them.
+    /// Whether the signer, a trustee, also votes for the charter among them; or if there is none, for
+    /// each revocation.
     pub endorses: bool,
 }
 
@@ -32,6 +40,7 @@ impl Act {
         mut sign: impl FnMut(&Deed) -> Result<Op, Refusal>,
     ) -> Result<Option<Op>, Refusal> {
         let (mut principal, mut revocations) = (None, Vec::new());
+        let has_charter = self.deeds.iter().any(|deed| matches!(deed, Deed::Charter { .. }));
         for mut deed in self.deeds.iter().cloned() {
             if let Deed::Charter { upholds, .. } = &mut deed {
                 upholds.append(&mut revocations);
@@ -42,7 +51,12 @@ impl Act {
             if matches!(deed, Deed::Revoke(..)) {
                 revocations.push(op);
             }
-            if self.endorses && matches!(deed, Deed::Revoke(..) | Deed::Charter { .. }) {
+            let is_put_to_vote = match deed {
+                Deed::Charter { .. } => true,
+                Deed::Revoke(..) => !has_charter,
+                _ => false,
+            };
+            if self.endorses && is_put_to_vote {
                 sign(&Deed::Endorse(op))?;
             }
         }

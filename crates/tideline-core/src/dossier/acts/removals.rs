@@ -66,7 +66,7 @@ impl View<'_> {
         if deeds.is_empty() {
             Err(ActError::NothingToContest)
         } else {
-            Ok(Act { deeds, endorses: is_trustee })
+            Ok(self.voter(by).backing_if_possible(deeds))
         }
     }
 

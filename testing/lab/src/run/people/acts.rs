@@ -141,8 +141,9 @@ impl Run<'_> {
         let act = match plan(&view) {
             Ok(act) => act,
             Err(refusal) => {
+                let is_forbidden = matches!(refusal, ActError::NotAllowed { .. });
                 let deed = regardless(&view).ok_or(refusal)?;
-                if matches!(refusal, ActError::NotAllowed { .. }) {
+                if is_forbidden {
                     case.honesty.suspect(&case.world, key);
                 }
                 vec![deed].into()
