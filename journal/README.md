@@ -9,6 +9,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 |---|---|
 | [Arbitration](arbitration.md) | The senior wins a duel, a junior's removal of a senior is contestable, and trustees have the last word |
 | [Charters in the engine](charters.md) | What peers compare, what `confirm` may vote for, and who signs the second endorsement |
+| [Making a final removal last](lasting-removals.md) | One gate for every vote, and how two rival changes of trustees both get done |
 | [Text](text.md) | Every character has its place in a Fugue tree whether or not it counts, so a verdict flips only a bit |
 | [Signatures](signatures.md) | One for each author in a pack, not one for each keystroke |
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |

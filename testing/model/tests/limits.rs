@@ -59,7 +59,7 @@ fn a_nudge_can_choose_the_winner_between_two_concurrent_appointments() {
 }
 
 #[test]
-fn a_nudge_can_choose_between_two_concurrent_charters_and_so_undo_a_final_removal() {
+fn a_nudge_can_undo_a_final_removal_if_a_trustee_votes_for_a_charter_that_omits_what_he_backed() {
     let removal = [
         revoke("out", "ann", "pat", &["root"]),
         charter("ann's", "ann", &["out"], &[]),
