@@ -309,6 +309,9 @@ pub struct Up {
     /// Forget the one that was given earlier
     #[arg(long, conflicts_with = "relay")]
     pub no_relay: bool,
+    /// Ask each router to forward a port to this peer, by PCP, NAT-PMP or UPnP
+    #[arg(long, conflicts_with = "advertise")]
+    pub map_port: bool,
     /// Do not open the editor in a browser
     #[arg(long)]
     pub no_open: bool,

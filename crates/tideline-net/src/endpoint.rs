@@ -2,15 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
 };
 
 use iroh::{
     EndpointAddr, PublicKey, RelayMode, SecretKey, TransportAddr,
     endpoint::{
-        Builder, ConnectError, ConnectOptions, ConnectingError, ConnectionError, NetReportConfig,
-        presets,
+        BindOpts, Builder, ConnectError, ConnectOptions, ConnectingError, ConnectionError,
+        NetReportConfig, presets,
     },
 };
 use tokio::{
@@ -26,6 +26,7 @@ use crate::{
     hubs::{self, Hubs},
     limits, lobby,
     pinned::{self, PinnedSocket},
+    port_mapping,
 };
 
 /// Names the protocol, and the version of its framing, in the handshake.
@@ -36,7 +37,8 @@ const PROTOCOL: &[u8] = b"tideline/3";
 pub struct Config {
     /// The seed of this peer's Ed25519 key.
     pub secret: [u8; 32],
-    /// The one socket to bind. Port 0 picks a free port.
+    /// The socket to bind. Port 0 picks a free port. `0.0.0.0` and `[::]` each take the other
+    /// family too, where the machine has it.
     pub listen: SocketAddr,
     /// Where others reach this peer, if not at `listen`: a forwarded port, for instance. No
     /// other address is ever revealed, and no hole is ever punched.
@@ -44,16 +46,22 @@ pub struct Config {
     /// Whether to announce and find peers on the local network. It has no effect on a peer that
     /// listens on loopback or advertises an address.
     pub discovery: bool,
+    /// Whether to ask each router to forward a port. It has no effect on those peers either.
+    pub port_mapping: bool,
 }
 
 impl Config {
     /// A peer that talks only to those whom it dials and those who dial it.
     pub fn new(secret: [u8; 32], listen: SocketAddr) -> Self {
-        Self { secret, listen, advertise: None, discovery: false }
+        Self { secret, listen, advertise: None, discovery: false, port_mapping: false }
     }
 
     fn discovers(&self) -> bool {
-        self.discovery && self.advertise.is_none() && !self.listen.ip().is_loopback()
+        self.discovery && self.roams()
+    }
+
+    fn roams(&self) -> bool {
+        self.advertise.is_none() && !self.listen.ip().is_loopback()
     }
 }
 
@@ -104,6 +112,9 @@ impl Endpoint {
                 hubs.reconnect();
                 _ = changes.send(Change::Network);
             }));
+        }
+        if config.port_mapping && config.roams() {
+            tasks.spawn(port_mapping::keep_forwarded(quic.clone(), changes.subscribe()));
         }
         let shared = Shared {
             discovers: config.discovers(),
@@ -313,13 +324,24 @@ async fn bind_roaming(
     builder: Builder,
     listen: SocketAddr,
 ) -> Result<(iroh::Endpoint, SocketAddr), BindError> {
-    let builder = builder.bind_addr(listen).map_err(|error| BindError::Transport(error.into()))?;
+    let mut builder = builder.bind_addr(listen);
+    if listen.ip().is_unspecified() {
+        let other_family: IpAddr = if listen.is_ipv4() {
+            Ipv6Addr::UNSPECIFIED.into()
+        } else {
+            Ipv4Addr::UNSPECIFIED.into()
+        };
+        let optional = BindOpts::default().set_is_required(false);
+        builder =
+            builder.and_then(|it| it.bind_addr_with_opts((other_family, listen.port()), optional));
+    }
+    let builder = builder.map_err(|error| BindError::Transport(error.into()))?;
     let quic = builder.bind().await.map_err(|error| match error {
         iroh::endpoint::BindError::Sockets { source, .. } => BindError::from_socket(listen, source),
         other => BindError::Transport(other.into()),
     })?;
-    let bound = quic.bound_sockets().first().copied().unwrap_or(listen);
-    Ok((quic, bound))
+    let bound = quic.bound_sockets().into_iter().find(|it| it.is_ipv4() == listen.is_ipv4());
+    Ok((quic, bound.unwrap_or(listen)))
 }
 
 fn is_silence(error: &ConnectError) -> bool {

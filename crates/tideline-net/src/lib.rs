@@ -48,6 +48,7 @@ mod hubs;
 mod limits;
 mod lobby;
 mod pinned;
+mod port_mapping;
 
 pub use changes::Change;
 pub use connection::{Connection, Traffic};

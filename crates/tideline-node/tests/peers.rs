@@ -281,7 +281,7 @@ async fn keys_that_an_admin_mints_in_secret_leave_nothing_behind() {
     let credentials = tideline_sync::credentials(&copy, puppet);
     let hello = Message::Hello(Hello { dossier: id, digest: None, dormant: false, credentials });
 
-    let config = Config { secret, listen, advertise: None, discovery: false };
+    let config = Config::new(secret, listen);
     let endpoint = Endpoint::bind(config).await.unwrap();
     let connection = endpoint.dial(ann.key().0, &ann.addresses()).await.unwrap();
     let (mut sender, mut receiver) = connection.open_stream().await.unwrap();
@@ -432,7 +432,7 @@ async fn half_a_first_copy_gives_nobody_the_addresses_of_others() {
     laptops[0].peer.with(id, invite).await.unwrap().unwrap();
     laptops[1].sync_with(id, &laptops[0]).await.unwrap();
     let has_anns_address = |bytes: &[u8]| bytes.windows(32).any(|bytes| bytes == ann.0);
-    let config = Config { secret, listen, advertise: None, discovery: false };
+    let config = Config::new(secret, listen);
     let endpoint = Endpoint::bind(config).await.unwrap();
     let ask = async |dee: &Peer| {
         let connection = endpoint.dial(dee.key().0, &dee.addresses()).await.unwrap();

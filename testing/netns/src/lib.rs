@@ -29,6 +29,8 @@ mod backbone;
 mod host;
 mod internet;
 mod namespace;
+mod nat_pmp;
+mod proxy;
 mod router;
 
 pub use host::Host;

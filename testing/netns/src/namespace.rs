@@ -42,12 +42,7 @@ impl Namespace {
 
     /// Runs commands of `ip`, one on each line.
     pub(crate) fn ip(&self, commands: &str) -> Result<()> {
-        self.feed(Command::new("ip").args(["-batch", "-"]), commands)
-    }
-
-    /// Loads rules of nftables.
-    pub(crate) fn nft(&self, rules: &str) -> Result<()> {
-        self.feed(Command::new("nft").args(["--file", "-"]), rules)
+        self.enter(|| feed(Command::new("ip").args(["-batch", "-"]), commands))
     }
 
     /// Changes a setting below `/proc/sys/net`.
@@ -60,18 +55,22 @@ impl Namespace {
     pub(crate) fn path(&self) -> String {
         format!("/proc/{}/fd/{}", process::id(), self.handle.as_raw_fd())
     }
+}
 
-    fn feed(&self, command: &mut Command, input: &str) -> Result<()> {
-        let program = command.get_program().display().to_string();
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
-        let mut child =
-            self.enter(|| command.spawn().with_context(|| format!("cannot run `{program}`")))?;
-        writeln!(child.stdin.take().context("the child has no standard input")?, "{input}")?;
-        let output = child.wait_with_output()?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`{program}` refused {input:?}: {}", complaint.trim());
-        Ok(())
-    }
+/// Loads rules of nftables into the namespace of the calling thread.
+pub(crate) fn nft(rules: &str) -> Result<()> {
+    feed(Command::new("nft").args(["--file", "-"]), rules)
+}
+
+fn feed(command: &mut Command, input: &str) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut child = command.spawn().with_context(|| format!("cannot run `{program}`"))?;
+    writeln!(child.stdin.take().context("the child has no standard input")?, "{input}")?;
+    let output = child.wait_with_output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`{program}` refused {input:?}: {}", complaint.trim());
+    Ok(())
 }
 
 /// A namespace belongs to a thread, so using a new one leaves the caller where it was.

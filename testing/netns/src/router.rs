@@ -1,17 +1,22 @@
 //! A router, its firewall, and the local network behind it.
 
 use std::{
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener, UdpSocket},
     ops::Deref,
     sync::atomic::{AtomicU8, Ordering::Relaxed},
+    thread,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::{
     Namespace,
     backbone::{UPLINK, Uplink},
+    namespace::nft,
+    nat_pmp, proxy,
 };
+
+const PROXY_PORT: u16 = 3128;
 
 /// The third byte of the next local network, so that neighbouring routers use different ones.
 static NEXT_SUBNET: AtomicU8 = AtomicU8::new(0);
@@ -27,7 +32,7 @@ pub enum RouterKind {
     OnlyHttps,
     /// Routes IPv6 without translation, and has no IPv4 at all.
     OnlyIpv6,
-    /// Passes nothing. Only a proxy that runs on the router itself leads out.
+    /// Passes nothing. Only [`Router::start_proxy`] leads out.
     OnlyProxy,
 }
 
@@ -52,6 +57,9 @@ impl RouterKind {
                     ct state established,related accept
                     ct status dnat accept
                     iifname lan {outbound}
+                }}
+                chain prerouting {{
+                    type nat hook prerouting priority dstnat
                 }}
                 chain postrouting {{
                     type nat hook postrouting priority srcnat
@@ -114,9 +122,24 @@ impl Router {
         Ok(inner)
     }
 
-    /// Its address on its local network.
-    pub fn local_address(&self) -> IpAddr {
-        self.subnet.address(1)
+    /// Runs an HTTP proxy on the router, and returns its URL.
+    pub fn start_proxy(&self) -> Result<String> {
+        self.enter(|| {
+            let listener = TcpListener::bind((self.subnet.address(1), PROXY_PORT))?;
+            let url = format!("http://{}", listener.local_addr()?);
+            thread::spawn(move || proxy::serve(&listener));
+            Ok(url)
+        })
+    }
+
+    /// Has the router forward a UDP port to any host that asks by NAT-PMP.
+    pub fn offer_port_mapping(&self) -> Result<()> {
+        let public = self.uplink.as_ref().context("the router has no public address")?.ipv4();
+        self.enter(|| {
+            let socket = UdpSocket::bind((self.subnet.address(1), nat_pmp::PORT))?;
+            thread::spawn(move || nat_pmp::serve(&socket, public));
+            Ok(())
+        })
     }
 
     /// Cuts or restores its line to the internet. Its hosts are told nothing, and keep their
@@ -163,7 +186,7 @@ impl Router {
             "address add {}/{} dev {device}\nroute add default via {}",
             self.subnet.address(nth),
             self.subnet.prefix_bits(),
-            self.local_address(),
+            self.subnet.address(1),
         ))
     }
 
@@ -183,7 +206,7 @@ impl Router {
             subnet.address(1),
             subnet.prefix_bits(),
         ))?;
-        namespace.nft(&kind.firewall())?;
+        namespace.enter(|| nft(&kind.firewall()))?;
         Ok(Self { namespace, subnet, next_host: AtomicU8::new(2), uplink })
     }
 }

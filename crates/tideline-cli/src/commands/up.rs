@@ -49,7 +49,7 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     let listen = bind(up.listen, USUAL_LISTEN, async |listen| {
         let advertise = up.advertise;
         let discovery = !up.no_discovery;
-        service.go_online(Network { listen, advertise, discovery }).await
+        service.go_online(Network { listen, advertise, discovery, port_mapping: up.map_port }).await
     });
     let (listen, access) = (listen.await?, server.access().clone());
     // With a full disk the peer can still serve others, though commands cannot find it.

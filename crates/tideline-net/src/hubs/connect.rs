@@ -18,7 +18,7 @@ use iroh_relay::{
 };
 use tokio::{sync::watch, time::timeout};
 
-use super::{Hub, address::Kind, trust};
+use super::{Hub, address::Kind, proxy, trust};
 use crate::{Cause, limits};
 
 impl Hub {
@@ -27,22 +27,36 @@ impl Hub {
     pub async fn connect(&self, secret: &SecretKey) -> Result<Client, Cause> {
         let (_, only_this) = watch::channel(BTreeSet::from([self.clone()]));
         let mut tls = trust::trusting(only_this).client_config(default_provider())?;
-        let builder = match &self.0 {
-            Kind::Relay(url) => ClientBuilder::new(url.clone(), secret.clone(), system_resolver()),
-            Kind::Tideline { password, sockets, .. } => {
-                tls.enable_sni = false;
-                tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
+        let url = self.url()?;
+        let proxy = proxy::from_environment(&url)?;
+        let mut builder = ClientBuilder::new(url, secret.clone(), system_resolver());
+        if let Kind::Tideline { password, sockets, .. } = &self.0 {
+            tls.enable_sni = false;
+            tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
+            if proxy.is_none() {
                 // iroh cannot put an IPv6 address in a URL. Given a name that stands for all the
                 // hub's addresses, it also races them.
                 let url: RelayUrl = format!("https://hub.invalid:{}", sockets[0].port()).parse()?;
                 let resolver = FixedResolver(sockets.iter().map(SocketAddr::ip).collect());
-                ClientBuilder::new(url, secret.clone(), DnsResolver::custom(resolver))
-                    .auth_token(password.token())
+                builder = ClientBuilder::new(url, secret.clone(), DnsResolver::custom(resolver));
             }
-        };
-        let builder = builder.tls_client_config(tls);
+            builder = builder.auth_token(password.token());
+        }
+        let builder =
+            proxy.into_iter().fold(builder.tls_client_config(tls), ClientBuilder::proxy_url);
         let connected = timeout(limits::HUB_CONNECT_TIMEOUT, builder.connect()).await;
         Ok(connected.map_err(io::Error::from)??)
+    }
+
+    /// What a proxy is asked for. Of a hub's sockets, only one with an IPv4 address will do.
+    fn url(&self) -> Result<RelayUrl, Cause> {
+        match &self.0 {
+            Kind::Relay(url) => Ok(url.clone()),
+            Kind::Tideline { sockets, .. } => {
+                let socket = sockets.iter().find(|socket| socket.is_ipv4()).unwrap_or(&sockets[0]);
+                Ok(format!("https://{socket}").parse()?)
+            }
+        }
     }
 }
 

@@ -8,6 +8,7 @@
 mod address;
 mod connect;
 mod link;
+mod proxy;
 mod punching;
 mod transport;
 mod trust;

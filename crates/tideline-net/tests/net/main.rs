@@ -2,6 +2,7 @@
 
 mod connections;
 mod local_network;
+mod routers;
 mod streams;
 
 use anyhow::{Context, Result, ensure};

@@ -18,12 +18,14 @@ pub struct Network {
     pub advertise: Option<SocketAddr>,
     /// Whether to announce and find peers on the local network.
     pub discovery: bool,
+    /// Whether to ask each router to forward a port.
+    pub port_mapping: bool,
 }
 
 impl Network {
     /// Direct connections only, on this socket.
     pub fn on(listen: SocketAddr) -> Self {
-        Self { listen, advertise: None, discovery: false }
+        Self { listen, advertise: None, discovery: false, port_mapping: false }
     }
 }
 
@@ -80,13 +82,19 @@ impl Peer {
     /// Starts listening, and choosing partners. Returns the socket that was bound.
     pub async fn go_online(
         &self,
-        Network { listen, advertise, discovery }: Network,
+        Network { listen, advertise, discovery, port_mapping }: Network,
     ) -> Result<SocketAddr, Error> {
         if let Some(endpoint) = self.0.endpoint.get() {
             return Ok(endpoint.listen_address());
         }
-        let bound =
-            Endpoint::bind(Config { secret: self.0.seed, listen, advertise, discovery }).await?;
+        let bound = Endpoint::bind(Config {
+            secret: self.0.seed,
+            listen,
+            advertise,
+            discovery,
+            port_mapping,
+        })
+        .await?;
         let endpoint = self.0.endpoint.get_or_init(|| bound);
         tokio::spawn(self.clone().answer_calls(endpoint.clone()));
         tokio::spawn(neighbours::search(self.clone(), endpoint.clone()));
@@ -138,6 +146,11 @@ impl Peer {
             .filter(|(_, contact)| !contact.connections.is_empty())
             .map(|(&key, _)| key)
             .collect()
+    }
+
+    /// Whether a peer is connected now, with no hub in between.
+    pub fn is_direct(&self, key: Key) -> bool {
+        self.link_to(key).is_some_and(|link| link.connection.remote_address().is_some())
     }
 
     /// The bytes exchanged with each known peer since this one started.

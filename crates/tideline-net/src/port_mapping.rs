@@ -1,0 +1,71 @@
+//! Asking the router to forward a port, by PCP, NAT-PMP or UPnP, so that this peer can be dialled.
+//!
+//! iroh can do this itself, but only with a Cargo feature that turns it on for every endpoint which
+//! does not opt out, and it asks again after a change of network only if it has a relay.
+
+use std::{net::SocketAddr, num::NonZeroU16};
+
+use tokio::{
+    sync::broadcast::{self, error::RecvError},
+    time::timeout,
+};
+
+use crate::{Change, limits};
+
+/// Keeps `quic`'s IPv4 port forwarded on each network that this machine joins, and the forwarded
+/// address among those that it offers.
+pub(crate) async fn keep_forwarded(quic: iroh::Endpoint, mut changes: broadcast::Receiver<Change>) {
+    let socket = quic.bound_sockets().into_iter().find(SocketAddr::is_ipv4);
+    let Some(port) = socket.and_then(|socket| NonZeroU16::new(socket.port())) else { return };
+    let mut offered = None;
+    loop {
+        tokio::select! {
+            () = ask_router(&quic, port, &mut offered) => {}
+            () = change_of_network(&mut changes) => {}
+        }
+        replace(&quic, &mut offered, None).await;
+    }
+}
+
+/// A client remembers what it has found out about its router, so each network gets a new one.
+async fn ask_router(quic: &iroh::Endpoint, port: NonZeroU16, offered: &mut Option<SocketAddr>) {
+    let client = portmapper::Client::default();
+    let mut mapped = client.watch_external_address();
+    loop {
+        if offered.is_none() {
+            // The client uses whichever protocol the probe finds the router to speak.
+            let protocols = client.probe().await;
+            tracing::debug!(?protocols, "asked the router whether it forwards ports");
+            client.update_local_port(port);
+        }
+        if let Ok(Err(_client_has_ended)) =
+            timeout(limits::PORT_MAPPING_RETRY, mapped.changed()).await
+        {
+            return std::future::pending().await;
+        }
+        let address = mapped.borrow_and_update().map(SocketAddr::V4);
+        replace(quic, offered, address).await;
+    }
+}
+
+async fn replace(quic: &iroh::Endpoint, offered: &mut Option<SocketAddr>, new: Option<SocketAddr>) {
+    if *offered == new {
+        return;
+    }
+    if let Some(old) = std::mem::replace(offered, new) {
+        quic.remove_external_addr(&old).await;
+    }
+    if let Some(new) = new {
+        quic.add_external_addr(new).await;
+    }
+}
+
+async fn change_of_network(changes: &mut broadcast::Receiver<Change>) {
+    loop {
+        match changes.recv().await {
+            Ok(Change::Network) => return,
+            Ok(_) | Err(RecvError::Lagged(_)) => {}
+            Err(RecvError::Closed) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Endpoints on other networks than loopback: IPv6 alone, and behind a router that forwards ports.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use tideline_net::{Config, Endpoint};
+use tideline_netns::{Host, Internet, Link, Namespace, RouterKind};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::{sleep, timeout},
+};
+
+use crate::carries_a_frame;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// An endpoint whose sockets and threads are all in one namespace.
+struct Peer {
+    endpoint: Endpoint,
+    runtime: Runtime,
+}
+
+impl Peer {
+    /// Listens where a peer does by default.
+    fn start(place: &Namespace, name: u8, port_mapping: bool) -> Result<Self> {
+        let listen = (Ipv4Addr::UNSPECIFIED, 7433).into();
+        let config = Config { port_mapping, ..Config::new([name; 32], listen) };
+        place.enter(|| {
+            let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+            Ok(Self { endpoint: runtime.block_on(Endpoint::bind(config))?, runtime })
+        })
+    }
+
+    /// Waits until it offers an address that `is_wanted`.
+    fn offers(&self, is_wanted: impl Fn(&SocketAddr) -> bool) -> Result<SocketAddr> {
+        let offered = async {
+            loop {
+                match self.endpoint.addresses().into_iter().find(&is_wanted) {
+                    Some(address) => return address,
+                    None => sleep(Duration::from_millis(20)).await,
+                }
+            }
+        };
+        let offered = self.runtime.block_on(async { timeout(PATIENCE, offered).await });
+        offered.with_context(|| format!("it offers only {:?}", self.endpoint.addresses()))
+    }
+
+    fn reaches(&self, other: &Self, address: SocketAddr) -> Result<()> {
+        self.runtime.block_on(async {
+            let outgoing = self.endpoint.dial(other.endpoint.key(), &[address]).await?;
+            carries_a_frame(&outgoing, &other.endpoint.accept().await.context("closed")?).await
+        })
+    }
+}
+
+#[test]
+fn a_peer_that_listens_on_every_address_dials_and_answers_over_ipv6() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let server = internet.server(Link::UNLIMITED)?;
+    let home = internet.router(RouterKind::OnlyIpv6, Link::UNLIMITED)?;
+    let mut laptop = Host::new()?;
+    laptop.join(&home)?;
+    let (ana, ben) = (Peer::start(&laptop, 1, false)?, Peer::start(&server, 2, false)?);
+    let address = ben.offers(SocketAddr::is_ipv6)?;
+    assert_eq!(address, (server.ipv6(), 7433).into());
+    ana.reaches(&ben, address)
+}
+
+#[test]
+fn a_peer_that_maps_a_port_can_be_dialled_on_each_network_that_it_joins() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let (server, mut laptop) = (internet.server(Link::UNLIMITED)?, Host::new()?);
+    let ana = Peer::start(&laptop, 1, true)?;
+    let mut earlier = None;
+    for caller in [2, 3] {
+        let home = internet.router(RouterKind::RandomPorts, Link::UNLIMITED)?;
+        home.offer_port_mapping()?;
+        laptop.join(&home)?;
+        let mapped = ana.offers(|address| address.port() != 7433 && Some(*address) != earlier)?;
+        let caller = Peer::start(&server, caller, false)?;
+        caller.reaches(&ana, mapped)?;
+        assert!(earlier.replace(mapped).is_none_or(|old| !ana.endpoint.addresses().contains(&old)));
+        caller.runtime.block_on(caller.endpoint.close());
+    }
+    Ok(())
+}
