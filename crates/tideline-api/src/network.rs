@@ -102,6 +102,8 @@ pub struct Contacts {
 pub struct Contact {
     /// Whether it is connected now.
     pub connected: bool,
+    /// Whether it is connected with no hub in between.
+    pub direct: bool,
     /// The UDP payload sent to it, over all connections.
     pub sent_bytes: u64,
     /// That received from it.
@@ -185,7 +187,8 @@ impl Service {
         let peers = self.peer.traffic().into_iter().map(|(key, traffic)| {
             let tideline_node::Traffic { sent_bytes, received_bytes } = traffic;
             let connected = connected.contains(&key);
-            (key.to_string(), Contact { connected, sent_bytes, received_bytes })
+            let direct = self.peer.is_direct(key);
+            (key.to_string(), Contact { connected, direct, sent_bytes, received_bytes })
         });
         Contacts { peers: peers.collect() }
     }

@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tideline_api::{
-    Concern, Excluded, Signed, Status,
+    Concern, Contacts, Excluded, Signed, Status,
     bundle::{Bundle, Extent},
     spell,
 };
@@ -195,6 +195,12 @@ impl Remote {
             .map(|it| it.rounds.into())
             .max()
             .unwrap_or(0))
+    }
+
+    /// Whether it is connected to some peer without a hub between them.
+    pub fn has_direct_partner(&self) -> Result<bool> {
+        let Contacts { peers } = self.ask(|api| api.get("/network"))?;
+        Ok(peers.values().any(|peer| peer.direct))
     }
 
     /// Asks for the text of the one document.

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
+use tideline_netns::Internet;
 
 const SMALL: &str = "--seed 1 --history 5000 --authors 40";
 
@@ -47,6 +48,31 @@ fn real_peers_catch_up_whatever_the_shape_and_the_split() -> Result<()> {
 fn a_catch_up_that_runs_out_of_time_fails_the_benchmark() {
     let outcome = bench(&format!("catch-up {SMALL} --trials 2 --link field --timeout-s 1"));
     assert!(outcome.is_err_and(|error| error.to_string().contains("2 trials timed out")));
+}
+
+/// The line that `bench get-online` prints for all its cases, unless the machine cannot run it.
+fn get_online(flags: &str) -> Result<Option<Value>> {
+    if Internet::start_or_skip(0)?.is_none() {
+        return Ok(None);
+    }
+    let small = format!("{SMALL} --different 1000 --trials 1 --away-s 0.5 --jobs 4");
+    bench(&format!("get-online {small} {flags}")).map(Some)
+}
+
+#[test]
+fn laptops_at_home_meet_through_a_hub_and_then_leave_it() -> Result<()> {
+    if let Some(result) = get_online("--network home,stacked --absence lid,restart")? {
+        assert_eq!((&result["trials"], &result["direct"]), (&4.into(), &4.into()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hub_carries_the_packets_of_laptops_that_can_have_no_direct_path() -> Result<()> {
+    if let Some(result) = get_online("--network random-ports,hotel,ipv6,proxy --absence wifi")? {
+        assert_eq!((&result["trials"], &result["direct"]), (&4.into(), &0.into()));
+    }
+    Ok(())
 }
 
 #[test]

@@ -1498,6 +1498,8 @@ export interface components {
         Contact: {
             /** @description Whether it is connected now. */
             connected: boolean;
+            /** @description Whether it is connected with no hub in between. */
+            direct: boolean;
             /**
              * Format: int64
              * @description That received from it.

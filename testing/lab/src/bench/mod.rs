@@ -39,6 +39,8 @@ enum Benchmark {
     Packs(History),
     /// The main job: two real peers that are 1% apart reconnect
     CatchUp(peers::catch_up::Arguments),
+    /// The main job on real networks: a laptop gets online behind a router, and catches up unasked
+    GetOnline(peers::get_online::Arguments),
     /// A real peer joins, and fetches and verifies everything
     FirstCopy(peers::first_copy::Arguments),
     /// A real peer starts and shows the text: time, memory and disk
@@ -71,6 +73,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Shapes(arguments) => engine::shapes::run(arguments),
         Benchmark::Packs(history) => engine::packs::run(history),
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
+        Benchmark::GetOnline(arguments) => peers::get_online::run(arguments),
         Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
         Benchmark::Start(arguments) => peers::start::run(arguments),
         Benchmark::Removal(arguments) => peers::removal::run(arguments),

@@ -17,7 +17,7 @@ mod era;
 mod judging;
 mod lease;
 mod network;
-mod parallel;
+pub(crate) mod parallel;
 mod peers;
 mod people;
 mod stage;

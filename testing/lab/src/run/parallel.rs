@@ -13,9 +13,18 @@ pub fn in_parallel<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
-    let items = Vec::from_iter(items);
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let thread_count = items.len().min(cores * THREADS_PER_CORE);
+    on_threads(cores * THREADS_PER_CORE, items, work)
+}
+
+/// As [`in_parallel`], with at most `thread_count` items in hand at once.
+pub fn on_threads<T: Send, R: Send>(
+    thread_count: usize,
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let items = Vec::from_iter(items);
+    let thread_count = thread_count.min(items.len());
     let queue = Mutex::new(items.into_iter().enumerate());
     let drain = || {
         let taken = std::iter::from_fn(|| queue.lock().next());

@@ -9,13 +9,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
     Role,
-    graph::{Cut, Graph, Name},
+    graph::{Cut, Name},
 };
 use tideline_harness::remote::Holdings;
 use tideline_store::Seed;
 
 use super::{
-    difference::{Difference, Divergence},
+    difference::{Difference, Divergence, names},
     floor::{Payload, floor},
     laptops::{HERE, Laptops, Route, THERE, on_both},
     race::Race,
@@ -88,9 +88,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let siege = flooder.map(|secret| pair.flood(&newsroom.world, secret)).transpose()?;
         for _ in 0..TRIALS_PER_PAIR.min(arguments.trials - trials.len()) {
             let difference = arguments.divergence.write(&mut newsroom, &mut random)?;
-            let Difference { common, views } = &difference;
-            let lacking = |side: usize| names(newsroom.world.graph(), &views[1 - side], common);
-            let awaited = [HERE, THERE].map(lacking);
+            let graph = newsroom.world.graph();
+            let awaited = [HERE, THERE].map(|side| difference.lacked_by(side, graph));
             let trial = arguments.trial(&mut pair, &mut newsroom, &difference, awaited)?;
             eprintln!("trial {}: {:.1?}, {:?}", trials.len() + 1, trial.time, trial.cost);
             let is_pair_dead = trial.cost.is_none();
@@ -249,12 +248,6 @@ fn check_caught_up(world: &World, difference: &Difference, holdings: &Holdings) 
     let (shown, expected) = (&holdings.digest, world.seen(&held).digest().to_string());
     ensure!(shown.as_ref() == Some(&expected), "it showed {shown:?}, not {expected}");
     Ok(())
-}
-
-/// The names of the tips of `view` that are not in `common`.
-fn names(graph: &Graph, view: &Cut, common: &Cut) -> Vec<Name> {
-    let new = view.tips(graph).into_iter().filter(|&tip| !common.contains(graph, tip));
-    new.map(|tip| graph.name(tip)).collect()
 }
 
 #[cfg(test)]

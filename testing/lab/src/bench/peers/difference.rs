@@ -3,7 +3,10 @@
 use anyhow::{Result, ensure};
 use rand::Rng;
 use serde::Serialize;
-use tideline_core::{Key, Op, graph::Cut};
+use tideline_core::{
+    Key, Op,
+    graph::{Cut, Graph, Name},
+};
 
 use super::laptops::{HERE, THERE};
 use crate::{
@@ -56,6 +59,19 @@ pub struct Difference {
     pub common: Cut,
     /// What each holds.
     pub views: [Cut; 2],
+}
+
+impl Difference {
+    /// The names of the last operations that only the other side holds.
+    pub fn lacked_by(&self, side: usize, graph: &Graph) -> Vec<Name> {
+        names(graph, &self.views[1 - side], &self.common)
+    }
+}
+
+/// The names of the tips of `view` that are not in `common`.
+pub fn names(graph: &Graph, view: &Cut, common: &Cut) -> Vec<Name> {
+    let new = view.tips(graph).into_iter().filter(|&tip| !common.contains(graph, tip));
+    new.map(|tip| graph.name(tip)).collect()
 }
 
 impl Divergence {

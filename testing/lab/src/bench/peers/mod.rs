@@ -4,6 +4,7 @@ pub mod catch_up;
 mod difference;
 pub mod first_copy;
 mod floor;
+pub mod get_online;
 pub mod import;
 mod laptops;
 

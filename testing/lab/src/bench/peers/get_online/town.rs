@@ -1,0 +1,254 @@
+//! One laptop, the colleagues who are online, their routers, and the dossier's hubs.
+
+use std::{
+    collections::VecDeque,
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    ops::Deref,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use serde::Serialize;
+use tideline_core::{Key, OpId, graph::Cut};
+use tideline_harness::{Sandbox, remote::Remote};
+use tideline_netns::{Host, Internet, Link, Namespace, Server};
+
+use super::{
+    hub::Hub,
+    member::{Member, USUAL_PORT},
+    network::{Network, Premises},
+};
+use crate::{
+    bench::{
+        newsroom::Newsroom,
+        peers::laptops::{HERE, Route, THERE},
+    },
+    run::parallel::in_parallel,
+};
+
+/// The busiest authors are never online, since the trials remove them one by one.
+const BUSY_AUTHORS: usize = 30;
+/// How long the peers have to meet before the first trial.
+const SETTLING: Duration = Duration::from_secs(3);
+
+/// Who else is on the network.
+#[derive(Clone, Copy, Debug, Serialize, clap::Args)]
+pub struct Layout {
+    /// How many other members are online
+    #[arg(long, default_value_t = 1)]
+    online: usize,
+    /// How many of those have a public address, which everybody has been told
+    #[arg(long, default_value_t = 0)]
+    dialable: usize,
+    /// Where each of the rest is
+    #[arg(long, value_enum, default_value_t = Network::Home)]
+    colleagues: Network,
+    /// Have those go offline during each absence, and other members come online elsewhere
+    #[arg(long)]
+    turnover: bool,
+    /// How many hubs the dossier lists. Each is as far from a home as another home is.
+    #[arg(long, default_value_t = 1)]
+    hubs: usize,
+    /// The laptop's line. Everybody else's is the office link.
+    #[arg(long, value_enum, default_value_t = Route::Office)]
+    link: Route,
+}
+
+/// Where a colleague's machine is.
+pub enum Place {
+    Public(Server),
+    Private { host: Host, _premises: Premises },
+}
+
+impl Deref for Place {
+    type Target = Namespace;
+
+    fn deref(&self) -> &Namespace {
+        match self {
+            Self::Public(server) => server,
+            Self::Private { host, .. } => host,
+        }
+    }
+}
+
+/// All of it ends when this is dropped.
+pub struct Town {
+    pub laptop: Member<Host>,
+    /// Where the laptop is, or last was.
+    pub premises: Premises,
+    pub colleagues: Vec<Member<Place>>,
+    pub hubs: Vec<Hub>,
+    pub sandbox: Sandbox,
+    internet: Internet,
+    network: Network,
+    link: Link,
+    layout: Layout,
+    /// The members who may come online, those who have waited longest first.
+    offline: VecDeque<Key>,
+}
+
+impl Town {
+    /// Lists the hubs in the dossier, and starts everybody with all of it.
+    pub fn build(
+        newsroom: &mut Newsroom,
+        layout: Layout,
+        network: Network,
+        number: usize,
+        random: &mut impl Rng,
+    ) -> Result<Self> {
+        let (internet, sandbox) = (Internet::start(random.random())?, Sandbox::new()?);
+        let hubs = (0..layout.hubs).map(|nth| Hub::open(&internet, &sandbox, nth));
+        let hubs = hubs.collect::<Result<Vec<_>>>()?;
+        hubs.iter().try_for_each(|hub| hub.list_in(newsroom))?;
+        newsroom.share();
+
+        let link = layout.link.link().unwrap_or(Link::UNLIMITED);
+        let premises = network.build(&internet, link)?;
+        let cores = |nth: usize| number * (layout.online + 1) + nth;
+        let mut laptop = Member::new(newsroom.laptops[HERE], Host::new()?, &sandbox, cores(0));
+        laptop.proxy = premises.proxy.clone();
+        laptop.place.join(&premises.inner)?;
+
+        let quiet_authors = newsroom.authors[BUSY_AUTHORS..].iter().rev().copied();
+        let mut offline = VecDeque::from_iter(quiet_authors);
+        offline.push_front(newsroom.laptops[THERE]);
+        ensure!(layout.online <= offline.len(), "there are too few authors for so many online");
+        let colleagues = in_parallel(offline.drain(..layout.online).enumerate(), |(nth, key)| {
+            let place = match nth < layout.dialable {
+                true => Place::Public(internet.server(Link::OFFICE)?),
+                false if network == Network::Local => Place::on(premises.clone())?,
+                false => Place::on(layout.colleagues.build(&internet, Link::OFFICE)?)?,
+            };
+            Ok(Member::new(key, place, &sandbox, cores(nth + 1)))
+        })?;
+
+        let mut town = Self {
+            laptop,
+            premises,
+            colleagues,
+            hubs,
+            sandbox,
+            internet,
+            network,
+            link,
+            layout,
+            offline,
+        };
+        town.start_everybody(newsroom)?;
+        thread::sleep(SETTLING);
+        Ok(town)
+    }
+
+    /// Whether the laptop's router leads anywhere.
+    pub fn has_line(&self) -> bool {
+        self.network != Network::Local
+    }
+
+    /// Takes the laptop to another place of the same kind, and returns when it got its address.
+    pub fn move_laptop(&mut self) -> Result<Instant> {
+        self.laptop.place.leave()?;
+        // A running peer would not learn the address of another proxy.
+        if self.has_line() && self.premises.proxy.is_none() {
+            self.premises = self.network.build(&self.internet, self.link)?;
+        }
+        self.premises.outer.set_online(true);
+        self.laptop.place.join(&self.premises.inner)
+    }
+
+    /// If the layout asks for it, replaces each colleague who is not dialable by another member who
+    /// holds the same, behind a router of their own.
+    pub fn turn_over(&mut self, newsroom: &mut Newsroom) -> Result<()> {
+        if !self.layout.turnover {
+            return Ok(());
+        }
+        let (dossier, everything) = (newsroom.world.dossier().id(), newsroom.world.graph().whole());
+        let cards = self.cards(&newsroom.authors);
+        for colleague in &mut self.colleagues[self.layout.dialable..] {
+            let key = self.offline.pop_front().context("nobody is left to come online")?;
+            let premises = match self.network {
+                Network::Local => self.premises.clone(),
+                _ => self.layout.colleagues.build(&self.internet, Link::OFFICE)?,
+            };
+            let next = Member::new(key, Place::on(premises)?, &self.sandbox, colleague.cores);
+            let mut last = std::mem::replace(colleague, next);
+            last.stop()?;
+            newsroom.world.write_home(key, &everything, &colleague.home)?;
+            copy_dossier(dossier, &last.home, &colleague.home)?;
+            fs::remove_dir_all(&last.home)?;
+            self.offline.push_back(last.key());
+            colleague.start(&self.sandbox)?;
+            colleague.ask(|remote| settle(remote, &cards, dossier))?;
+        }
+        Ok(())
+    }
+
+    fn start_everybody(&mut self, newsroom: &mut Newsroom) -> Result<()> {
+        let world = &mut newsroom.world;
+        let (dossier, everything) = (world.dossier().id(), world.graph().whole());
+        world.write_home(self.laptop.key(), &Cut::default(), &self.laptop.home)?;
+        // A home that was really used has whatever caches a peer leaves when it closes a dossier.
+        self.laptop.start(&self.sandbox)?;
+        self.laptop.ask(|remote| remote.open(dossier))?;
+        self.laptop.stop()?;
+        for colleague in &self.colleagues {
+            world.write_home(colleague.key(), &everything, &colleague.home)?;
+        }
+        let (cards, sandbox, model) = (self.cards(&newsroom.authors), &self.sandbox, &self.laptop);
+        let settle = |remote: &Remote| settle(remote, &cards, dossier);
+        in_parallel(&mut self.colleagues, |colleague| {
+            copy_dossier(dossier, &model.home, &colleague.home)?;
+            colleague.start(sandbox)?;
+            colleague.ask(settle)
+        })?;
+        self.laptop.start(sandbox)?;
+        self.laptop.ask(settle)
+    }
+
+    /// What everybody is told: where the dialable are, and an address that leads nowhere for each
+    /// member who is offline, as an address book is full of those.
+    fn cards(&self, authors: &[Key]) -> Vec<Remote> {
+        let card = |key, ip| Remote::new("", key, SocketAddr::from((ip, USUAL_PORT)));
+        let dialable = self.colleagues.iter().filter_map(|colleague| match &colleague.place {
+            Place::Public(server) => Some(card(colleague.key(), server.ipv4())),
+            Place::Private { .. } => None,
+        });
+        let is_offline = |key: &&Key| self.colleagues.iter().all(|it| it.key() != **key);
+        let stale = authors.iter().filter(is_offline).zip(0_u16..).map(|(&key, nth)| {
+            let [high, low] = nth.to_be_bytes();
+            card(key, Ipv4Addr::new(198, 19, high, low))
+        });
+        dialable.chain(stale).collect()
+    }
+}
+
+impl Place {
+    fn on(premises: Premises) -> Result<Self> {
+        let mut host = Host::new()?;
+        host.join(&premises.inner)?;
+        Ok(Self::Private { host, _premises: premises })
+    }
+}
+
+/// Tells a peer what it would have heard before, and puts the dossier on its screen.
+fn settle(remote: &Remote, cards: &[Remote], dossier: OpId) -> Result<()> {
+    remote.introduce(cards)?;
+    remote.open(dossier)
+}
+
+/// Copies the files that are named after a dossier from one home to another.
+fn copy_dossier(id: OpId, from: &Path, to: &Path) -> Result<()> {
+    for entry in fs::read_dir(from)? {
+        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+        if path.is_dir() {
+            copy_dossier(id, &path, &to.join(name))?;
+        } else if name.to_string_lossy().starts_with(&id.to_string()) {
+            fs::create_dir_all(to)?;
+            fs::copy(path, to.join(name))?;
+        }
+    }
+    Ok(())
+}
