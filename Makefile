@@ -52,6 +52,11 @@ sim:
 	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS)
 	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS) --charters
 
+# The fixed seeds that .ci/run tries, each with and without charters.
+.PHONY: sim-fixed
+sim-fixed:
+	$(MAKE) sim SIM_SEEDS=0..50000
+
 # Fuzzes each of the engine's decoders, guided by coverage. The engine has no unsafe code, so there
 # is no need for a sanitizer, nor for the nightly compiler that one takes.
 FUZZ_SECONDS ?= 60

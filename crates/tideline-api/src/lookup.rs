@@ -45,7 +45,7 @@ pub(crate) fn person(view: &View, typed: &str) -> Result<Key, Problem> {
     // Keys are printed in one case, so `Dee` and `Ada` are names.
     let is_mixed_case = typed.contains(char::is_uppercase) && typed.contains(char::is_lowercase);
     let prefix = Prefix::read(if is_mixed_case { "" } else { typed });
-    let everyone = view.roster().people().map(|(who, _)| who);
+    let everyone = view.permissions().roster.people().map(|(who, _)| who);
     let mut matches = Vec::from_iter(everyone.filter(|who| prefix.starts(&who.0)));
     matches.extend(view.people_named_like(typed).filter(|who| !prefix.starts(&who.0)));
     let describe = |&who: &Key| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Role, graph::Name};
+use tideline_core::{Author, Dossier, Key, Op, OpId, Permissions, Refusal, Role, graph::Name};
 use tideline_node::{Error, OpenDossier, Peer, Summary};
 use tideline_store::Records;
 use tokio::sync::{Mutex, Semaphore};
@@ -224,7 +224,8 @@ impl Desk<'_> {
 
     /// Why colleagues will not soon get what the user has just signed, if that is known.
     pub fn caveat(&self) -> Option<String> {
-        if self.open.is_removal_expected() {
+        let Permissions { roster, applied_roster, .. } = self.dossier().permissions();
+        if applied_roster.role(self.me).is_some() && roster.role(self.me).is_none() {
             Some("A removal of you has been seen, so this may be excluded.".into())
         } else {
             self.open.is_own_work_waiting().then(|| quotas::OWN_WORK_WAITS.into())

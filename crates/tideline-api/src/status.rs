@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, View, rule};
+use tideline_core::{Dossier, Key, View};
 use tideline_node::{Access, Decline, Obstacle, Outcome, Peer, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
@@ -135,22 +135,8 @@ pub(crate) async fn status(
     let records = service.records(&dossier).await?;
     let peer = service.peer.clone();
     let observe = move |desk: &mut Desk| {
-        let is_removal_expected = desk.open.is_removal_expected();
-        let is_removal_confirmed = desk.open.is_removal_confirmed();
-        let (suspended, report) = (desk.open.suspended(), desk.open.report());
-        Ok((
-            desk.dossier().clone(),
-            Circumstances {
-                me,
-                online,
-                is_removal_expected,
-                is_removal_confirmed,
-                suspended,
-                report,
-                records,
-                peer,
-            },
-        ))
+        let report = desk.open.report();
+        Ok((desk.dossier().clone(), Circumstances { me, online, report, records, peer }))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
     service.aside(move || Json(survey(&copy, circumstances, detail, reviewing))).await
@@ -160,9 +146,6 @@ pub(crate) async fn status(
 struct Circumstances {
     me: Key,
     online: bool,
-    is_removal_expected: bool,
-    is_removal_confirmed: bool,
-    suspended: Vec<Key>,
     report: Report,
     records: Records,
     peer: Peer,
@@ -174,29 +157,11 @@ fn survey(
     detail: Detail,
     reviewing: Reviewing,
 ) -> Status {
-    let Circumstances {
-        me,
-        online,
-        is_removal_expected,
-        is_removal_confirmed,
-        suspended,
-        report,
-        records,
-        peer,
-    } = circumstances;
+    let Circumstances { me, online, report, records, peer } = circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
-    let (standing, mut alerts) = match is_removal_confirmed {
-        true => (
-            Some(rule::Standing::Removed(rule::Removal::Final)),
-            vec![describe.removed(rule::Removal::Final)],
-        ),
-        false => (view.roster().standing(me), describe.of_permissions()),
-    };
-    if is_removal_expected {
-        alerts.push(describe.removal_expected());
-    }
-    alerts.extend(describe.suspensions(&suspended));
+    let mut alerts = describe.of_permissions();
+    alerts.extend(describe.of_notices());
     alerts.extend(quotas::alerts(dossier, me, &report));
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
@@ -212,7 +177,7 @@ fn survey(
         dossier: dossier.id().to_string(),
         name: view.title().map(String::from),
         moved: Moved::of(&view, &peer),
-        standing: standing.map(Standing::from),
+        standing: describe.standing().map(Standing::from),
         complete: report.complete,
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,

@@ -85,8 +85,9 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
-    Document, Dossier, Draft, Load, NameChange, NextLinks, Obstacle, Overtaken, Passage, Preview,
-    Proposal, Reason, Remark, Restoration, Restore, Splice, Thread, Update, View, Voter, Wording,
+    Document, Dossier, Draft, Load, NameChange, NextLinks, Notice, Obstacle, Overtaken, Passage,
+    Permissions, Preview, Proposal, Reason, Remark, Restoration, Restore, Splice, Thread, Update,
+    View, Voter, Wording,
 };
 pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};

@@ -18,7 +18,6 @@ pub const CLAIMS: usize = 256;
 pub const FOUNDERS: usize = 1024;
 /// The most trustees of one charter.
 pub const TRUSTEES: usize = 1024;
-
 /// The most [work](crate::pack) in one pack or block: some twenty milliseconds of it. Any single
 /// operation that is within the limits above fits.
 pub const PACK_WORK: u64 = 4 << 20;
@@ -27,3 +26,12 @@ pub const PACK_BYTES: usize = PACK_WORK as usize;
 /// The most work that a pack may ask for each byte of the frame that carries it. A pack that
 /// compresses better than this is padded.
 pub const WORK_PER_FRAME_BYTE: u64 = 256;
+
+// Peers need not agree on the rest.
+
+/// The most notices that are held although they have no effect.
+pub(crate) const IDLE_NOTICES: usize = 256;
+/// A contest revokes at most this many of one admin's appointees. Beyond that it revokes the admin.
+pub(crate) const ANSWERED_SINGLY: usize = 16;
+/// The most copies of a charter that are written, one on another, to be later than a lost one.
+pub(crate) const CHARTER_COPIES: usize = 16;

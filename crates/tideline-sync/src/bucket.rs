@@ -41,6 +41,12 @@ impl Bucket {
         Self { full_at: u64::from_le_bytes(bytes) }
     }
 
+    /// Forgives as much of an overdraft as would take more than `longest` to pay off.
+    pub fn cap_debt(&mut self, rate: Rate, longest: Millis, now: Millis) {
+        let time_to_fill = rate.burst * 1_000_000 / rate.per_second;
+        self.full_at = self.full_at.min((now + longest) * 1000 + time_to_fill);
+    }
+
     /// When there will be something in it, if there is nothing now.
     pub fn empty_until(&self, rate: Rate, now: Millis) -> Option<Millis> {
         let until =

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, Op, Refusal, VerifiedPack};
+use tideline_core::{Key, Op, Permissions, Refusal, VerifiedPack};
 
 use crate::{
-    Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Notice, Opening,
-    Progress, Replica,
+    Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Opening, Progress,
+    Replica,
     access::{chain_leads_to, introducer},
     fair_share::is_mostly_new,
     incoming::Content,
@@ -131,7 +131,7 @@ impl<D: Disk> Replica<D> {
             me: self.signer.key(),
             graph: self.dossier.graph(),
             essentials: &self.essentials,
-            permissions: self.outlook.enforced(&self.dossier),
+            permissions: self.dossier.permissions(),
             copy: self.copy_state(),
             no_room_for: &self.no_room_for,
             partners: self.sessions.len(),
@@ -248,14 +248,14 @@ impl<D: Disk> Replica<D> {
     fn handle_hello(&mut self, peer: Key, hello: &Hello, now: Millis) -> Result<(), Violation> {
         let id = self.dossier.id();
         let session = self.sessions.get(&peer).ok_or(Violation::OutOfTurn)?;
+        let Permissions { ledger, roster, .. } = self.dossier.permissions();
         let knows_nobody = self.dossier.graph().ledger().is_empty();
         let is_chained = chain_leads_to(id, &hello.credentials, peer);
         let is_heard =
             (if knows_nobody { session.is_source } else { session.access() == Access::Member })
-                || self.dossier.graph().ledger().names(peer)
+                || ledger.names(peer)
                 || is_chained;
-        let introducer =
-            is_chained.then(|| introducer(self.dossier.roster(), &hello.credentials, peer));
+        let introducer = is_chained.then(|| introducer(roster, &hello.credentials, peer));
         let is_caller = session.opening == Opening::Accepted;
         if hello.dossier != id
             || !is_heard
@@ -273,19 +273,11 @@ impl<D: Disk> Replica<D> {
 
     /// Whoever was ever an admin can make any number of keys that are heard.
     fn is_one_guest_too_many(&self, peer: Key, introducer: Option<Key>) -> bool {
-        let is_guest = |who| self.dossier.roster().standing(who).is_none();
+        let is_guest = |who| self.dossier.permissions().roster.standing(who).is_none();
         let sponsor = self.sponsor(peer).or(introducer);
         let heard = self.sessions.values().filter(|other| other.is_heard() && is_guest(other.peer));
         is_guest(peer)
             && heard.filter(|other| self.sponsor(other.peer) == sponsor).count() >= limits::GUESTS
-    }
-
-    /// Holds permission operations that came ahead of their content, and enforces them at once.
-    fn handle_notices(&mut self, peer: Key, notices: Vec<Notice>, now: Millis) {
-        let notices = self.with_session(peer, now, |it, local| it.on_notices(local, notices));
-        if self.outlook.hold(&self.dossier, self.sponsor(peer), notices.unwrap_or_default()) {
-            self.review_access(now);
-        }
     }
 
     fn handle_pack(

@@ -27,7 +27,9 @@ impl<D: Disk> Replica<D> {
     /// Charges a peer for processor time that was spent on it and brought no new operations.
     pub fn charge_time(&mut self, peer: Key, spent: Duration, now: Millis) {
         let spent_us = u64::try_from(spent.as_micros()).unwrap_or(u64::MAX);
-        self.account(peer).time.spend(limits::PROCESSOR_TIME, spent_us, now);
+        let time = &mut self.account(peer).time;
+        time.spend(limits::PROCESSOR_TIME, spent_us, now);
+        time.cap_debt(limits::PROCESSOR_TIME, limits::LONGEST_TIME_DEBT, now);
     }
 
     /// Charges a peer for a frame that no honest peer would send, before its stream closes. Dialling

@@ -45,10 +45,10 @@ pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
 pub use loader::Loader;
 pub use message::{CopyState, Decline, End, Hello, Message, Query, Status, TipSummary, Tips};
-pub use notice::Notice;
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
 pub use session::Opening;
+pub use tideline_core::Notice;
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.
 pub type Millis = u64;

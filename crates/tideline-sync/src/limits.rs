@@ -42,12 +42,14 @@ pub(crate) const IMPORTED_ORPHANS: OrphanLimits =
 pub(crate) const NOTICES: usize = 4096;
 /// A frame of notices ends with the one that takes it past this many bytes.
 pub(crate) const NOTICES_BYTES: usize = MIB as usize;
-/// The bytes of all the notices that a replica holds.
-pub(crate) const HELD_NOTICES_BYTES: usize = 2 * NOTICES_BYTES;
-/// That room is dealt out in helpings of this many bytes, to each admin and each sender in turn.
-pub(crate) const NOTICES_HELPING_BYTES: usize = 16 << 10;
-/// The bytes of notices that no admin vouches for, for each sender's sponsor.
-pub(crate) const UNVOUCHED_NOTICES_BYTES: usize = 64 << 10;
+/// How many bytes of one account's notices come to be held: 10,000 at once, and then one in three seconds.
+pub(crate) const NOTICE_PACE: Rate = Rate { burst: 2 * MIB, per_second: 64 };
+/// The live keys' notices, with their past, that may wait with one stream. That is 150,000 or so.
+pub(crate) const WAITING_LIVE_NOTICES_BYTES: usize = 32 * MIB as usize;
+/// The other notices that may wait with one stream.
+pub(crate) const WAITING_OTHER_NOTICES_BYTES: usize = 64 << 10;
+/// How many of the user's latest open votes are examined for showing to a removed trustee.
+pub(crate) const MOTIONS_SHOWN: usize = 4;
 /// How many peers with no seat that passed are heard at once on one sponsor's word.
 pub(crate) const GUESTS: usize = 8;
 /// The messages that may wait for a peer that does not read.
@@ -84,6 +86,8 @@ pub(crate) const PERMISSION_ALLOWANCE_BYTES: u64 = 3 * MIB;
 
 /// The microseconds of processor time that a peer may cause besides bringing new operations.
 pub(crate) const PROCESSOR_TIME: Rate = Rate { burst: 500_000, per_second: 100_000 };
+/// The longest that a peer goes unheard for exceeding that. It may have a revocation to bring.
+pub const LONGEST_TIME_DEBT: Millis = 5000;
 /// How much of the dossier a peer may be sent, in millionths.
 pub(crate) const SERVED: Rate = Rate { burst: 2_500_000, per_second: 10_000 };
 /// For that purpose, no operation is smaller than a keystroke.

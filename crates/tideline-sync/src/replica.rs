@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tideline_core::{
-    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Refusal, Signer, Update,
-    VerifiedPack, graph::Cut,
+    Author, Batch, Digest, Dossier, Fate, Key, Op, OrphanBuffer, Pack, Permissions, Refusal,
+    Signer, Update, VerifiedPack, graph::Cut,
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     damage::Loss,
     fair_share::Share,
     limits,
-    notice::Outlook,
+    notice::NoticePacer,
     session::{Essentials, Growth, Session, Source},
     set_aside::SetAside,
 };
@@ -100,7 +100,7 @@ pub struct Replica<D> {
     pub(crate) lists_changes: bool,
 
     pub(crate) essentials: Essentials,
-    pub(crate) outlook: Outlook,
+    pub(crate) notice_pacer: NoticePacer,
 
     pub(crate) sessions: BTreeMap<Key, Session>,
     /// See [`Replica::shared`].
@@ -130,7 +130,7 @@ impl<D: Disk> Replica<D> {
             disk,
             index,
             loss,
-            outlook: Outlook::default(),
+            notice_pacer: NoticePacer::default(),
             sessions: BTreeMap::new(),
             no_room_for: manifest.sponsors(),
             set_aside: SetAside::new(manifest),
@@ -173,7 +173,7 @@ impl<D: Disk> Replica<D> {
     pub fn held(&self) -> usize {
         let waiting: usize =
             self.sessions.values().map(|session| session.orphans.operations()).sum();
-        waiting + self.imported.operations() + self.stranded() + self.outlook.notices().len()
+        waiting + self.imported.operations() + self.stranded() + self.notices().len()
     }
 
     pub(crate) fn copy_state(&self) -> CopyState {
@@ -186,7 +186,7 @@ impl<D: Disk> Replica<D> {
 
     /// Everyone whom a chain of admin grants has ever named.
     pub fn named(&self) -> impl Iterator<Item = Key> {
-        self.dossier.graph().ledger().named()
+        self.dossier.permissions().ledger.named()
     }
 
     /// What we say first to a member. An incomplete or damaged copy has no digest: a closed dossier
@@ -213,15 +213,16 @@ impl<D: Disk> Replica<D> {
     /// guests have one of their own, or one bad invitation would silence the admin who made it.
     pub(crate) fn account(&mut self, peer: Key) -> &mut Share {
         let account = self.sponsor(peer).map(|sponsor| {
-            let is_guest = sponsor != peer && self.dossier.roster().role(sponsor).is_some();
+            let roster = self.dossier.permissions().roster;
+            let is_guest = sponsor != peer && roster.role(sponsor).is_some();
             if is_guest { Account::PuppetsOf(sponsor) } else { Account::Own(sponsor) }
         });
         self.accounts.entry(account).or_default()
     }
 
     pub(crate) fn sponsor(&self, peer: Key) -> Option<Key> {
-        let known = sponsor_of(self.dossier.graph().ledger(), self.dossier.roster(), peer);
-        known.or_else(|| self.sessions.get(&peer)?.introducer)
+        let Permissions { ledger, roster, .. } = self.dossier.permissions();
+        sponsor_of(ledger, roster, peer).or_else(|| self.sessions.get(&peer)?.introducer)
     }
 }
 
@@ -341,7 +342,6 @@ impl<D: Disk> Replica<D> {
                 is_member,
                 is_needed: needed,
                 is_exempt,
-                access_roster: self.outlook.expected(batch.dossier()).roster,
                 set_aside: &self.set_aside.manifest,
                 free_bytes: self.disk.free_bytes().unwrap_or(u64::MAX),
             };

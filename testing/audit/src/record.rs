@@ -72,6 +72,8 @@ pub enum Event {
     },
     /// Every fault is over, and nobody signs any more.
     Healed,
+    /// An admin who is alerted that a member is cut off is about to let them back in.
+    Settling,
 }
 
 /// The parts of an edit that the log leaves out.

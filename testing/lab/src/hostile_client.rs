@@ -85,6 +85,13 @@ impl HostileClient {
         Ok(Answer::Read)
     }
 
+    /// Sends a message, and returns once the peer has dealt with it. A peer that chooses its own
+    /// partners may end the stream by opening another, so it is tried a few times.
+    pub fn tell(&mut self, message: &Message) -> Result<()> {
+        let mut ask = |_| self.ask(vec![message.clone()], Vec::new()).ok().flatten();
+        (0..10).find_map(&mut ask).map(drop).context("it hung up")
+    }
+
     /// Whether the peer admits to holding each of these operations.
     pub fn probe(&mut self, names: &[Name]) -> Result<Vec<bool>> {
         let Reply { bits, .. } = self.ask(Vec::new(), names.into())?.context("it hung up")?;

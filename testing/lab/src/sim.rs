@@ -43,6 +43,8 @@ struct Summary {
     excluded: usize,
     /// The seeds that ended with two or more honest members, so that converging meant something.
     with_members_to_compare: u64,
+    /// The seeds that left a member cut off, because lost notices had removed every honest admin.
+    without_admin: u64,
     slowest_to_settle_ms: u64,
     slowest_seed: u64,
     elapsed_ms: u128,
@@ -92,6 +94,7 @@ impl Summary {
                 self.operations += outcome.operations;
                 self.excluded += outcome.excluded;
                 self.with_members_to_compare += u64::from(outcome.members >= 2);
+                self.without_admin += u64::from(outcome.without_admin > 0);
                 (self.slowest_to_settle_ms, self.slowest_seed) =
                     (self.slowest_to_settle_ms, self.slowest_seed).max((outcome.settled, seed));
                 Ok(())

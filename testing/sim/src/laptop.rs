@@ -33,6 +33,8 @@ pub struct Home {
     pub set_aside: SetAside,
     /// What is left of each account's quotas.
     pub quotas: Vec<u8>,
+    /// The notices that were held.
+    pub notices: Vec<u8>,
 }
 
 /// A clone shares no blocks with its original.
@@ -43,6 +45,7 @@ impl Clone for Home {
             inventory: self.inventory.clone(),
             set_aside: self.set_aside.clone(),
             quotas: self.quotas.clone(),
+            notices: self.notices.clone(),
             ..*self
         }
     }
@@ -70,6 +73,7 @@ impl Laptop {
         if has_packs && (replica.is_damaged() || replica.needs_set_aside_work()) {
             replica.bring_back(&home.set_aside.packs, now);
         }
+        replica.recall_notices(&home.notices, now);
         Self { replica, signer, clock_skew_s: 0, set_aside: home.set_aside }
     }
 
@@ -88,6 +92,7 @@ impl Laptop {
             inventory,
             set_aside: self.set_aside.clone(),
             quotas: self.replica.quotas_to_keep(),
+            notices: self.replica.notices_to_keep().unwrap_or_default(),
         }
     }
 

@@ -45,6 +45,16 @@ fn members_converge_though_the_removed_believe_everyone_removed() -> Result<()> 
 }
 
 #[test]
+fn the_removed_keep_what_they_hold_from_someone_whom_a_notice_removes() -> Result<()> {
+    run(3356).map(drop)
+}
+
+#[test]
+fn a_laptop_that_takes_the_outcast_for_a_member_keeps_what_a_member_may_bring() -> Result<()> {
+    run_day(703_897_449, Day::OfCharters).map(drop)
+}
+
+#[test]
 fn a_signature_that_was_wrongly_left_out_is_sent_in_the_end() -> Result<()> {
     [7914, 49_628].into_iter().try_for_each(|seed| run(seed).map(drop))
 }

@@ -1465,7 +1465,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
@@ -1944,7 +1944,7 @@ export interface components {
             /** @description Where the open comments of the document are, on screen or not. */
             threads: components["schemas"]["Commented"][];
         };
-        /** @description The permission state, by key. It is the same on every peer that holds the same operations. */
+        /** @description The access roster, by key. It is the same on every peer that holds the same operations and notices. */
         Members: {
             /** @description The holders of open seats. */
             members: {

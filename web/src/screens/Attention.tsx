@@ -4,6 +4,7 @@ import { Sentence } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Alert } from "../peer/types";
 import { nameOf } from "../words";
+import { giveRoleAfresh } from "./Invite";
 import { confirmRemoval, contest, remove } from "./Removals";
 import type { Within } from "./Shell";
 import { repair, vote } from "./Trustees";
@@ -27,6 +28,7 @@ export function WorkWaiting({ dossier }: Within) {
 export function Attention({ dossier, alert }: Within & { alert: Alert }) {
   if (hasBanner(alert)) return null;
   const [label, take] = stepFor(dossier, alert) ?? [];
+  const isOnNotice = alert.concern === "suspended" || alert.concern === "served_on_notice";
   return (
     <div class="note warning attention">
       <p>
@@ -36,6 +38,9 @@ export function Attention({ dossier, alert }: Within & { alert: Alert }) {
         <Sentence text={alert.hint} />
       </p>
       {take && <button onClick={take}>{label}</button>}
+      {isOnNotice && dossier.isAdmin.value && (
+        <button onClick={() => giveRoleAfresh(dossier, alert.person)}>Let them in…</button>
+      )}
     </div>
   );
 }
@@ -52,6 +57,8 @@ function stepFor(
   }
   if ("revoke" in remedy) return ["Remove…", () => remove(dossier, person, remedy.revoke.since)];
   if ("repair" in remedy) return ["Repair…", () => repair(dossier)];
+  if ("grant" in remedy)
+    return ["Demote afresh…", () => giveRoleAfresh(dossier, person, remedy.grant.role)];
   if ("confirm" in remedy)
     return [concern === "lapsed" ? "Adopt…" : "Confirm…", () => confirmRemoval(dossier, person)];
 }

@@ -105,6 +105,14 @@ function Invitation({ dossier }: Within) {
   );
 }
 
+/** Settles a grant or removal of which only word has come. */
+export function giveRoleAfresh(dossier: Dossier, person: Person, role: Role = "editor") {
+  openDialog(
+    `Give ${nameOf(person)} a role afresh`,
+    <ChangeRole dossier={dossier} person={person} role={role} />,
+  );
+}
+
 export function ChangeRole({
   dossier,
   person,

@@ -64,7 +64,7 @@ impl Company {
     /// The members' selections that are in this document.
     pub fn cursors(&mut self, dossier: &Dossier, root: Char) -> Vec<Cursor> {
         self.others.retain(|&key, (heard_at, _)| {
-            heard_at.elapsed() < SILENCE && dossier.roster().role(key).is_some()
+            heard_at.elapsed() < SILENCE && dossier.permissions().roster.role(key).is_some()
         });
         let cursors = self.others.iter().filter_map(|(key, (_, bytes))| {
             let from = &mut Reader::new(bytes);

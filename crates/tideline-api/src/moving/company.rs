@@ -24,14 +24,15 @@ pub(super) struct Member {
 }
 
 impl Company {
-    /// The members of a dossier, but for those whom the request leaves out and the `suspended`, of
-    /// whose removal word has come.
-    pub fn of(view: &View, me: Key, request: &Move, suspended: Vec<Key>) -> Result<Self, Problem> {
+    /// The members of a dossier, but for those whom the request leaves out or a notice removes.
+    pub fn of(view: &View, me: Key, request: &Move) -> Result<Self, Problem> {
         let (ledger, roster) = (view.ledger(), view.roster());
         let find = |typed: &[String]| {
             typed.iter().map(|it| lookup::person(view, it)).collect::<Result<Vec<_>, _>>()
         };
-        let unwanted = [find(&request.without)?, suspended].concat();
+        let (permissions, mut unwanted) = (view.permissions(), find(&request.without)?);
+        unwanted
+            .extend(permissions.unsettled().filter(|&it| permissions.roster.role(it).is_none()));
         let (left_out, mut coming): (Vec<_>, Vec<_>) =
             roster.members().partition(|(key, _)| unwanted.contains(key) && *key != me);
         coming.sort_by_cached_key(|&(key, role)| {

@@ -179,11 +179,11 @@ impl Service {
     async fn plan_move(&self, dossier: &str, request: Move) -> Result<(Dossier, Company), Problem> {
         let observe = |desk: &mut Desk| {
             desk.require(Role::Admin)?;
-            Ok((desk.dossier().clone(), desk.open.suspended()))
+            Ok(desk.dossier().clone())
         };
-        let (old, suspended) = self.with(dossier, observe).await?;
+        let old = self.with(dossier, observe).await?;
         let me = self.peer.key();
-        let plan = move || Company::of(&old.now(), me, &request, suspended).map(|it| (old, it));
+        let plan = move || Company::of(&old.now(), me, &request).map(|it| (old, it));
         self.aside(plan).await?
     }
 }

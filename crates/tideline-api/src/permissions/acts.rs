@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{ActError, Dossier};
+use tideline_core::Dossier;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -184,9 +184,7 @@ impl Service {
         dossier: &str,
         intention: Intention,
     ) -> Result<Consequences, Problem> {
-        let asked = intention.clone();
-        let copy = move |desk: &mut Desk| copy_to_plan_on(desk, &asked);
-        let (copy, peer) = (self.with(dossier, copy).await?, self.peer.clone());
+        let (copy, peer) = (self.with(dossier, copy_to_plan_on).await?, self.peer.clone());
         self.aside(move || Consequences::of(&Plan::make(&intention, &copy, peer.signer())?)).await?
     }
 
@@ -199,7 +197,7 @@ impl Service {
     ) -> Result<Acted, Problem> {
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
-            let before = copy_to_plan_on(desk, &intention)?;
+            let before = copy_to_plan_on(desk)?;
             let plan = Plan::make(&intention, &before, peer.signer())?;
             Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
             agreement.check(&plan)?;
@@ -225,13 +223,8 @@ impl Service {
     }
 }
 
-/// A copy of the dossier, unless something that the copy would not show rules the act out.
-fn copy_to_plan_on(desk: &Desk, intention: &Intention) -> Result<Dossier, Problem> {
-    desk.require_complete()?;
-    if matches!(intention, Intention::Contest) && desk.open.is_removal_confirmed() {
-        return Err(ActError::NothingToContest.into());
-    }
-    Ok(desk.dossier().clone())
+fn copy_to_plan_on(desk: &mut Desk) -> Result<Dossier, Problem> {
+    desk.require_complete().map(|()| desk.dossier().clone())
 }
 
 impl Agreement {

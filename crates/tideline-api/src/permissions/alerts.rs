@@ -19,7 +19,7 @@ use super::{
 use crate::{Person, list};
 
 /// How many alerts of each kind are given. A removed admin can cause any number, with puppets.
-const LISTED: usize = 10;
+pub(super) const LISTED: usize = 10;
 
 /// Something that needs a person's attention.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -46,8 +46,12 @@ pub enum Concern {
     Removed,
     /// They will be, if the permission operations that are held are applied.
     RemovalExpected,
-    /// A member is sent nothing new, because of a removal that is held and may never be applied.
+    /// A member is removed or demoted by a notice, which may never be applied.
     Suspended,
+    /// Someone is let in or promoted by a notice, likewise.
+    ServedOnNotice,
+    /// A charter is adopted only by notices, likewise.
+    LostCharter,
     /// A removed person can still overturn their removal.
     Contestable,
     /// A trustee was removed by someone whose removal they had voted for.
@@ -77,13 +81,21 @@ pub(crate) struct Alerts<'a> {
 }
 
 impl Alerts<'_> {
-    /// The alerts that follow from the permission state.
+    /// Where the reader stands. What makes their removal final may follow text that they may not
+    /// read, and so be held only as a notice.
+    pub fn standing(&self) -> Option<Standing> {
+        let (applied, access) = (self.view.roster(), self.view.permissions().roster);
+        let is_out = applied.role(self.me).max(access.role(self.me)).is_none();
+        access.standing(self.me).filter(|_| is_out).or(applied.standing(self.me))
+    }
+
+    /// The alerts that follow from the applied roster.
     pub fn of_permissions(&self) -> Vec<Alert> {
         let (view, roster) = (self.view, self.view.roster());
         let disputes = view.disputes();
         let sides = disputes.iter().filter_map(|it| self.dispute(it)).take(LISTED);
         // A trustee who is removed still has a vote.
-        if let Some(Standing::Removed(removal)) = roster.standing(self.me) {
+        if let Some(Standing::Removed(removal)) = self.standing() {
             let naming_me = latest_proposals(view)
                 .into_iter()
                 .filter(|it| it.trustees.contains(&self.me) && !it.ballot.voted.contains(&self.me));
@@ -126,26 +138,7 @@ impl Alerts<'_> {
         alerts
     }
 
-    pub fn removal_expected(&self) -> Alert {
-        let message = "A removal of you has been seen, and is held until its ancestors arrive.";
-        let hint = "What you write now may be excluded. Sync with another member to learn more.";
-        self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint)
-    }
-
-    /// Nothing else ends a suspension whose removal was lost with its author's disk.
-    pub fn suspensions(&self, suspended: &[Key]) -> Vec<Alert> {
-        let message = |it: &Person| {
-            format!(
-                "{it} is sent nothing new: an admin has removed them, but only word of that has come."
-            )
-        };
-        let hint = "That ends when the admin's laptop is heard from. If it is lost, or this lasts, an \
-                    admin should remove them again, or give them their role again.";
-        let others = suspended.iter().filter(|&&who| who != self.me).take(LISTED);
-        others.map(|&who| self.alert(Concern::Suspended, who, message, hint)).collect()
-    }
-
-    pub fn removed(&self, removal: Removal) -> Alert {
+    fn removed(&self, removal: Removal) -> Alert {
         let message = "You have been removed from this dossier. Your copy stops here.";
         let hint = match removal {
             Removal::Final => "`tideline excluded` still shows your excluded work.",

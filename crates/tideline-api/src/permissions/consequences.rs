@@ -139,7 +139,7 @@ impl Consequences {
 
 impl Effects {
     fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
-        let (before, after) = (view.roster(), &preview.roster);
+        let (before, after) = (view.permissions().roster, &preview.roster);
         let everyone = before.people().chain(after.people()).map(|(who, _)| who);
         let changed = everyone.filter(|&who| before.standing(who) != after.standing(who));
         let change = |who| Change {

@@ -42,7 +42,10 @@ pub(crate) async fn preview_dismissal(
     let key = identify(&service, &who).await?;
     let mut dossiers = Vec::new();
     for dossier in service.summaries().await? {
-        let is_member = move |desk: &mut Desk| Ok(desk.dossier().roster().role(key).is_some());
+        let is_member = move |desk: &mut Desk| {
+            let permissions = desk.dossier().permissions();
+            Ok(permissions.roster.role(key).max(permissions.applied_roster.role(key)).is_some())
+        };
         if service.with(&dossier.id, is_member).await? {
             let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
             let outcome = service.foresee(&dossier.id, removal).await;

@@ -13,7 +13,7 @@ const MOST_EXAMINED: usize = 10;
 
 /// Whether `who` can undo their removal. Someone who has never had a seat that passed cannot.
 pub(crate) fn removal(view: &View, who: Key) -> Option<Removal> {
-    match view.roster().standing(who) {
+    match view.permissions().roster.standing(who) {
         Some(Standing::Removed(removal)) => Some(removal.into()),
         Some(Standing::Member(_)) => None,
         None => Some(Removal::Final),

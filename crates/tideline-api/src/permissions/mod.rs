@@ -20,3 +20,4 @@ pub(crate) mod plan;
 pub(crate) mod quotas;
 pub(crate) mod remedies;
 pub(crate) mod replacement;
+pub(crate) mod unsettled;

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, View};
-use utoipa::ToSchema;
+use tideline_core::{Dossier, Permissions, View};
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Person, Problem, Removal, Role, Service, Standing, fingerprint::fingerprint};
 
-/// The permission state, by key. It is the same on every peer that holds the same operations.
+/// The access roster, by key. It is the same on every peer that holds the same operations and notices.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Members {
     /// The holders of open seats.
@@ -46,15 +46,25 @@ pub struct Profile {
     pub is_you: bool,
 }
 
+/// The two rosters differ only while a permission operation is held ahead of its content.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct WhichRoster {
+    /// `true` asks for the applied roster, which goes with the log and the digest.
+    applied: Option<bool>,
+}
+
 /// The members and the removed.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/members",
-    responses((status = OK, body = Members)))]
+    params(("dossier" = String, Path), WhichRoster), responses((status = OK, body = Members)))]
 pub(crate) async fn members(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(which): Query<WhichRoster>,
 ) -> Result<Response, Problem> {
-    let list = |dossier: &Dossier| {
-        let roster = dossier.roster();
+    let list = move |dossier: &Dossier| {
+        let Permissions { roster, applied_roster, .. } = dossier.permissions();
+        let roster = if which.applied == Some(true) { applied_roster } else { roster };
         Ok(Json(Members {
             members: roster.members().map(|(key, role)| (key.to_string(), role.into())).collect(),
             removed: roster.removed().map(|(key, how)| (key.to_string(), how.into())).collect(),
@@ -75,7 +85,7 @@ pub(crate) async fn people(
 }
 
 fn profiles(view: &View, me: tideline_core::Key) -> People {
-    let (ledger, roster) = (view.ledger(), view.roster());
+    let Permissions { ledger, roster, .. } = view.permissions();
     let mut everyone = Vec::from_iter(roster.people());
     everyone.sort_by_cached_key(|&(who, _)| {
         let role = roster.role(who);

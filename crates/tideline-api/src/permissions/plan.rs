@@ -91,6 +91,11 @@ impl<'a> Plan<'a> {
                 let charter = lookup::operation(view.graph(), op)?;
                 plan.add_vote(|voter| voter.vote_for_repair(charter))?;
             }
+            Intention::Repair(Repair { undo: None, .. }) if view.lost_charter().is_some() => {
+                while plan.motions().next().is_none() {
+                    plan.add(|view, me| view.plan_later_charter(me))?;
+                }
+            }
             Intention::Repair(Repair { undo: None, .. }) => {
                 plan.add_vote(|voter| voter.repair())?
             }
@@ -137,7 +142,7 @@ impl<'a> Plan<'a> {
     /// The charter that it writes or votes for.
     pub fn charter(&self) -> Option<Entry> {
         let ledger = self.after.graph().ledger();
-        self.entries().chain(self.motions()).find(|&motion| ledger.is_charter(motion))
+        self.motions().chain(self.entries()).find(|&motion| ledger.is_charter(motion))
     }
 
     /// Those whom that charter names as trustees, and who are none now.
@@ -150,7 +155,7 @@ impl<'a> Plan<'a> {
     /// The operation by which the act is known afterwards.
     pub fn principal(&self) -> Op {
         let (graph, ledger) = (self.after.graph(), self.after.graph().ledger());
-        let charter = self.entries().find(|&entry| ledger.is_charter(entry));
+        let charter = self.entries().rfind(|&entry| ledger.is_charter(entry));
         let grant = || self.entries().find(|&entry| ledger.is_grant(entry));
         charter.or_else(grant).map_or(self.before.graph().end(), |entry| graph.op_of(entry))
     }
@@ -275,7 +280,7 @@ impl<'a> Plan<'a> {
         let since = since.map(|op| lookup::operation(self.before.graph(), op)).transpose()?;
         let revocation = self.add(|view, me| view.plan_removal(me, who, since))?;
         self.removed = Some(who);
-        if self.after.roster().members().all(|(_, role)| role != Role::Admin) {
+        if self.after.permissions().roster.members().all(|(_, role)| role != Role::Admin) {
             let cause = "that would remove the last admin, and nobody could ever be invited again";
             return Err(Kind::Conflict.because(cause, "first make someone else an admin"));
         }
@@ -308,6 +313,10 @@ impl<'a> Plan<'a> {
             return self.vote(motion);
         }
         if self.before.roster().role(who).is_some() || since.is_some() {
+            if since.is_none() && self.before.now().require(self.me(), Role::Admin).is_err() {
+                self.removed = Some(who);
+                return self.add(|view, me| view.plan_overrule(me, who)).map(drop);
+            }
             self.revoke(who, since.as_deref())?;
             if self.after.now().obstacles(who).is_empty() {
                 return Ok(());

@@ -168,6 +168,7 @@ pub fn command_for(dossier: &str, act: &Intention) -> String {
     let mut words = vec![format!("tideline {verb} {dossier}")];
     words.extend(subject.map(|id| format!("{id:.16}")));
     words.extend(request["since"].as_str().map(|op| format!("--since {op:.16}")));
+    words.extend(request["role"].as_str().map(|role| format!("--role {role}")));
     match act {
         Intention::Propose(api::Propose { trustees, quorum, .. }) => {
             words.extend(trustees.iter().map(|key| format!("--trustee {key:.16}")));

@@ -105,9 +105,14 @@ fn count(laptop: &Laptop, field: &str) -> Result<u64> {
 /// Waits until `laptop` has the same text and permissions as `other`, with nobody asking for a sync.
 /// It gives up after a minute, so that a failure ends.
 fn await_agreement(laptop: &Laptop, other: &Laptop) -> Result<()> {
+    agree_within(laptop, other, Duration::from_secs(60))
+}
+
+/// The same, and fails if that takes longer than `patience`.
+fn agree_within(laptop: &Laptop, other: &Laptop, patience: Duration) -> Result<()> {
     let began = Instant::now();
     while laptop.field("status d", "digest")? != other.field("status d", "digest")? {
-        ensure!(began.elapsed().as_secs() < 60, "{} and {} never agreed", laptop.name, other.name);
+        ensure!(began.elapsed() < patience, "{} and {} never agreed", laptop.name, other.name);
         sleep(Duration::from_millis(100));
     }
     Ok(())
@@ -121,6 +126,20 @@ fn await_digest(laptop: &Laptop, digest: &str) -> Result<()> {
         sleep(Duration::from_millis(20));
     }
     Ok(())
+}
+
+/// The role of `who` in `viewer`'s list of people, or else how finally they are removed.
+fn standing(viewer: &Laptop, who: &Laptop) -> Result<String> {
+    let list = viewer.json("members d")?;
+    let standing = list["members"][&who.key].as_str().or(list["removed"][&who.key].as_str());
+    Ok(standing.unwrap_or("unlisted").into())
+}
+
+/// Whether `reader` can get what `holder` writes now, by asking `holder`'s running peer for it.
+fn reads_news_at(reader: &Laptop, holder: &Laptop) -> Result<bool> {
+    holder.run("edit d notes --at 0 --insert NEWS")?;
+    _ = reader.sync("d", holder);
+    Ok(reader.run("cat d notes")?.contains("NEWS"))
 }
 
 /// Starts both peers as a user would, unless `host` is running already, and introduces them.

@@ -55,7 +55,7 @@ pub fn alerts(laptop: &Laptop) -> Result<Vec<Value>> {
 }
 
 /// Runs the one command that `status` offers.
-fn take_step(laptop: &Laptop) -> Result<String> {
+pub fn take_step(laptop: &Laptop) -> Result<String> {
     let status = laptop.run("status d")?;
     let steps =
         Vec::from_iter(status.lines().filter_map(|it| it.strip_prefix("  your step: tideline ")));

@@ -11,7 +11,7 @@ use crate::{
     Block, Key, Log, Op, TextChange,
     graph::{BranchId, Graph},
     pack::Witness,
-    rule::Roster,
+    rule::{Ledger, Roster},
 };
 
 /// A sealed [`Draft`]. The host may measure it, preview it and store it before it takes effect.
@@ -45,7 +45,7 @@ pub struct Update {
 /// What a batch would do to permissions, and to the edits that were here before it.
 #[derive(Clone, Debug)]
 pub struct Preview {
-    /// The new permission state.
+    /// The new access roster.
     pub roster: Roster,
     /// The seqs of the edits that would no longer count.
     pub excluded: Vec<(BranchId, Range<u32>)>,
@@ -114,7 +114,7 @@ impl<'a> Batch<'a> {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn preview(&self) -> Preview {
-        self.preview_under(self.roster().into_owned())
+        self.preview_under(&self.roster(), self.access_roster().1.into_owned())
     }
 
     /// As [`Batch::preview`], but as it will be once the other trustees have joined the batch in
@@ -124,14 +124,15 @@ impl<'a> Batch<'a> {
         let motion = |entry| ledger.motion(entry).or(ledger.follows(entry).map(|_| entry));
         let motions =
             Vec::from_iter(ledger.entries().skip(self.draft.start.entries).filter_map(motion));
-        self.preview_under(Roster::decide_with_quorum_for(ledger, &motions))
+        let decide = |ledger: &Ledger| Roster::decide_with_quorum_for(ledger, &motions);
+        self.preview_under(&decide(ledger), decide(&self.access_roster().0))
     }
 
-    fn preview_under(&self, roster: Roster) -> Preview {
+    fn preview_under(&self, roster: &Roster, access_roster: Roster) -> Preview {
         let (dossier, graph) = (&*self.draft.dossier, self.graph());
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
         let mut pasts = dossier.verdicts.pasts.clone();
-        let mut coverage = Coverage::new(graph, &roster, &mut pasts);
+        let mut coverage = Coverage::new(graph, roster, &mut pasts);
         let affected = roster.differences(graph.ledger(), &dossier.roster);
         for &branch in affected.into_iter().flat_map(|who| graph.branches_of(who, Log::Edits)) {
             let old = dossier.verdicts.windows.get(branch.index()).cloned().unwrap_or_default();
@@ -141,7 +142,7 @@ impl<'a> Batch<'a> {
                 changed.push((branch, seqs));
             }
         }
-        Preview { roster, excluded, restored }
+        Preview { roster: access_roster, excluded, restored }
     }
 
     /// Decides and shows the operations.

@@ -97,9 +97,11 @@ impl Dossier {
 
     /// Brings the roster up to date, and adds what that means for each branch to `news`.
     fn decide_permissions(&mut self, news: &mut BTreeMap<BranchId, News>) {
-        let ledger = self.graph.ledger();
-        let Affected { revocations, people } = Arc::make_mut(&mut self.roster).catch_up(ledger);
+        let Affected { revocations, people } =
+            Arc::make_mut(&mut self.roster).catch_up(self.graph.ledger());
         self.verdicts.essential_entries.take();
+        self.review_notices();
+        let ledger = self.graph.ledger();
         let branches_of = |who: Key| self.graph.branches_of(who, Log::Edits).iter().copied();
         for branch in people.into_iter().flat_map(branches_of) {
             news.entry(branch).or_default().is_upheaval = true;

@@ -19,6 +19,7 @@ mod draft;
 mod lapsed;
 mod names;
 mod next_links;
+mod notices;
 mod passage;
 mod reason;
 mod reindex;
@@ -42,6 +43,7 @@ pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
 pub use names::NameChange;
 pub use next_links::NextLinks;
+pub use notices::{Notice, Permissions};
 pub use passage::{Passage, Restoration};
 pub use reason::Reason;
 pub use revision::{Revision, UnfinishedChange};
@@ -66,6 +68,8 @@ use crate::{
 pub struct Dossier {
     graph: Graph,
     roster: Arc<Roster>,
+    /// There is none while no notice is held.
+    held: Option<Arc<notices::HeldNotices>>,
     verdicts: decide::Verdicts,
     text: Text,
     catalogue: catalogue::Catalogue,
@@ -85,6 +89,7 @@ impl Dossier {
         Self {
             graph: Graph::new(id),
             roster: Arc::default(),
+            held: None,
             verdicts: decide::Verdicts::default(),
             text: Text::default(),
             catalogue: catalogue::Catalogue::default(),
@@ -120,7 +125,7 @@ impl Dossier {
         &self.graph
     }
 
-    /// The permission state.
+    /// The applied roster, which decides what counts. [`Dossier::permissions`] says who is served.
     pub fn roster(&self) -> &Roster {
         &self.roster
     }

@@ -95,7 +95,9 @@ impl Delivery {
                 Err(refusal.into())
             }
         };
-        if !matches!(outcome, Ok(Handled::News | Handled::PutAside(_))) {
+        let is_free = matches!(outcome, Ok(Handled::News | Handled::PutAside(_)))
+            || outcome.is_ok() && self.is_members_lane(open);
+        if !is_free {
             let spent = spent + start.elapsed() + limits::FRAME_OVERHEAD;
             open.replica.charge_time(self.remote, spent, now);
             open.just_heard = Some(self.remote);
@@ -117,14 +119,21 @@ impl Delivery {
         }
     }
 
-    /// When to read the next frame. A member's lane does not wait for what their content has cost.
+    /// When to read the next frame.
     fn next_read(&self, open: &mut OpenDossier, spent: Duration) -> Option<Millis> {
         let now = open.peer.now();
-        if self.route == Route::Lane && open.replica.access(self.remote) == Access::Member {
-            Some(now + (spent * limits::LANE_REST).as_millis() as Millis)
+        if self.is_members_lane(open) {
+            let rest = (spent * limits::LANE_REST).as_millis() as Millis;
+            Some(now + rest.min(tideline_sync::limits::LONGEST_TIME_DEBT))
         } else {
             open.replica.deaf_until(self.remote, now)
         }
+    }
+
+    /// A member's lane rests after each frame, and is outside their budget of time. So relaying
+    /// notices costs them nothing, and no debt holds up a revocation.
+    fn is_members_lane(&self, open: &OpenDossier) -> bool {
+        self.route == Route::Lane && open.replica.access(self.remote) == Access::Member
     }
 }
 

@@ -143,21 +143,6 @@ impl OpenDossier {
         self.replica.dossier()
     }
 
-    /// Whether the user is a member, whom permission operations that are held would remove.
-    pub fn is_removal_expected(&self) -> bool {
-        self.replica.is_removal_expected()
-    }
-
-    /// The members who are sent nothing new, because of a removal that is held and not applied.
-    pub fn suspended(&self) -> Vec<Key> {
-        self.replica.suspended().collect()
-    }
-
-    /// Whether only permission operations that are held show that the user's removal is final.
-    pub fn is_removal_confirmed(&self) -> bool {
-        self.replica.is_removal_confirmed()
-    }
-
     /// Signs operations as the user. When this returns they are durable, decided and on their way.
     pub fn sign<T>(
         &mut self,
@@ -358,8 +343,8 @@ impl OpenDossier {
         }
     }
 
-    /// Makes sure that a notice still cuts its subject off, or warns the user, after a crash. The record
-    /// need never be removed: once its notices have been applied, it says nothing.
+    /// Makes sure that the access roster is the same after a crash. The record need
+    /// never be removed: once its notices have been applied, it says nothing.
     pub(crate) fn keep_notices(&mut self) {
         if !std::mem::take(&mut self.has_unsaved_notices) {
             return;

@@ -35,7 +35,7 @@ pub struct Summary {
     pub complete: bool,
     /// Whether the disk has lost something.
     pub damaged: bool,
-    /// The members who are served, by key. A notice or a lost revocation may leave some out.
+    /// The members who are served, by key. A lost revocation may leave some out.
     pub members: Vec<Key>,
     /// The hubs that its admins have listed, as many as are used.
     pub hubs: Vec<Hub>,
@@ -51,13 +51,14 @@ pub struct Summary {
 impl Summary {
     pub(crate) fn of<D: Disk>(replica: &Replica<D>, me: Key) -> Self {
         let dossier = replica.dossier();
-        let members = dossier.roster().members().map(|(key, _)| key);
-        let admins = dossier.roster().members().filter(|&(_, role)| role == Role::Admin);
+        let roster = dossier.permissions().roster;
+        let members = roster.members().map(|(key, _)| key);
+        let admins = roster.members().filter(|&(_, role)| role == Role::Admin);
         Self {
             id: dossier.id(),
             title: dossier.now().title().map(String::from),
             moved_to: dossier.now().moved_to().map(|(_, id)| id),
-            role: dossier.roster().role(me),
+            role: roster.role(me),
             operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),

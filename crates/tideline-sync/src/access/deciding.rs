@@ -5,10 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Action, Key, graph::Cut, rule::Entry};
+use tideline_core::{Action, Key, Permissions, graph::Cut, rule::Entry};
 
 use super::{authorship::Authorship, line_needed::LineNeeded};
-use crate::notice::Permissions;
 
 /// The grants and revocations that name `who`, and whatever bears on those in turn: their
 /// endorsements, their authors' seats, and the revocations of their authors that do not keep them.

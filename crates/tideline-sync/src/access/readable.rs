@@ -1,17 +1,22 @@
-//! The content that someone who is no member may read.
+//! The content that someone who is no member may read. It goes by the applied roster, since the
+//! past of a notice is not here to be seen.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_core::{Key, OpId, graph::Cut, rule::Entry};
+use tideline_core::{
+    Key, Permissions,
+    graph::{Cut, Graph},
+    rule::{Entry, Roster},
+};
 
-use crate::notice::Permissions;
+use crate::limits;
 
 /// For each of someone's seats, the past that all the revocations behind its closing share. Because
 /// it is what they *share*, a revocation of one's own on newer heads widens nothing.
 #[derive(Debug, Default)]
 pub(crate) struct ReadablePast {
-    /// By those revocations, and whether each is applied. What they share changes only if they do.
-    parts: BTreeMap<Vec<(OpId, bool)>, SharedPast>,
+    /// By those revocations. What they share changes only if they do.
+    parts: BTreeMap<Vec<Entry>, SharedPast>,
     past: Cut,
     provable: Cut,
 }
@@ -21,7 +26,7 @@ pub(crate) struct ReadablePast {
 struct SharedPast {
     past: Cut,
     is_proven: bool,
-    /// Whether it is the whole past of the first of them, which is applied.
+    /// Whether it is the whole past of the first of them.
     is_past_of_first: bool,
 }
 
@@ -36,8 +41,9 @@ impl ReadablePast {
         &self.provable
     }
 
-    pub fn update(&mut self, permissions: Permissions, who: Key) {
-        let Permissions { ledger, roster, .. } = permissions;
+    /// Works out what `who` may read on the laptop of `me`.
+    pub fn update(&mut self, permissions: Permissions, me: Key, who: Key) {
+        let (ledger, roster) = (permissions.graph.ledger(), permissions.applied_roster);
         let mut known = std::mem::take(self).parts;
         // A revocation whose whole past is provable. No seat that it closes can add to that, and the
         // latest seats come first because what closes them usually closes all the others.
@@ -48,64 +54,82 @@ impl ReadablePast {
             }
             let mut revocations = roster.behind_closure(ledger, seat);
             revocations.sort_unstable();
-            let cause = |&entry: &Entry| (ledger.id(entry), permissions.op_of(entry).is_some());
-            let part = self
-                .parts
-                .entry(revocations.iter().map(cause).collect())
-                .or_insert_with_key(|causes| {
-                    known
-                        .remove(causes)
-                        .unwrap_or_else(|| SharedPast::of(permissions, &revocations))
-                });
-            self.past.merge(&part.past);
-            if part.is_proven {
-                self.provable.merge(&part.past);
-                if part.is_past_of_first && ledger.get(revocations[0]).who() == Some(who) {
-                    covering = Some(revocations[0]);
-                }
-            }
+            let first =
+                revocations.first().copied().filter(|&it| ledger.get(it).who() == Some(who));
+            let part = self.add(permissions, revocations, &mut known);
+            covering = first.filter(|_| part.is_proven && part.is_past_of_first).or(covering);
+        }
+        for motion in motions_that_would_restore(permissions, me, who) {
+            self.add(permissions, vec![motion], &mut known);
         }
     }
+
+    /// Adds the past that some revocations share, which may be among those `known` from before.
+    fn add(
+        &mut self,
+        permissions: Permissions,
+        revocations: Vec<Entry>,
+        known: &mut BTreeMap<Vec<Entry>, SharedPast>,
+    ) -> &SharedPast {
+        let part = self.parts.entry(revocations).or_insert_with_key(|revocations| {
+            known.remove(revocations).unwrap_or_else(|| SharedPast::of(permissions, revocations))
+        });
+        self.past.merge(&part.past);
+        if part.is_proven {
+            self.provable.merge(&part.past);
+        }
+        part
+    }
+}
+
+/// The latest revocations for which `me` has voted, and that would make the trustee `who` a member
+/// again if they were carried. A trustee cannot vote for a motion without its past. So by casting
+/// such a vote, which says that the trustee should not have been removed, `me` shows it to them.
+fn motions_that_would_restore(permissions: Permissions, me: Key, who: Key) -> Vec<Entry> {
+    let Permissions { ledger, roster, .. } = permissions;
+    if !roster.trustees().contains(&who) {
+        return Vec::new();
+    }
+    let endorsed = ledger.authored_by(me).iter().rev().filter_map(|&entry| ledger.motion(entry));
+    let is_open = |&motion: &Entry| {
+        ledger.is_revocation(motion)
+            && permissions.op_of(motion).is_some()
+            && !roster.is_carried(motion)
+            && roster.voters(motion).any(|voter| voter == me)
+    };
+    let would_restore =
+        |&motion: &Entry| Roster::decide_with_quorum_for(ledger, &[motion]).role(who).is_some();
+    endorsed.filter(is_open).take(limits::MOTIONS_SHOWN).filter(would_restore).collect()
 }
 
 impl SharedPast {
     /// The revocations must be in order of arrival. One that follows another has all of that one's
     /// past, so only the earliest are walked.
     fn of(permissions: Permissions, revocations: &[Entry]) -> Self {
+        let graph = permissions.graph;
         let mut earliest = Vec::new();
         for &revocation in revocations {
-            if !earliest.iter().any(|&it| permissions.ledger.in_past(it, revocation)) {
+            if !earliest.iter().any(|&it| graph.ledger().in_past(it, revocation)) {
                 earliest.push(revocation);
             }
         }
-        let mut pasts = earliest.iter().map(|&revocation| past_of(permissions, revocation));
+        let mut pasts = earliest.iter().map(|&revocation| graph.past(graph.op_of(revocation)));
         let mut past = pasts.next().unwrap_or_default();
         pasts.for_each(|other| past.intersect(&other));
+        let carriers = permissions.with_past(revocations.to_vec(), |_| false);
         Self {
-            is_proven: is_proven_by(permissions, &past, revocations.to_vec()),
-            is_past_of_first: matches!(earliest[..], [only] if permissions.op_of(only).is_some()),
+            is_proven: is_proven_by(graph, &past, carriers),
+            is_past_of_first: earliest.len() == 1,
             past,
         }
     }
 }
 
-/// The past of a revocation. Of one that is only a notice, that of the permission operations that
-/// are applied is all that can be told.
-fn past_of(permissions: Permissions, revocation: Entry) -> Cut {
-    if let Some(op) = permissions.op_of(revocation) {
-        return permissions.graph.past(op);
-    }
-    let entries = permissions.with_past(vec![revocation], |_| false);
-    permissions.graph.history(entries.filter_map(|entry| permissions.op_of(entry)))
-}
-
-/// Whether each tip of `past` is a permission operation, or has its signature carried by one of
-/// `revocations` or by an earlier revocation in their past.
-fn is_proven_by(permissions: Permissions, past: &Cut, revocations: Vec<Entry>) -> bool {
-    let Permissions { graph, ledger, .. } = permissions;
-    let carriers =
-        permissions.with_past(revocations, |_| false).filter(|&it| ledger.is_revocation(it));
-    let applied = carriers.filter_map(|entry| permissions.op_of(entry));
-    let signed = BTreeSet::from_iter(applied.flat_map(|op| graph.piece(op).after()));
+/// Whether each tip of `past` is a permission operation, or has its signature carried by one of the
+/// revocations among `carriers`.
+fn is_proven_by(graph: &Graph, past: &Cut, carriers: BTreeSet<Entry>) -> bool {
+    let revocations = carriers.into_iter().filter(|&entry| graph.ledger().is_revocation(entry));
+    let signed = revocations.flat_map(|entry| graph.piece(graph.op_of(entry)).after());
+    let signed = BTreeSet::from_iter(signed);
     past.tips(graph).iter().all(|tip| signed.contains(tip) || graph.entry_of(*tip).is_some())
 }

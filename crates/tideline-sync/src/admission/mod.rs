@@ -37,8 +37,6 @@ pub(crate) struct Offer<'a> {
     pub is_needed: bool,
     /// Whether the batch is part of a first copy or of a forced sync, to which no quota applies.
     pub is_exempt: bool,
-    /// The roster once the permission operations that have come ahead as notices are applied.
-    pub access_roster: &'a Roster,
     /// The excluded work that is held here outside the graph.
     pub set_aside: &'a Manifest,
     /// The space that is left on the disk.
@@ -48,10 +46,10 @@ pub(crate) struct Offer<'a> {
 impl Offer<'_> {
     /// Says why the batch cannot be taken now, or else what to charge once it has been stored.
     pub fn check(&self, quotas: &Quotas) -> Result<Vec<Charge>, Decline> {
-        let (graph, roster) = (self.batch.graph(), self.batch.roster());
+        let (graph, (ledger, roster)) = (self.batch.graph(), self.batch.access_roster());
         let growth = self.growth();
         let authors = growth.keys().map(|&id| graph.branch(id).author);
-        let accounts = accounts_of(graph.ledger(), &roster, authors);
+        let accounts = accounts_of(&ledger, &roster, authors);
         let totals = Totals { dossier: self.batch.dossier(), roster: &roster, growth: &growth };
         let is_member = self.is_member || self.role(&roster, self.sender).is_some();
         // Someone who can still contest may have built that contest on forks which nobody else holds.
@@ -84,8 +82,8 @@ impl Offer<'_> {
                 return Err(Decline::Space(author));
             }
             if !self.is_exempt {
-                let is_removed =
-                    matches!(self.access_roster.standing(sponsor), Some(Standing::Removed(_)));
+                let before = self.batch.dossier().permissions().roster;
+                let is_removed = matches!(before.standing(sponsor), Some(Standing::Removed(_)));
                 let charge = Charge {
                     holder: Holder { account, is_removed },
                     work: self.work(account, &branches, &growth),
@@ -100,11 +98,10 @@ impl Offer<'_> {
         Ok(charges)
     }
 
-    /// The highest role of `who` before the batch, after it, or by the notices that are held. A batch
-    /// may bring its author's grant, or their removal.
+    /// The highest role of `who` in the access roster, before the batch or after it. A batch may
+    /// bring its author's grant, or their removal.
     fn role(&self, after: &Roster, who: Key) -> Option<Role> {
-        let rosters = [self.batch.dossier().roster(), after, self.access_roster];
-        rosters.into_iter().filter_map(|roster| roster.role(who)).max()
+        self.batch.dossier().permissions().roster.role(who).max(after.role(who))
     }
 
     fn may_write(&self, after: &Roster, account: Account, log: Log) -> bool {

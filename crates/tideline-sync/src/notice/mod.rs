@@ -1,16 +1,12 @@
-//! Permission operations that travel ahead of their content.
+//! How notices travel: "Permissions never wait" in `docs/PROTOCOL.md`.
 //!
-//! A [`Notice`] is one of them. The [`Outlook`] holds those that have come and are not yet applied,
-//! and [`Permissions`] is the ledger as they leave it. A [`Briefing`] tracks what one peer has been
-//! told.
+//! Each stream has a [`NoticeOutbox`] and a [`NoticeInbox`]. A notice leaves the inbox, and is held by
+//! the dossier, once its past is complete and the [`NoticePacer`] allows.
 
-mod briefing;
-mod outlook;
-mod permissions;
-mod signed;
-mod vouching;
+mod inbox;
+mod outbox;
+mod pacer;
 
-pub(crate) use briefing::Briefing;
-pub(crate) use outlook::Outlook;
-pub(crate) use permissions::Permissions;
-pub use signed::Notice;
+pub(crate) use inbox::NoticeInbox;
+pub(crate) use outbox::NoticeOutbox;
+pub(crate) use pacer::NoticePacer;

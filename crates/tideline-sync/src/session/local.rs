@@ -3,11 +3,11 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
-    Digest, Key,
+    Digest, Key, Permissions,
     graph::{Cut, Graph},
 };
 
-use crate::{CopyState, Millis, admission::accounts_of, notice::Permissions};
+use crate::{CopyState, Millis, admission::accounts_of};
 
 /// The local replica at one moment.
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ impl Local<'_> {
             return BTreeSet::new();
         }
         let sponsors = BTreeSet::from_iter(sponsors);
-        let accounts = accounts_of(self.graph.ledger(), self.permissions.applied_roster, authors);
+        let accounts = accounts_of(self.permissions.ledger, self.permissions.roster, authors);
         accounts
             .into_iter()
             .filter(|(_, it)| sponsors.contains(&it.sponsor()))

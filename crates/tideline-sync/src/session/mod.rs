@@ -28,7 +28,10 @@ use tideline_core::{
     graph::{Cut, Graph, Name},
 };
 
-use crate::{Access, Decline, End, Hello, Message, Millis, Notice, Tips, limits};
+use crate::{
+    Access, Decline, End, Hello, Message, Millis, Notice, Tips, limits,
+    notice::{NoticeInbox, NoticePacer},
+};
 
 /// How a session begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +62,7 @@ pub(crate) struct Session {
     pub introducer: Option<Key>,
     /// A member's packs that lack an ancestor.
     pub orphans: OrphanBuffer,
+    notices: NoticeInbox,
     pub fetch: Fetch,
     /// What was here when the session began, and what the peer has brought since, first or not.
     pub delivered: Cut,
@@ -91,6 +95,7 @@ impl Session {
             is_source: false,
             introducer: None,
             orphans: OrphanBuffer::new(limits::SESSION_ORPHANS),
+            notices: NoticeInbox::default(),
             fetch: Fetch::new(round_trip, now),
             delivered: Cut::default(),
             conversation: Conversation::new(phase),
@@ -256,15 +261,30 @@ impl Session {
         }
     }
 
-    /// Returns those that may be held.
-    pub fn on_notices(&mut self, local: Local, notices: Vec<Notice>) -> Vec<Notice> {
-        match &mut self.treatment {
-            Treatment::Member(member) => {
-                member.on_notices(local, &notices);
-                notices
-            }
-            Treatment::Outsider(outsider) => outsider.filter_notices(local, notices),
+    pub fn on_notices(&mut self, local: Local, notices: Vec<Notice>) {
+        let dossier = local.permissions.ledger.dossier();
+        let ids = Vec::from_iter(notices.iter().map(|notice| notice.permission.id(dossier)));
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.on_notices(&ids);
         }
+        ids.into_iter().zip(notices).for_each(|(id, notice)| self.notices.insert(id, notice));
+    }
+
+    /// The peer's notices that can be held now. If there are none, the others are cut down to size.
+    pub fn take_notices(&mut self, local: Local, pacer: &mut NoticePacer) -> Option<Vec<Notice>> {
+        let (Local { permissions, now, .. }, inbox) = (local, &mut self.notices);
+        let ready = match &mut self.treatment {
+            _ if inbox.is_empty() => return None,
+            Treatment::Member(_) => {
+                let is_held = |id| permissions.ledger.find(id).is_some();
+                inbox.take_ready(permissions, is_held, pacer, now)
+            }
+            Treatment::Outsider(outsider) => outsider.take_notices(local, inbox, pacer),
+        };
+        if ready.is_empty() {
+            inbox.trim(permissions);
+        }
+        (!ready.is_empty()).then_some(ready)
     }
 
     /// Takes any message that does not change the phase.

@@ -23,7 +23,7 @@ use crate::{
     Message, Notice, Query, Tips,
     access::{ReadablePast, could_clear_someone, deciding},
     fair_share::served_bytes,
-    notice::Briefing,
+    notice::{NoticeInbox, NoticeOutbox, NoticePacer},
 };
 
 #[derive(Debug)]
@@ -39,7 +39,7 @@ pub(super) struct Outsider {
     /// There is none after a change of permissions or of `shown`, until it is next needed.
     entitlement: Option<Entitlement>,
     holdings: Holdings,
-    briefing: Briefing,
+    outbox: NoticeOutbox,
     /// Where the segment of the last pack began, so that the next need not be counted off afresh.
     segment_start: Op,
 }
@@ -64,7 +64,7 @@ impl Outsider {
             noticed: BTreeSet::new(),
             entitlement: None,
             holdings: Holdings::default(),
-            briefing: Briefing::default(),
+            outbox: NoticeOutbox::default(),
             segment_start: Op(0),
         }
     }
@@ -80,7 +80,7 @@ impl Outsider {
 
     pub fn permissions_changed(&mut self) {
         self.entitlement = None;
-        self.briefing.reconsider();
+        self.outbox.reconsider();
     }
 
     /// All that the graph holds, as far as they can tell.
@@ -94,8 +94,16 @@ impl Outsider {
     fn entitlement(&mut self, local: Local) -> &Entitlement {
         let Local { graph, permissions, .. } = local;
         self.entitlement.get_or_insert_with(|| {
-            self.readable.update(permissions, self.peer);
-            let entries = standing_of_both(local, self.peer, self.introducer);
+            // A guest of someone who is removed shares their fate, even if their grant is not here.
+            let is_guest = |sponsor: &Key| {
+                !graph.ledger().names(self.peer) && permissions.roster.role(*sponsor).is_none()
+            };
+            let subject = self.introducer.filter(is_guest).unwrap_or(self.peer);
+            self.readable.update(permissions, local.me, subject);
+            let mut entries = standing_of_both(local, self.peer, self.introducer);
+            if subject != self.peer {
+                entries.extend(deciding(permissions, &local.essentials.cut, subject));
+            }
             let (mut notices, mut operations) = (Vec::new(), self.readable.provable().clone());
             for entry in permissions.with_past(entries, |_| false) {
                 notices.push(permissions.ledger.id(entry));
@@ -121,7 +129,7 @@ impl Outsider {
 impl Outsider {
     pub fn begin_epoch(&mut self) {
         self.holdings = Holdings::default();
-        self.briefing = Briefing::default();
+        self.outbox = NoticeOutbox::default();
     }
 
     /// Returns the answer to their query.
@@ -162,21 +170,23 @@ impl Outsider {
         self.entitlement = None;
     }
 
-    /// Those of their notices that link only what is in the view, or was itself a notice.
-    pub fn filter_notices(&mut self, local: Local, mut notices: Vec<Notice>) -> Vec<Notice> {
-        let (graph, ledger, view) = (local.graph, local.graph.ledger(), self.view(local));
-        self.noticed.retain(|&id| local.permissions.ledger.find(id).is_some());
-        notices.retain(|Notice { permission, .. }| {
-            let is_in_view =
-                |id| ledger.find(id).is_some_and(|it| view.contains(graph, graph.op_of(it)));
-            let is_linked =
-                permission.links().all(|&id| self.noticed.contains(&id) || is_in_view(id));
-            if is_linked {
-                self.noticed.insert(permission.id(ledger.dossier()));
-            }
-            is_linked
-        });
-        notices
+    /// Takes from their inbox as if nothing were held but the view, and what has gone as a notice.
+    pub fn take_notices(
+        &mut self,
+        local: Local,
+        inbox: &mut NoticeInbox,
+        pacer: &mut NoticePacer,
+    ) -> Vec<Notice> {
+        let (Local { graph, permissions, now, .. }, view) = (local, self.view(local));
+        let ledger = permissions.ledger;
+        self.noticed.retain(|&id| ledger.find(id).is_some());
+        let is_known = |id| {
+            let op = ledger.find(id).and_then(|entry| permissions.op_of(entry));
+            self.noticed.contains(&id) || op.is_some_and(|op| view.contains(graph, op))
+        };
+        let ready = inbox.take_ready(permissions, is_known, pacer, now);
+        self.noticed.extend(ready.iter().map(|notice| notice.permission.id(ledger.dossier())));
+        ready
     }
 }
 
@@ -191,7 +201,7 @@ impl Outsider {
     ) -> Option<(Message, usize)> {
         let (graph, sendable) = (local.graph, self.entitlement(local).operations.clone());
         let is_done = !conversation.owes_flushed()
-            && !self.briefing.is_due()
+            && !self.outbox.is_due()
             && self.holdings.covers(&sendable);
         if is_done || self.holdings.is_waiting() {
             return None;
@@ -221,7 +231,7 @@ impl Outsider {
     fn notices(&mut self, local: Local) -> Option<Message> {
         let (ledger, ids) = (local.permissions.ledger, &self.entitlement.as_ref()?.notices);
         let entries = || ids.iter().filter_map(|&id| ledger.find(id)).collect();
-        let notices = self.briefing.next(local.permissions, entries, &self.holdings.confirmed)?;
+        let notices = self.outbox.next(local.permissions, entries, &self.holdings.confirmed)?;
         self.noticed.extend(notices.iter().map(|notice| notice.permission.id(ledger.dossier())));
         Some(Message::Notices(notices))
     }

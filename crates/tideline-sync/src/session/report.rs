@@ -89,7 +89,7 @@ impl Session {
         let is_welcome = self.is_welcome != Some(false);
         match &self.treatment {
             _ if self.conversation.phase() != Phase::CAUGHT_UP => Outcome::Underway,
-            _ if !is_welcome && local.permissions.is_member(local.me) => {
+            _ if !is_welcome && local.permissions.roster.role(local.me).is_some() => {
                 Outcome::Blocked(Obstacle::Unwelcome)
             }
             Treatment::Member(member) if is_welcome => {

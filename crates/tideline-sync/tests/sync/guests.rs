@@ -87,7 +87,7 @@ fn a_hostile_newcomer_cannot_make_a_peer_deaf_to_the_admin_who_invited_them() ->
 }
 
 #[test]
-fn puppets_notices_do_not_crowd_out_one_that_vouches_for_a_member() -> Result<()> {
+fn puppets_notices_do_not_crowd_out_a_members_grant() -> Result<()> {
     let (mut office, outs, puppets) = with_puppets(20)?;
     let cys = office.copy("cy");
     let bob = &mut office.fleet.laptop(key("bob"))?.replica;
@@ -103,8 +103,8 @@ fn puppets_notices_do_not_crowd_out_one_that_vouches_for_a_member() -> Result<()
         hear(bob, who, &notices(&theirs))?;
         bob.detach(who, 0);
     }
-    assert!((100..700).contains(&bob.notices().len()), "{} are held", bob.notices().len());
-    assert_eq!(bob.outlook().role(key("cy")), Some(Role::Editor));
+    assert_eq!(bob.notices().len(), 1);
+    assert_eq!(bob.dossier().permissions().roster.role(key("cy")), Some(Role::Editor));
     Ok(())
 }
 

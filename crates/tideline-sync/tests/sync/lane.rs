@@ -42,6 +42,13 @@ fn send_notices(
     deliver(office, by, &sign_notices(by, copy, deeds)?, to)
 }
 
+/// Signs deeds that an honest laptop would not plan, since it knows of its user's removal.
+fn sign_unchecked(office: &mut Office, by: &str, deeds: &[Deed]) -> Result<()> {
+    let now = office.fleet.now;
+    let laptop = office.fleet.laptop(key(by))?;
+    laptop.sign(now, |author| deeds.iter().try_for_each(|deed| author.deed(deed).map(drop)))
+}
+
 fn revocation(of: &str) -> [Deed; 1] {
     [Deed::Revoke(key(of), Vec::new())]
 }
@@ -110,22 +117,21 @@ fn a_demotion_that_comes_ahead_of_its_content_cuts_nobody_off() -> Result<()> {
 }
 
 #[test]
-fn a_removed_admins_notice_cuts_nobody_off_even_if_it_would_stand() -> Result<()> {
-    for (remover, removed) in [("bob", "cy"), ("cy", "bob")] {
+fn a_removed_admins_notice_means_what_his_contest_would() -> Result<()> {
+    for (remover, removed, wins) in [("bob", "cy", false), ("cy", "bob", true)] {
         let mut office = around_dee()?;
         let old = office.copy(removed);
         office.remove(remover, removed)?;
         office.fleet.run(1000)?;
-        send_notices(
-            &mut office,
-            removed,
-            old,
-            &[revocation(remover), revocation("eve")].concat(),
-            "dee",
-        )?;
-        assert_eq!(office.peer("dee").replica.notices().len(), 2);
-        assert!(serves(&office, "dee", remover) && serves(&office, "dee", "eve"));
-        assert!(!serves(&office, "dee", removed));
+        let revenge = [revocation(remover), revocation("eve")].concat();
+        send_notices(&mut office, removed, old, &revenge, "dee")?;
+        let served = [removed, remover, "eve"].map(|name| serves(&office, "dee", name));
+        assert_eq!(served, [wins, !wins, !wins]);
+
+        office.remove("ann", removed)?;
+        office.fleet.run(1000)?;
+        let served = [removed, remover, "eve"].map(|name| serves(&office, "dee", name));
+        assert_eq!(served, [false, true, true]);
     }
     Ok(())
 }
@@ -155,7 +161,7 @@ fn an_admin_who_is_cut_off_by_a_notice_is_not_served_again_for_removing_its_auth
     send_notices(&mut office, "ann", copy, &revocation("cy"), "dee")?;
     office.fleet.isolate(key("ann"));
     office.write("dee", "secret")?;
-    office.remove("cy", "ann")?;
+    sign_unchecked(&mut office, "cy", &revocation("ann"))?;
     office.fleet.run(5000)?;
     assert_eq!(office.peer("dee").dossier().roster().role(key("ann")), None, "it was not taken");
     assert_eq!(office.text("cy"), "");
@@ -163,20 +169,22 @@ fn an_admin_who_is_cut_off_by_a_notice_is_not_served_again_for_removing_its_auth
         ["dee", "fay"].iter().all(|on| serves(&office, on, "ann") && !serves(&office, on, "cy"))
     );
 
-    let kept = office.peer("dee").replica.notices_to_keep().context("nothing is kept")?;
     office.start("dee", office.peer("dee").home());
-    office.fleet.laptop(key("dee"))?.replica.recall_notices(&kept, 0);
     assert!(serves(&office, "dee", "ann") && !serves(&office, "dee", "cy"));
     Ok(())
 }
 
 #[test]
-fn a_seniors_withheld_revocation_lapses_when_a_junior_whom_it_spares_removes_them() -> Result<()> {
+fn a_seniors_withheld_revocation_outlasts_a_juniors_removal_of_them_until_that_is_confirmed()
+-> Result<()> {
     let mut office = around_dee()?;
     let copy = office.copy("bob");
     send_notices(&mut office, "bob", copy, &revocation("eve"), "dee")?;
     assert!(!serves(&office, "dee", "eve"));
     office.remove("cy", "bob")?;
+    office.fleet.run(1000)?;
+    assert!(!serves(&office, "dee", "eve") && !serves(&office, "dee", "bob"));
+    office.act("ann", |view, by| view.plan_confirmation(by, key("bob")))?;
     office.fleet.run(1000)?;
     assert!(serves(&office, "dee", "eve"));
     Ok(())
@@ -189,7 +197,7 @@ fn whoever_is_cut_off_by_a_withheld_revocation_is_let_back_by_a_grant_or_its_aut
         let mut office = around_dee()?;
         let copy = office.copy("cy");
         send_notices(&mut office, "cy", copy, &revocation("eve"), "dee")?;
-        assert!(!serves(&office, "ann", "eve") && office.peer("eve").replica.is_removal_expected());
+        assert!(!serves(&office, "ann", "eve") && !serves(&office, "eve", "eve"));
         if removes_author {
             office.remove("ann", "cy")?;
         } else {
@@ -197,7 +205,7 @@ fn whoever_is_cut_off_by_a_withheld_revocation_is_let_back_by_a_grant_or_its_aut
         }
         office.write("ann", "welcome back")?;
         assert!(office.converge(&["ann", "eve", "fay"], 5000)?.is_some());
-        assert!(!office.peer("eve").replica.is_removal_expected());
+        assert!(serves(&office, "eve", "eve"));
     }
     Ok(())
 }
@@ -225,14 +233,14 @@ fn an_admin_who_is_cut_off_cannot_crowd_out_the_notice_with_puppets() -> Result<
     send_notices(&mut office, "ann", copy, &deeds, "dee")?;
     ["ann", "bob", "eve"].iter().for_each(|name| office.fleet.isolate(key(name)));
     let puppets = Vec::from_iter((0..130).map(|nth| nth.to_string()));
-    puppets.iter().try_for_each(|name| office.grant("cy", name, Role::Admin))?;
+    let appointments = puppets.iter().map(|name| Deed::Grant(key(name), Role::Admin));
+    sign_unchecked(&mut office, "cy", &Vec::from_iter(appointments))?;
     office.fleet.run(5000)?;
     let sign = |name: &String| sign_notices(name, office.copy("cy"), &grants(100));
     let flood = puppets.iter().map(sign).collect::<Result<Vec<_>>>()?.concat();
     deliver(&mut office, "cy", &flood, "dee")?;
     assert!(!serves(&office, "dee", "cy"));
-    let held = office.peer("dee").replica.notices().len();
-    assert!((flood.len() / 2..flood.len()).contains(&held), "{held} are held");
+    assert_eq!(office.peer("dee").replica.notices().len(), deeds.len());
     Ok(())
 }
 

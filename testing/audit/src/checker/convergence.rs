@@ -3,8 +3,11 @@
 //! Who is a member is decided from all that any honest peer holds in the end, the removed included.
 //! Otherwise two camps that each believed the other removed would both pass.
 //!
-//! One member is excused: someone whose removal was lost with its author's disk after word of it had
-//! spread, provided that they are warned and that all the others are alerted.
+//! A member is cut off if their removal was lost with its author's disk after word of it had spread.
+//! They must then be warned, all the others must be alerted and converge, and after one admin's step
+//! everyone must converge.
+
+use anyhow::Result;
 
 use super::{Verdict, evidence::Evidence};
 use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
@@ -12,15 +15,31 @@ use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
 const ALLOWED: Micros = 10_000_000;
 
 /// The verdict, and how many milliseconds the slowest member took.
-pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
+pub fn check(evidence: &Evidence) -> Result<(Verdict, Option<u64>)> {
     let mut verdict = Verdict::default();
+    let is_step = |entry: &Entry| matches!(entry.event, Event::Settling);
+    let mut slowest = None;
+    if let Some(step) = evidence.entries.iter().position(is_step) {
+        let before = Evidence::gather(&evidence.entries[..step])?;
+        slowest = check_calm(&before, &mut verdict, |who| is_suspended(&before, who));
+    }
+    slowest = slowest.max(check_calm(evidence, &mut verdict, |_| false));
+    Ok((verdict, slowest))
+}
+
+/// Checks the calm in which a record ends. Whoever `is_cut_off` need only be the subject of alerts.
+fn check_calm(
+    evidence: &Evidence,
+    verdict: &mut Verdict,
+    is_cut_off: impl Fn(&Key) -> bool,
+) -> Option<u64> {
     let (Some(healed), Some(roster)) = (healed(evidence), final_roster(evidence)) else {
         verdict.require(false, || "the record does not end in calm".to_owned());
-        return (verdict, None);
+        return None;
     };
     let last_words = evidence.last_words();
     let members = roster.members.keys().filter(|key| evidence.honest.contains(key.as_str()));
-    let (suspended, members): (Vec<_>, Vec<_>) = members.partition(|it| is_suspended(evidence, it));
+    let (suspended, members): (Vec<_>, Vec<_>) = members.partition(|it| is_cut_off(it));
     for (member, (entry, reading)) in &last_words {
         for who in suspended.iter().filter(|_| members.iter().any(|it| it == member)) {
             verdict.require(reading.is_some_and(|it| it.alerts("suspended", who)), || {
@@ -47,7 +66,7 @@ pub fn check(evidence: &Evidence) -> (Verdict, Option<u64>) {
         });
         slowest = slowest.max(Some(took.unwrap_or(Micros::MAX)));
     }
-    (verdict, slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000))
+    slowest.filter(|&took| took != Micros::MAX).map(|took| took / 1000)
 }
 
 /// Whether a member is warned in the end of a removal that a harmed disk has taken from everyone.
@@ -73,7 +92,8 @@ fn is_suspended(evidence: &Evidence, who: &Key) -> bool {
 }
 
 fn healed(evidence: &Evidence) -> Option<Micros> {
-    evidence.entries.iter().rfind(|entry| matches!(entry.event, Event::Healed)).map(|it| it.to)
+    let begins_calm = |entry: &&Entry| matches!(entry.event, Event::Healed | Event::Settling);
+    evidence.entries.iter().rfind(begins_calm).map(|it| it.to)
 }
 
 fn final_roster(evidence: &Evidence) -> Option<Roster> {

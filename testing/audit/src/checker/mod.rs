@@ -133,7 +133,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     let evidence = Evidence::gather(entries)?;
     let whole = evidence.history(evidence.listed.iter().map(|operation| &operation.id));
     let graph = tideline_model::graph::Graph::new(&whole)?;
-    let (convergence, converged_ms) = convergence::check(&evidence);
+    let (convergence, converged_ms) = convergence::check(&evidence)?;
     let modelled = state::model_each_log(&evidence);
     let promises = BTreeMap::from([
         (Promise::Survives, survives(&evidence)),

@@ -103,7 +103,7 @@ fn ask(api: &Api) -> Answer<(Reading, Vec<Operation>)> {
         answer => answer?,
     };
     let text = String::from_utf8_lossy(&text).into_owned();
-    let roster = api.get("members")?;
+    let roster = api.get("members?applied=true")?;
     let Trustees { charter, .. } = api.get("trustees")?;
     let mut reading =
         Reading { status, text, roster, charter, log: Vec::new(), excluded: Vec::new() };

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use tideline_model::scenario::Role;
 use tideline_netem::{Host, Link, Network};
 
 use super::{
@@ -22,7 +23,7 @@ use super::{
     misfortune::{Victim, wait},
     typist::Habits,
 };
-use crate::record::{Event, Fault, Micros, Request};
+use crate::record::{Event, Fault, Micros, Request, Roster};
 
 /// How long the first copies may take, before there are any faults.
 const JOINING: Duration = Duration::from_secs(60);
@@ -106,6 +107,7 @@ impl Storm<'_> {
             let readers = readers.collect();
             let outcome = self.rage(directory).and_then(|()| victims[0].laptop.note(Event::Healed));
             thread::sleep(WATCH);
+            let outcome = outcome.and_then(|()| let_members_back_in(victims));
             is_over.store(true, Relaxed);
             outcome.and(join(readers))
         })
@@ -163,6 +165,27 @@ impl Storm<'_> {
         deck.shuffle(&mut self.dice);
         deck
     }
+}
+
+/// Has an admin give their role again to each member of whose removal only word has come.
+fn let_members_back_in(victims: &[Victim]) -> Result<()> {
+    for laptop in victims.iter().map(|victim| &victim.laptop) {
+        let Some(api) = laptop.api() else { continue };
+        let rosters = ["members", "members?applied=true"].map(|path| api.get::<Roster>(path));
+        let [Ok(access), Ok(applied)] = rosters else { continue };
+        let is_admin = |it: &Roster| it.members.get(&laptop.person().key) == Some(&Role::Admin);
+        let cut_off = applied.members.iter().filter(|(who, _)| !access.members.contains_key(*who));
+        let cut_off = Vec::from_iter(cut_off);
+        if is_admin(&access) && is_admin(&applied) && !cut_off.is_empty() {
+            laptop.note(Event::Settling)?;
+            for (who, &role) in cut_off {
+                laptop.sign(&api, Request::Grant(who.clone(), role))?;
+            }
+            thread::sleep(WATCH);
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Splits the network again and again. Half the time, two founders then remove each other.

@@ -1,6 +1,10 @@
 //! Each test tells one lie in the real record, and the promise that it breaks must notice.
 
-use std::{collections::HashSet, process::Command, sync::LazyLock};
+use std::{
+    collections::{HashMap, HashSet},
+    process::Command,
+    sync::LazyLock,
+};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
@@ -335,17 +339,32 @@ fn suspend(stage: &mut Stage, was_asked_for: bool, are_others_alerted: bool) {
     });
 }
 
+/// After that an admin takes the step, and everyone shows again what they did before the lie.
+fn suspend_and_settle(stage: &mut Stage, was_asked_for: bool, are_others_alerted: bool) {
+    let truth =
+        HashMap::<_, _>::from_iter(stage.readings().map(|it| (it.0.to_owned(), it.1.clone())));
+    suspend(stage, was_asked_for, are_others_alerted);
+    stage.add("ann", Event::Settling);
+    truth.into_iter().for_each(|(peer, reading)| stage.add(&peer, Event::Read(reading)));
+}
+
 #[test]
-fn a_member_that_is_cut_off_is_excused_only_by_a_lost_removal_of_which_all_are_told() {
-    assert!(breaches(Promise::Convergence, |it| suspend(it, false, true)) > 0);
-    assert!(breaches(Promise::Convergence, |it| suspend(it, true, false)) > 0);
-    assert_eq!(breaches(Promise::Convergence, |it| suspend(it, true, true)), 0);
+fn a_member_may_be_cut_off_only_by_a_lost_removal_of_which_all_are_told_and_until_one_step() {
+    assert_eq!(breaches(Promise::Convergence, |it| suspend_and_settle(it, true, true)), 0);
+    assert!(breaches(Promise::Convergence, |it| suspend_and_settle(it, false, true)) > 0);
+    assert!(breaches(Promise::Convergence, |it| suspend_and_settle(it, true, false)) > 0);
+    assert!(breaches(Promise::Convergence, |it| suspend(it, true, true)) > 0);
 
     let spare_the_disk = |stage: &mut Stage| {
-        suspend(stage, true, true);
+        suspend_and_settle(stage, true, true);
         stage.0.retain(|it| !matches!(it.event, Event::Fault(_)));
     };
     assert!(breaches(Promise::Convergence, spare_the_disk) > 0);
+    let stay_apart = |stage: &mut Stage| {
+        suspend_and_settle(stage, true, true);
+        stage.reread(|reading| reading.text.push('!'));
+    };
+    assert!(breaches(Promise::Convergence, stay_apart) > 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! hostile keys attack them. Then the faults stop. On half of the days two people are left alone for
 //! ten seconds; then everyone is connected for ten, and each promise is checked.
 
+mod cut_off;
 mod faults;
 mod promises;
 mod sieges;
@@ -58,6 +59,8 @@ pub struct Outcome {
     pub charters: usize,
     /// How many honest people were members.
     pub members: usize,
+    /// How many of them stayed cut off, because lost notices had left no honest admin.
+    pub without_admin: usize,
     /// How long after the last fault one of them last gained something essential.
     pub settled: Millis,
     /// What happened, a line for each step.

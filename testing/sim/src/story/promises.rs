@@ -1,17 +1,20 @@
 //! The promises of the brief and of `docs/THREAT_MODEL.md`, as checks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use anyhow::{Result, bail, ensure};
 use tideline_attacks::is_marked;
 use tideline_core::{Dossier, Edit, Key, Log, Op, Pack, graph::Graph, rule::Roster};
 use tideline_core_tests::{delivery::packs, oracle};
-use tideline_sync::{Access, Message, Millis, Replica, limits};
+use tideline_sync::{Message, Millis, Replica, limits};
 
 use super::{HONEST, Outcome, Story};
 use crate::{disk::MemoryDisk, laptop::Laptop};
 
-/// Someone who is a member neither now nor by any notice is offered nothing, and is sent no edit
+/// Someone who is no member by the access roster is offered nothing, and is sent no edit
 /// that came after every revocation.
 pub(crate) fn tells_outsiders_nothing_new(
     replica: &Replica<MemoryDisk>,
@@ -19,10 +22,7 @@ pub(crate) fn tells_outsiders_nothing_new(
     message: &Message,
 ) -> Result<()> {
     let graph = replica.dossier().graph();
-    let roster = replica.dossier().roster();
-    let is_trusted = replica.progress(to).is_some_and(|progress| progress.access == Access::Member);
-    let is_vouched = replica.held() > 0 && is_trusted;
-    if roster.role(to).is_some() || is_vouched {
+    if graph.ledger().is_empty() || access_roster(replica).role(to).is_some() {
         return Ok(());
     }
     match message {
@@ -41,6 +41,16 @@ pub(crate) fn tells_outsiders_nothing_new(
         }
         _ => Ok(()),
     }
+}
+
+/// The rule applied afresh to the graph's permission operations and the notices.
+fn access_roster(replica: &Replica<MemoryDisk>) -> Cow<'_, Roster> {
+    if replica.notices().is_empty() {
+        return Cow::Borrowed(replica.dossier().roster());
+    }
+    let mut ledger = replica.dossier().graph().ledger().clone();
+    replica.notices().iter().for_each(|notice| _ = ledger.insert(notice.permission.clone()));
+    Cow::Owned(Roster::decide(&ledger))
 }
 
 /// The verdicts, roster and text are the naive model's, unless there is not even a create.
@@ -66,12 +76,13 @@ impl Story {
         }
         let witness = self.anyone();
         self.crash(witness)?;
-        self.check_bars_lift()?;
+        let without_admin = self.let_members_back_in()?;
         Ok(Outcome {
             operations: survivors.len(),
             excluded: all.now().excluded_count(),
             charters: all.roster().line().len(),
             members: members.len(),
+            without_admin,
             settled: members.iter().map(|name| settled[&self.key(name)]).max().unwrap_or(0),
             steps: self.steps.clone(),
         })
@@ -87,61 +98,23 @@ impl Story {
         }
     }
 
-    /// The members, and whoever believes in one of them. A removed peer that thinks them all removed
-    /// too cannot be shown otherwise without being sent newer text, and rightly keeps what it has.
+    /// The members, and whoever serves one of them. A removed peer that thinks them all removed too
+    /// cannot be shown otherwise without being sent newer text, and rightly keeps what it has.
     fn on_speaking_terms(&self, all: &Dossier) -> Vec<&'static str> {
         let members = self.members(all, &HONEST);
-        let believes = |name: &str| {
-            !self.members(self.fleet.laptops()[&self.key(name)].dossier(), &members).is_empty()
+        let serves_one = |name: &str| {
+            let roster = self.laptop_of(name).dossier().permissions().roster;
+            members.iter().any(|member| roster.role(self.key(member)).is_some())
         };
-        HONEST.into_iter().filter(|name| members.contains(name) || believes(name)).collect()
+        HONEST.into_iter().filter(|name| members.contains(name) || serves_one(name)).collect()
     }
 
-    fn members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
+    pub(super) fn members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
         among.iter().copied().filter(|name| all.roster().role(self.key(name)).is_some()).collect()
     }
 
-    /// The members who are owed convergence: those from whom no other member may withhold, and then
-    /// whoever one of those must serve. One member's doubts excuse nobody while another has none.
-    fn served_members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
-        let members = self.members(all, among);
-        let must_serve = |from: &str, to: &str| from == to || !self.may_withhold(all, from, to);
-        let (mut served, mut doubted): (Vec<&str>, Vec<&str>) =
-            members.iter().partition(|to| members.iter().all(|from| must_serve(from, to)));
-        while let Some(next) =
-            doubted.iter().position(|to| served.iter().any(|from| must_serve(from, to)))
-        {
-            served.push(doubted.remove(next));
-        }
-        members.into_iter().filter(|name| served.contains(name)).collect()
-    }
-
-    /// A peer may cut a member off on an admin's notice, if the rule removes them once its notices
-    /// join `all`: the notice's content may be lost, or with someone who is out of reach. It may also
-    /// bar one whose removal its disk has lost, provided that it tells its user so.
-    fn may_withhold(&self, all: &Dossier, from: &str, to: &str) -> bool {
-        let (replica, to) = (&self.fleet.laptops()[&self.key(from)].replica, self.key(to));
-        let mut ledger = all.graph().ledger().clone();
-        replica.notices().iter().for_each(|notice| _ = ledger.insert(notice.permission.clone()));
-        let is_removed = Roster::decide(&ledger).role(to).is_none();
-        let is_reported = replica.damage().is_some_and(|damage| damage.barred.contains(&to));
-        replica.access(to) != Access::Member && (is_removed || is_reported)
-    }
-
-    /// A bar is no excuse for good: once the loss is accepted, the members must converge.
-    fn check_bars_lift(&mut self) -> Result<()> {
-        let mut laptops = self.fleet.laptops().values();
-        if !laptops.any(|it| it.replica.damage().is_some_and(|damage| !damage.barred.is_empty())) {
-            return Ok(());
-        }
-        let now = self.fleet.now;
-        self.steps.push(format!("{now:6} everyone accepts their losses"));
-        for name in HONEST {
-            self.laptop(name)?.replica.accept_loss(now);
-        }
-        self.heal(&HONEST)?;
-        let within_reach = self.pool(&self.on_speaking_terms(&self.pool(&HONEST)?))?;
-        self.check_convergence(&within_reach, &self.served_members(&within_reach, &HONEST))
+    pub(super) fn pool_within_reach(&self) -> Result<Dossier> {
+        self.pool(&self.on_speaking_terms(&self.pool(&HONEST)?))
     }
 
     /// One replica of all that these people hold, which they must be able to prove. Someone
@@ -172,7 +145,7 @@ impl Story {
         Ok(all)
     }
 
-    fn check_convergence(&self, all: &Dossier, members: &[&str]) -> Result<()> {
+    pub(super) fn check_convergence(&self, all: &Dossier, members: &[&str]) -> Result<()> {
         let expected = (all.now().essentials_digest(), all.now().digest());
         for name in members {
             let view = self.fleet.laptops()[&self.key(name)].dossier().now();

@@ -1,11 +1,13 @@
 //! Someone who signs what they like with the key of their own laptop.
 
-use anyhow::{Context, Result};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
 use tideline_core::{After, Anchor, Deed, Dossier, Draft, Key, Links, Op, Role, Signer};
 use tideline_harness::{Laptop, Sandbox};
 use tideline_lab::hostile_client::{Answer, HostileClient};
 use tideline_store::Home;
-use tideline_sync::Decline;
+use tideline_sync::{Decline, Message, Notice};
 
 use crate::copy_of;
 
@@ -45,6 +47,35 @@ impl Intruder {
     /// Offers all that has been written since the last call, and returns the victim's last answer.
     pub fn send(&mut self, victim: &Laptop) -> Result<Answer> {
         self.client(victim)?.offer_all(&self.take_packs())
+    }
+
+    /// Gives each victim all that has been written since the last call, or fails.
+    pub fn hand_over(&mut self, victims: &[&Laptop]) -> Result<()> {
+        let packs = self.take_packs();
+        for victim in victims {
+            let answer = self.client(victim)?.offer_all(&packs)?;
+            ensure!(answer == Answer::Read, "{} answered {answer:?}", victim.name);
+        }
+        Ok(())
+    }
+
+    /// The notices of the permission operations after the first `known`.
+    pub fn notices_since(&self, known: usize) -> Vec<Notice> {
+        let graph = self.dossier.graph();
+        graph.ledger().entries().skip(known).filter_map(|it| Notice::of(graph, it)).collect()
+    }
+
+    /// The notices of deeds that are signed on a copy, and then lost.
+    pub fn word_of(&self, deeds: impl IntoIterator<Item = Deed>) -> Result<Vec<Notice>> {
+        let mut copy = self.clone();
+        copy.sign_deeds(deeds)?;
+        Ok(copy.notices_since(self.dossier.graph().ledger().len()))
+    }
+
+    /// Sends the victim [word](Intruder::word_of) of these deeds, and nothing more.
+    pub fn send_word(&self, deeds: impl IntoIterator<Item = Deed>, victim: &Laptop) -> Result<()> {
+        let (notices, mut client) = (self.word_of(deeds)?, self.client(victim)?);
+        notices.chunks(4000).try_for_each(|part| client.tell(&Message::Notices(part.into())))
     }
 
     pub fn take_packs(&mut self) -> Vec<Vec<u8>> {
@@ -136,7 +167,7 @@ impl Intruder {
     }
 }
 
-fn made_up_signer(nth: u32) -> Signer {
+pub fn made_up_signer(nth: u32) -> Signer {
     let mut secret = [0x5a; 32];
     secret[..4].copy_from_slice(&nth.to_le_bytes());
     Signer::from_seed(secret)
@@ -149,4 +180,14 @@ pub fn idle_revocation() -> Deed {
 
 pub fn is_beyond_quota(answer: Answer) -> bool {
     matches!(answer, Answer::Declined(Decline::Quota { .. }))
+}
+
+/// So many different ones.
+pub fn idle_revocations(numbers: Range<u32>) -> impl Iterator<Item = Deed> {
+    numbers.map(|nth| Deed::Revoke(made_up_signer(nth).key(), Vec::new()))
+}
+
+/// A revocation that keeps nothing.
+pub fn revocation_of(who: &Laptop) -> Result<Deed> {
+    Ok(Deed::Revoke(who.key.parse()?, Vec::new()))
 }

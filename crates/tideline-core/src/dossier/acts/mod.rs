@@ -4,10 +4,12 @@
 mod backing;
 mod charters;
 mod confirmation;
+mod contest;
 mod disputes;
 mod error;
 mod finality;
 mod keep;
+mod lost_charter;
 mod overtaken;
 mod proposals;
 mod removals;
@@ -71,11 +73,13 @@ impl From<Vec<Deed>> for Act {
 }
 
 impl View<'_> {
-    /// Fails unless `who` is a member with at least this role.
+    /// Fails unless `who` is a member with at least this role. An admin must be one in the access
+    /// roster too. Someone whose removal is only a notice may still write, at their own risk.
     pub fn require(&self, who: Key, needed: Role) -> Result<(), ActError> {
-        if self.roster().role(who) >= Some(needed) {
-            return Ok(());
+        let access = Some(self.permissions().roster).filter(|_| needed == Role::Admin);
+        match access.into_iter().chain([self.roster()]).find(|it| it.role(who) < Some(needed)) {
+            Some(roster) => Err(ActError::NotAllowed { needed, standing: roster.standing(who) }),
+            None => Ok(()),
         }
-        Err(ActError::NotAllowed { needed, standing: self.roster().standing(who) })
     }
 }

@@ -1,26 +1,37 @@
-//! Giving a role, removing someone, and contesting one's own removal.
+//! Giving a role, and removing someone. Either also settles a notice whose content never comes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::{Act, ActError};
 use crate::{
-    Deed, Key, Op, Role, View,
-    rule::{Entry, Removal, Seat, Standing},
+    Deed, Key, Op, Permissions, Role, View, limits,
+    rule::{Entry, Seat, Standing},
 };
 
 impl View<'_> {
     /// Gives `who` exactly this role. To lower one is to revoke, then grant.
+    ///
+    /// A grant cannot link a revocation that is only a notice, so it waives it. Other peers may yet
+    /// apply that revocation and this one never, so the old seats are first closed by a fresh one.
     pub fn plan_grant(&self, by: Key, who: Key, role: Role) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
-        let demotes = self.roster().role(who) > Some(role);
+        let permissions = self.permissions();
+        let Permissions { ledger, roster, applied_roster, .. } = permissions;
+        let demotes = roster.role(who).max(applied_roster.role(who)) > Some(role);
         if demotes && by == who {
             return Err(ActError::SelfDemotion);
         }
+        let is_waived = |&&it: &&Entry| permissions.op_of(it).is_none() && roster.stands(it);
+        let waived = ledger.revocations_of(who).iter().filter(is_waived).take(limits::LINKS);
+        let waived = BTreeSet::from_iter(waived.map(|&revocation| ledger.id(revocation)));
         let mut deeds = Vec::new();
-        if demotes {
-            deeds.push(self.revocation(who, &self.work_of(who)));
+        if demotes || by != who && !waived.is_empty() {
+            deeds.push(self.removal(who, None));
         }
-        deeds.push(Deed::Grant(who, role));
+        deeds.push(match waived.is_empty() {
+            true => Deed::Grant(who, role),
+            false => Deed::WaivingGrant(who, role, waived),
+        });
         Ok(deeds.into())
     }
 
@@ -29,9 +40,15 @@ impl View<'_> {
     /// before an edit, or what is in the past of a permission operation.
     pub fn plan_removal(&self, by: Key, who: Key, since: Option<Op>) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
+        if !self.permissions().ledger.names(who) {
+            return Err(ActError::Stranger);
+        }
+        Ok(vec![self.removal(who, since)].into())
+    }
+
+    fn removal(&self, who: Key, since: Option<Op>) -> Deed {
         let mut keep = match self.roster().standing(who) {
             Some(Standing::Member(_)) => self.work_of(who),
-            _ if self.ledger().seats_of(who).is_empty() => return Err(ActError::Stranger),
             _ => self.standing_work_of(who),
         };
         if let Some(since) = since {
@@ -40,34 +57,7 @@ impl View<'_> {
             let is_edit = graph.entry_of(since).is_none();
             keep.intersect(&if is_edit { graph.before(since) } else { graph.past(since) });
         }
-        Ok(vec![self.revocation(who, &keep)].into())
-    }
-
-    /// Contests the removal or demotion of `by`.
-    pub fn plan_contest(&self, by: Key) -> Result<Act, ActError> {
-        let (ledger, roster) = (self.ledger(), self.roster());
-        let is_trustee = self.roster().trustees().contains(&by);
-        if roster.standing(by) == Some(Standing::Removed(Removal::Final)) {
-            return Err(ActError::NothingToContest);
-        }
-        // By author, the revocations and endorsements that must fall for the seats to reopen.
-        let mut unwanted = BTreeMap::<Key, BTreeSet<Entry>>::new();
-        let seats =
-            self.passed_seats(by).filter(|seat| is_trustee || roster.can_revoke(ledger, seat));
-        for revocation in seats.flat_map(|seat| self.behind_closure(seat)) {
-            unwanted.entry(ledger.get(revocation).author).or_default().insert(revocation);
-            for (endorser, endorsement) in self.endorsers(revocation) {
-                unwanted.entry(endorser).or_default().insert(endorsement);
-            }
-        }
-        unwanted.remove(&by);
-        let revoke = |(who, entries)| self.revocation(who, &self.work_without(who, &entries));
-        let deeds = Vec::from_iter(unwanted.into_iter().map(revoke));
-        if deeds.is_empty() {
-            Err(ActError::NothingToContest)
-        } else {
-            Ok(self.voter(by).backing_if_possible(deeds))
-        }
+        self.revocation(who, &keep)
     }
 
     /// See [`Roster::behind_closure`](crate::rule::Roster::behind_closure).

@@ -1,12 +1,9 @@
-//! What goes to a member by the lane: revocations, votes, and grants to the revoked. The lane is
-//! a stream of its own, so nothing here waits for a pack, a pause or a new epoch.
+//! What goes to a member by the lane: revocations, votes, grants to the revoked, and notices.
+//! The lane is a stream of its own, so nothing here waits for a pack, a pause or a new epoch.
 
-use tideline_core::{Action, graph::Cut};
+use tideline_core::{Action, Notice, Permissions, graph::Cut};
 
-use crate::{
-    Notice,
-    notice::{Briefing, Permissions},
-};
+use crate::notice::NoticeOutbox;
 
 #[derive(Debug, Default)]
 pub(super) enum Lane {
@@ -16,7 +13,7 @@ pub(super) enum Lane {
     Open {
         /// What it was seen to hold in earlier epochs.
         held: Cut,
-        briefing: Briefing,
+        outbox: NoticeOutbox,
     },
 }
 
@@ -25,24 +22,22 @@ impl Lane {
     pub fn open(&mut self, confirmed: &Cut) {
         match self {
             Self::Open { held, .. } => held.merge(confirmed),
-            // A peer that holds nothing serves nobody, and is about to be sent everything.
-            Self::Closed if confirmed.branches().next().is_none() => {}
             Self::Closed => {
-                *self = Self::Open { held: confirmed.clone(), briefing: Briefing::default() }
+                *self = Self::Open { held: confirmed.clone(), outbox: NoticeOutbox::default() }
             }
         }
     }
 
-    pub fn briefing(&mut self) -> Option<&mut Briefing> {
+    pub fn outbox(&mut self) -> Option<&mut NoticeOutbox> {
         match self {
             Self::Closed => None,
-            Self::Open { briefing, .. } => Some(briefing),
+            Self::Open { outbox, .. } => Some(outbox),
         }
     }
 
     pub fn poll(&mut self, permissions: Permissions, confirmed: &Cut) -> Option<Vec<Notice>> {
-        let Self::Open { held, briefing } = self else { return None };
-        if !briefing.is_due() {
+        let Self::Open { held, outbox } = self else { return None };
+        if !outbox.is_due() {
             return None;
         }
         held.merge(confirmed);
@@ -53,8 +48,9 @@ impl Lane {
             Action::Grant { who, .. } => {
                 !ledger.revocations_of(who).is_empty() && roster.passed(entry)
             }
-            _ => roster.passed(entry),
+            _ => roster.is_essential(ledger, entry),
         };
-        briefing.next(permissions, || ledger.entries().filter(is_urgent).collect(), held)
+        let entries = || ledger.entries().filter(is_urgent).chain(permissions.needed_notices());
+        outbox.next(permissions, || entries().collect(), held)
     }
 }

@@ -12,7 +12,7 @@ use lane::Lane;
 use pace::Pace;
 use packs::{Backlog, Trial, Unwanted, ends_beyond};
 use tideline_core::{
-    Key, Log, Op, Pack,
+    Key, Log, Op, OpId, Pack,
     graph::{BranchId, Cut, Graph, Name},
 };
 use tips::AllTips;
@@ -24,8 +24,7 @@ use super::{
     phase::Phase,
 };
 use crate::{
-    Message, Millis, Notice, Obstacle, Query, Status, Tips, access::deciding, limits,
-    notice::Briefing,
+    Message, Millis, Obstacle, Query, Status, Tips, access::deciding, limits, notice::NoticeOutbox,
 };
 
 /// Operations that the graph has just gained.
@@ -69,7 +68,7 @@ struct Epoch {
     /// What their tips asked for, once those have come.
     their_request: Option<Request>,
     /// If their tips showed that they take us for no member: the notices that say otherwise.
-    plea: Option<Briefing>,
+    standing_outbox: Option<NoticeOutbox>,
 }
 
 /// Beginning an epoch.
@@ -115,7 +114,7 @@ impl Member {
 
     /// Returns the answer to their query. `request` is what our own tips ask for.
     pub fn on_tips(&mut self, local: Local, tips: &Tips, request: Request) -> Option<Message> {
-        let (graph, Epoch { holdings, backlog, their_request, plea, .. }) =
+        let (graph, Epoch { holdings, backlog, their_request, standing_outbox, .. }) =
             (local.graph, &mut self.epoch);
         if tips.pull {
             backlog.requested = graph.whole();
@@ -124,7 +123,7 @@ impl Member {
         self.unwanted.announced.clone_from(&tips.no_room_for);
         *their_request = Some(if tips.pull { Request::Everything } else { Request::Offers });
         let Some(Query { number, names }) = &tips.names else {
-            *plea = Some(Briefing::default());
+            *standing_outbox = Some(NoticeOutbox::default());
             return None;
         };
         let bits = holdings.note_tips(graph, names, |name| graph.locate(name));
@@ -183,9 +182,9 @@ impl Member {
     }
 
     /// They need not be sent back the notices that they brought.
-    pub fn on_notices(&mut self, local: Local, notices: &[Notice]) {
-        if let Some(briefing) = self.lane.briefing() {
-            briefing.note_known(local.permissions, notices);
+    pub fn on_notices(&mut self, ids: &[OpId]) {
+        if let Some(outbox) = self.lane.outbox() {
+            outbox.note_known(ids.iter().copied());
         }
     }
 
@@ -249,7 +248,11 @@ impl Member {
     }
 
     pub fn permissions_changed(&mut self) {
-        self.lane.briefing().into_iter().chain(&mut self.epoch.plea).for_each(Briefing::reconsider);
+        self.lane
+            .outbox()
+            .into_iter()
+            .chain(&mut self.epoch.standing_outbox)
+            .for_each(NoticeOutbox::reconsider);
     }
 
     pub fn next_tick(&self, conversation: &Conversation, end: Op) -> Option<Millis> {
@@ -270,7 +273,8 @@ impl Member {
     }
 
     fn digest_due(&self, conversation: &Conversation, end: Op) -> Option<Millis> {
-        let compares = conversation.phase() == Phase::CAUGHT_UP && self.epoch.plea.is_none();
+        let compares =
+            conversation.phase() == Phase::CAUGHT_UP && self.epoch.standing_outbox.is_none();
         self.agreement.due(end).filter(|_| compares)
     }
 }
@@ -279,8 +283,9 @@ impl Member {
 impl Member {
     /// The next message for the lane.
     pub fn poll_lane(&mut self, local: Local) -> Option<Message> {
-        let Epoch { holdings, their_request, .. } = &self.epoch;
-        if matches!(self.lane, Lane::Closed) && their_request.is_some() && !holdings.is_waiting() {
+        let Epoch { holdings, their_request, standing_outbox, .. } = &self.epoch;
+        let is_welcome = their_request.is_some() && standing_outbox.is_none();
+        if matches!(self.lane, Lane::Closed) && is_welcome && !holdings.is_waiting() {
             self.lane.open(&holdings.confirmed);
         }
         self.lane.poll(local.permissions, &holdings.confirmed).map(Message::Notices)
@@ -293,8 +298,8 @@ impl Member {
         local: Local,
         may_serve: bool,
     ) -> Option<(Message, usize)> {
-        if let Some(plea) = self.plea(local) {
-            return Some((plea, 0));
+        if let Some(notices) = self.standing_notices(local) {
+            return Some((notices, 0));
         }
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
         backlog.settle_guess(local.graph, holdings);
@@ -348,12 +353,12 @@ impl Member {
     }
 
     /// The notices that decide our standing and theirs, if they take us for no member.
-    fn plea(&mut self, local: Local) -> Option<Message> {
-        let Epoch { holdings, plea, .. } = &mut self.epoch;
-        let plea = plea.as_mut().filter(|_| !holdings.is_waiting())?;
+    fn standing_notices(&mut self, local: Local) -> Option<Message> {
+        let Epoch { holdings, standing_outbox, .. } = &mut self.epoch;
+        let outbox = standing_outbox.as_mut().filter(|_| !holdings.is_waiting())?;
         let deciding = |who| deciding(local.permissions, &local.essentials.cut, who);
         let entries = || [local.me, self.peer].map(deciding).concat();
-        plea.next(local.permissions, entries, &holdings.confirmed).map(Message::Notices)
+        outbox.next(local.permissions, entries, &holdings.confirmed).map(Message::Notices)
     }
 
     fn announce(&mut self, conversation: &mut Conversation, local: Local, is_paced: bool) {

@@ -1,6 +1,6 @@
 //! A permission operation that travels by itself.
 
-use tideline_core::{Malformed, OpId, Permission, Proof, codec::Reader, graph::Graph, rule::Entry};
+use crate::{Malformed, OpId, Permission, Proof, codec::Reader, graph::Graph, rule::Entry};
 
 /// A signed permission operation on its own. It can be checked, but never enters the graph.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,14 +31,16 @@ impl Notice {
         Ok(Self { permission: Permission::decode(from)?, proof: Proof::decode(from)? })
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
+    /// The length of its encoding.
+    pub fn size_bytes(&self) -> usize {
         let mut encoding = Vec::new();
         self.encode(&mut encoding);
         encoding.len()
     }
 
-    pub(crate) fn verify_all(dossier: OpId, notices: &[Self]) -> bool {
-        tideline_core::verify_all(notices.iter().map(|Self { permission, proof }| {
+    /// Whether each has its author's signature, as an operation of `dossier`.
+    pub fn verify_all(dossier: OpId, notices: &[Self]) -> bool {
+        crate::verify_all(notices.iter().map(|Self { permission, proof }| {
             (permission.author, Proof::message(permission.id(dossier)), proof.signature)
         }))
     }

@@ -1,0 +1,96 @@
+//! Alerts for where the access roster differs from the applied one, because word of a permission
+//! operation has come without its content. That is usually a moment behind. If it was withheld, or
+//! lost with a disk, nothing ends the difference but an admin's step.
+
+use tideline_core::{Key, Permissions, Role};
+
+use super::{
+    alerts::{Alert, Alerts, Concern, LISTED},
+    finality,
+    intention::{Grant, Intention, Repair, Revoke},
+};
+use crate::Person;
+
+impl Alerts<'_> {
+    /// The alerts that follow from the notices that are held.
+    pub fn of_notices(&self) -> Vec<Alert> {
+        let permissions = self.view.permissions();
+        let Permissions { roster, applied_roster, .. } = permissions;
+        if roster.role(self.me).is_none() {
+            return Vec::from_iter(applied_roster.role(self.me).map(|_| self.removal_expected()));
+        }
+        let (mut served, mut suspended) = (Vec::new(), Vec::new());
+        for who in permissions.unsettled().filter(|&who| who != self.me) {
+            match roster.role(who).cmp(&applied_roster.role(who)) {
+                std::cmp::Ordering::Greater => served.push(who),
+                std::cmp::Ordering::Less => suspended.push(who),
+                std::cmp::Ordering::Equal => {}
+            }
+        }
+        // Settling the most senior often settles those whom they appointed.
+        for people in [&mut served, &mut suspended] {
+            let seats = |who| permissions.ledger.seats_of(who).iter();
+            people.sort_by_cached_key(|&who| seats(who).map(|seat| seat.rank).min());
+            people.truncate(LISTED);
+        }
+        let served = served.into_iter().map(|who| self.served_on_notice(who));
+        let suspended = suspended.into_iter().map(|who| self.suspended(who));
+        served.chain(suspended).chain(self.lost_charter()).collect()
+    }
+
+    fn removal_expected(&self) -> Alert {
+        let message = "A removal of you has been seen, and is held until its ancestors arrive.";
+        let hint = "What you write now may be excluded. Sync with another member to learn more.";
+        let remedy = self.view.plan_contest(self.me).is_ok().then_some(Intention::Contest);
+        Alert { remedy, ..self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint) }
+    }
+
+    fn suspended(&self, who: Key) -> Alert {
+        let role = self.view.permissions().roster.role(who);
+        let message = |it: &Person| match role {
+            Some(role) => {
+                format!("{it} has been demoted to {role}, but only word of that has come.")
+            }
+            None => format!("{it} is sent nothing new: only word of their removal has come."),
+        };
+        let hint = "That ends when the rest of it arrives. If this lasts, an admin can do the same \
+                    afresh, or undo it by giving them their role again, or remove whoever signed it.";
+        Alert {
+            remedy: self.lower(who, role),
+            ..self.alert(Concern::Suspended, who, message, hint)
+        }
+    }
+
+    fn served_on_notice(&self, who: Key) -> Alert {
+        let message = |it: &Person| {
+            format!("{it} has been let in or promoted, but only word of that has come.")
+        };
+        let hint = "They are sent everything. If this lasts, an admin should either undo it afresh, \
+                    or give them the role afresh.";
+        let is_senior = finality::seniors_of(self.view, who).contains(&self.me);
+        let can_close = is_senior || !finality::can_strike_back(self.view, who);
+        let remedy = self.lower(who, self.view.roster().role(who)).filter(|_| can_close);
+        Alert { remedy, ..self.alert(Concern::ServedOnNotice, who, message, hint) }
+    }
+
+    /// The step that is offered leaves someone the lower of their two roles, which gives nothing away.
+    fn lower(&self, who: Key, role: Option<Role>) -> Option<Intention> {
+        self.view.require(self.me, Role::Admin).ok()?;
+        let who = who.to_string();
+        Some(match role {
+            Some(role) => Intention::Grant(Grant { who, role: role.into(), name: None }),
+            None => Intention::Revoke(Revoke { who, since: None }),
+        })
+    }
+
+    fn lost_charter(&self) -> Option<Alert> {
+        let author = self.view.permissions().ledger.get(self.view.lost_charter()?).author;
+        let message =
+            |it: &Person| format!("A charter by {it} was adopted, but only word of it has come.");
+        let hint = "Until the rest arrives, the trustees' votes do not change who is sent the \
+                    dossier. If this lasts, they should adopt a later charter.";
+        let can_help = self.view.plan_later_charter(self.me).is_ok();
+        let remedy = can_help.then_some(Intention::Repair(Repair::default()));
+        Some(Alert { remedy, ..self.alert(Concern::LostCharter, author, message, hint) })
+    }
+}

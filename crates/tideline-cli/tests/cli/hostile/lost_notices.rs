@@ -1,0 +1,208 @@
+//! Permission operations of which only word ever comes, and the one step that settles each.
+
+use anyhow::Result;
+use tideline_core::{Deed, Op, Role};
+use tideline_harness::{Laptop, Sandbox};
+use tideline_sync::Message;
+
+use super::intruder::{Intruder, revocation_of};
+use crate::{
+    colleague, founder, reads_news_at, standing,
+    trustees::{alerts, take_step, trustees},
+};
+
+fn concerns(laptop: &Laptop) -> Result<Vec<String>> {
+    Ok(alerts(laptop)?.iter().filter_map(|it| it["concern"].as_str().map(String::from)).collect())
+}
+
+#[test]
+fn an_admin_who_is_let_back_in_after_a_lost_removal_can_remove_others() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    bob.receive("d", &ann)?;
+    ann.up()?;
+    bob.up()?;
+    // Word of Ann's removal of Bob goes ahead, and the removal itself is lost with her disk.
+    Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&bob)?], &bob)?;
+    _ = ann.sync("d", &bob);
+    assert_eq!([concerns(&ann)?, concerns(&bob)?], [["suspended"], ["removal_expected"]]);
+    assert!(bob.run(&format!("revoke d {} --yes", dee.key)).is_err());
+
+    ann.run(&format!("grant d {} --role admin --yes", bob.key))?;
+    ann.sync("d", &bob)?;
+    assert!(concerns(&ann)?.is_empty() && concerns(&bob)?.is_empty());
+    bob.run(&format!("revoke d {} --yes", dee.key))?;
+    bob.down()?;
+    bob.up()?;
+    assert_eq!(standing(&bob, &dee)?, "final");
+    assert!(!reads_news_at(&dee, &bob)?);
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_a_lost_notice_voids_is_offered_for_repeating() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "admin")?;
+    let lost = Intruder::on(&sandbox, &ann)?.word_of([revocation_of(&cy)?])?;
+    cy.run(&format!("revoke d {} --yes", eve.key))?;
+    ann.receive("d", &cy)?;
+    ann.up()?;
+    Intruder::on(&sandbox, &cy)?.client(&ann)?.tell(&Message::Notices(lost))?;
+    ann.run(&format!("grant d {} --role admin --yes", cy.key))?;
+    assert_eq!(
+        (standing(&ann, &eve)?.as_str(), concerns(&ann)?),
+        ("editor", vec!["served_on_notice".into()])
+    );
+
+    take_step(&ann)?;
+    assert!(concerns(&ann)?.is_empty() && !reads_news_at(&eve, &ann)?);
+    Ok(())
+}
+
+#[test]
+fn someone_whose_grant_is_only_a_notice_is_listed_and_can_be_removed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let spy = Laptop::new(&sandbox, "Spy")?;
+    spy.receive("d", &mal)?;
+    ann.up()?;
+    Intruder::on(&sandbox, &mal)?.send_word([Deed::Grant(spy.key.parse()?, Role::Reader)], &ann)?;
+    assert_eq!(standing(&ann, &spy)?, "reader");
+
+    take_step(&ann)?;
+    assert_eq!(standing(&ann, &spy)?, "final");
+    assert!(concerns(&ann)?.is_empty() && !reads_news_at(&spy, &ann)?);
+    Ok(())
+}
+
+/// This is what a real contest would do too. It is shown for what it is, and a senior can end it.
+#[test]
+fn a_seniors_planted_notice_is_shown_and_ends_when_his_removal_is_confirmed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    bob.run(&format!("revoke d {} --yes", mal.key))?;
+    bob.up()?;
+    ann.up()?;
+    // It claims not to have seen Bob's grant.
+    Intruder::on(&sandbox, &mal)?.send_word([revocation_of(&bob)?], &bob)?;
+    assert_eq!([standing(&bob, &mal)?, standing(&bob, &bob)?], ["admin", "final"]);
+    assert!(concerns(&bob)?.contains(&"removal_expected".into()));
+
+    _ = bob.sync("d", &ann);
+    ann.receive("d", &bob)?;
+    assert!(concerns(&ann)?.contains(&"served_on_notice".into()));
+    ann.run(&format!("confirm d {} --yes", mal.key))?;
+    ann.sync("d", &bob)?;
+    assert_eq!([standing(&bob, &mal)?, standing(&bob, &bob)?], ["final", "admin"]);
+    assert!(concerns(&bob)?.is_empty() && !reads_news_at(&mal, &bob)?);
+    Ok(())
+}
+
+/// The text goes by the applied roster. Refusing such work would block the trustees' votes.
+#[test]
+fn an_admin_whom_a_notice_removes_changes_the_text_until_he_is_removed_afresh() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "admin")?;
+    let since = ann.field("edit d notes --at 0 --insert !", "op")?;
+    ann.up()?;
+    let lost = Intruder::on(&sandbox, &ann)?.word_of([revocation_of(&mal)?])?;
+    Intruder::on(&sandbox, &eve)?.client(&ann)?.tell(&Message::Notices(lost))?;
+    mal.run("edit d notes --at 0 --insert VANDAL")?;
+    mal.run(&format!("revoke d {} --yes", eve.key))?;
+    _ = mal.sync("d", &ann);
+    assert!(ann.run("cat d notes")?.contains("VANDAL"));
+    assert_eq!([standing(&ann, &mal)?, standing(&ann, &eve)?], ["final", "editor"]);
+    assert!(concerns(&ann)?.contains(&"suspended".into()));
+
+    ann.run(&format!("revoke d {} --since {since} --yes", mal.key))?;
+    assert_eq!(ann.run("cat d notes")?, "!The tide");
+    assert!(reads_news_at(&eve, &ann)?);
+    Ok(())
+}
+
+#[test]
+fn a_lost_charter_is_superseded_in_one_step() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    ann.up()?;
+    let mut lost = Intruder::on(&sandbox, &ann)?;
+    let (known, trustees) = (lost.dossier.graph().ledger().len(), vec![bob.key.parse()?]);
+    let (upholds, drops) = (Vec::new(), Vec::new());
+    let mut author = lost.dossier.author(&lost.signer, 0);
+    let charter =
+        author.deed(&Deed::Charter { follows: Op(0), trustees, quorum: 1, upholds, drops })?;
+    author.deed(&Deed::Endorse(charter))?;
+    author.seal()?.commit();
+    Intruder::on(&sandbox, &bob)?
+        .client(&ann)?
+        .tell(&Message::Notices(lost.notices_since(known)))?;
+    assert_eq!(concerns(&ann)?, ["lost_charter"]);
+
+    take_step(&ann)?;
+    assert!(concerns(&ann)?.is_empty());
+    Ok(())
+}
+
+/// Ann removes the other two trustees, who have typed what nobody else has, and go on typing.
+fn vote_out_the_founder(is_only_word: bool) -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [mut ann, mut bob, mut cy] = trustees(&sandbox, ["Ann", "Bob", "Cy"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    dee.run("edit d notes --at 0 --insert Dee.")?;
+    bob.receive("d", &dee)?;
+    for trustee in [&mut bob, &mut cy] {
+        trustee.run(&format!("edit d notes --at 0 --insert {}.", trustee.name))?;
+        trustee.up()?;
+    }
+    if is_only_word {
+        let mut anns = Intruder::on(&sandbox, &ann)?;
+        let (known, deeds) =
+            (anns.dossier.graph().ledger().len(), [revocation_of(&cy)?, revocation_of(&bob)?]);
+        anns.sign_deeds(deeds)?;
+        let word = Message::Notices(anns.notices_since(known));
+        [&bob, &cy].into_iter().try_for_each(|it| anns.client(it)?.tell(&word))?;
+    } else {
+        [&cy, &bob]
+            .into_iter()
+            .try_for_each(|it| ann.run(&format!("revoke d {} --yes", it.key)).map(drop))?;
+        [&bob, &cy].into_iter().try_for_each(|it| it.receive("d", &ann))?;
+    }
+    assert_eq!([standing(&bob, &bob)?, standing(&bob, &cy)?], ["contestable"; 2]);
+
+    for (voter, other) in [(&bob, &cy), (&cy, &bob), (&bob, &cy), (&cy, &bob)] {
+        if standing(voter, &ann)? != "final" {
+            _ = voter.run("edit d notes --at 0 --insert Typing.");
+            voter.run(&format!("vote-out d {} --yes", ann.key))?;
+            _ = voter.sync("d", other);
+        }
+    }
+    ann.up()?;
+    bob.sync("d", &cy)?;
+    for trustee in [&bob, &cy] {
+        assert_eq!([standing(trustee, &ann)?, standing(trustee, trustee)?], ["final", "admin"]);
+        let text = trustee.run("cat d notes")?;
+        assert!(["The tide", "Dee.", "Bob.", "Cy."].iter().all(|it| text.contains(it)), "{text}");
+    }
+    assert!(!reads_news_at(&ann, &cy)?);
+    Ok(())
+}
+
+#[test]
+fn trustees_vote_out_a_founder_who_has_removed_them_all() -> Result<()> {
+    vote_out_the_founder(false)
+}
+
+#[test]
+fn trustees_vote_out_a_founder_who_has_cut_them_all_off_by_notice() -> Result<()> {
+    vote_out_the_founder(true)
+}

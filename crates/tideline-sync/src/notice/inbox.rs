@@ -1,0 +1,130 @@
+//! The notices that one stream has brought, and that the dossier does not hold yet.
+//!
+//! A live key's notice is passed on with its whole past, whoever signed that. Everything else waits
+//! here and goes when the stream does, so that nobody's flood displaces another stream's revocation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{Action, Key, Notice, OpId, Permissions};
+
+use super::NoticePacer;
+use crate::{Millis, limits};
+
+#[derive(Debug, Default)]
+pub(crate) struct NoticeInbox {
+    waiting: BTreeMap<OpId, Waiting>,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    notice: Notice,
+    size_bytes: usize,
+}
+
+impl NoticeInbox {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Takes a notice whose signature is good.
+    pub fn insert(&mut self, id: OpId, notice: Notice) {
+        self.waiting.insert(id, Waiting { size_bytes: notice.size_bytes(), notice });
+    }
+
+    /// Takes out the notices of live keys whose past is complete and whose pace allows, with that past,
+    /// ancestors first. What `is_known` is held already, as far as this stream's peer may tell.
+    pub fn take_ready(
+        &mut self,
+        permissions: Permissions,
+        is_known: impl Fn(OpId) -> bool,
+        pacer: &mut NoticePacer,
+        now: Millis,
+    ) -> Vec<Notice> {
+        self.waiting.retain(|&id, _| !is_known(id));
+        let live = self.signed_by_live_keys(permissions);
+        if live.is_empty() {
+            return Vec::new();
+        }
+        let complete = self.complete_in_order(is_known);
+        let mut charges = pacer.charges(permissions, complete.iter().map(|id| self.notice(id)));
+        let mut ready = BTreeSet::new();
+        for &head in complete.iter().filter(|id| live.contains(id)) {
+            let author = self.notice(&head).permission.author;
+            if !charges.is_refused(author) {
+                let past = self.with_past(vec![head], &ready);
+                let waiting = past.iter().map(|id| &self.waiting[id]);
+                let sizes = waiting.map(|it| (it.notice.permission.author, it.size_bytes));
+                if charges.try_charge(author, sizes, now) {
+                    ready.extend(past);
+                }
+            }
+        }
+        let in_order = complete.iter().filter(|id| ready.contains(id));
+        in_order.filter_map(|id| Some(self.waiting.remove(id)?.notice)).collect()
+    }
+
+    /// Drops what exceeds the limits. The peer tells it all again on its next stream.
+    pub fn trim(&mut self, permissions: Permissions) {
+        let live = Vec::from_iter(self.signed_by_live_keys(permissions));
+        let named = self.with_past(live, &BTreeSet::new());
+        let (mut named_bytes, mut other_bytes) = (0, 0);
+        self.waiting.retain(|id, waiting| {
+            let (used, most) = match named.contains(id) {
+                true => (&mut named_bytes, limits::WAITING_LIVE_NOTICES_BYTES),
+                false => (&mut other_bytes, limits::WAITING_OTHER_NOTICES_BYTES),
+            };
+            *used += waiting.size_bytes;
+            *used <= most
+        });
+    }
+
+    /// The create counts among them, since it is the root of every key's authority.
+    fn signed_by_live_keys(&self, permissions: Permissions) -> BTreeSet<OpId> {
+        let mut is_live = BTreeMap::<Key, bool>::new();
+        let live = self.waiting.iter().filter(|(_, Waiting { notice, .. })| {
+            let author = notice.permission.author;
+            *is_live.entry(author).or_insert_with(|| permissions.is_live(author))
+                || matches!(notice.permission.action, Action::Create(_))
+                    && notice.permission.dossier_id() == permissions.ledger.dossier()
+        });
+        live.map(|(&id, _)| id).collect()
+    }
+
+    /// The notices whose whole past is here or known, ancestors first.
+    fn complete_in_order(&self, is_known: impl Fn(OpId) -> bool) -> Vec<OpId> {
+        let mut unmet = BTreeMap::<OpId, usize>::new();
+        let mut children = BTreeMap::<OpId, Vec<OpId>>::new();
+        for (&id, Waiting { notice, .. }) in &self.waiting {
+            for &link in notice.permission.links().filter(|&&link| !is_known(link)) {
+                *unmet.entry(id).or_default() += 1;
+                children.entry(link).or_default().push(id);
+            }
+        }
+        let roots = self.waiting.keys().filter(|id| !unmet.contains_key(id));
+        let (mut next, mut order) = (Vec::from_iter(roots.copied()), Vec::new());
+        while let Some(id) = next.pop() {
+            order.push(id);
+            for child in children.remove(&id).unwrap_or_default() {
+                if *unmet.entry(child).and_modify(|count| *count -= 1).or_default() == 0 {
+                    next.push(child);
+                }
+            }
+        }
+        order
+    }
+
+    /// `heads`, and all that they reach among the waiting notices, but for those that are `taken`.
+    fn with_past(&self, mut heads: Vec<OpId>, taken: &BTreeSet<OpId>) -> BTreeSet<OpId> {
+        let mut reached = BTreeSet::new();
+        while let Some(id) = heads.pop() {
+            if self.waiting.contains_key(&id) && !taken.contains(&id) && reached.insert(id) {
+                heads.extend(self.notice(&id).permission.links());
+            }
+        }
+        reached
+    }
+
+    fn notice(&self, id: &OpId) -> &Notice {
+        &self.waiting[id].notice
+    }
+}

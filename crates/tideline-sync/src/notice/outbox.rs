@@ -1,0 +1,68 @@
+//! Telling one peer of permission operations, each once.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{Notice, OpId, Permissions, graph::Cut, rule::Entry};
+
+use crate::limits;
+
+#[derive(Debug, Default)]
+pub(crate) struct NoticeOutbox {
+    /// The notices that the peer has, or that are in `queue`.
+    told: BTreeSet<OpId>,
+    /// The notices that are still to be sent, ancestors first.
+    queue: Vec<OpId>,
+    /// Whether all that the peer should know is among those.
+    is_current: bool,
+}
+
+impl NoticeOutbox {
+    /// Permissions have changed, so there may be more to tell.
+    pub fn reconsider(&mut self) {
+        self.is_current = false;
+    }
+
+    pub fn is_due(&self) -> bool {
+        !self.is_current || !self.queue.is_empty()
+    }
+
+    /// Notes that the peer has these notices.
+    pub fn note_known(&mut self, ids: impl IntoIterator<Item = OpId>) {
+        self.told.extend(ids);
+    }
+
+    /// The next frame for a peer that holds `held`, and should know of some `entries` with their past.
+    /// Each frame lists ancestors first, but the newest frame goes first. So the peer sees who needs a
+    /// long past before it has to keep any of it.
+    pub fn next(
+        &mut self,
+        permissions: Permissions,
+        entries: impl FnOnce() -> Vec<Entry>,
+        held: &Cut,
+    ) -> Option<Vec<Notice>> {
+        let Permissions { graph, ledger, .. } = permissions;
+        if !std::mem::replace(&mut self.is_current, true) {
+            self.told.retain(|&id| ledger.find(id).is_some());
+            let is_known = |entry| {
+                permissions.op_of(entry).is_some_and(|op| held.contains(graph, op))
+                    || self.told.contains(&ledger.id(entry))
+            };
+            for entry in permissions.with_past(entries(), is_known) {
+                self.told.insert(ledger.id(entry));
+                self.queue.push(ledger.id(entry));
+            }
+        }
+        let (mut notices, mut bytes) = (Vec::new(), 0);
+        while bytes < limits::NOTICES_BYTES
+            && notices.len() < limits::NOTICES
+            && let Some(id) = self.queue.pop()
+        {
+            if let Some(notice) = ledger.find(id).and_then(|entry| permissions.notice(entry)) {
+                bytes += notice.size_bytes();
+                notices.push(notice);
+            }
+        }
+        notices.reverse();
+        (!notices.is_empty()).then_some(notices)
+    }
+}

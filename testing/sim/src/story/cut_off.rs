@@ -1,0 +1,100 @@
+//! Members who are cut off, by a notice whose content never comes or by a colleague's damaged disk.
+//!
+//! That may keep a member from converging only while people are told of it, and one step must end it.
+
+use anyhow::{Result, bail, ensure};
+use tideline_core::{Dossier, Role};
+use tideline_sync::Access;
+
+use super::{HONEST, Story};
+use crate::laptop::Laptop;
+
+/// Whoever is let back in may bring word of another lost removal, which then needs its own step.
+const MOST_ROUNDS: usize = 4;
+
+impl Story {
+    /// The members who are owed convergence with nobody's help: those whom no other member has cut
+    /// off, and then whoever one of those serves. One member's doubts excuse nobody while another
+    /// has none.
+    pub(super) fn served_members<'a>(&self, all: &Dossier, among: &[&'a str]) -> Vec<&'a str> {
+        let members = self.members(all, among);
+        let must_serve = |from: &str, to: &str| from == to || !self.reports_cut_off(from, to);
+        let (mut served, mut doubted): (Vec<&str>, Vec<&str>) =
+            members.iter().partition(|to| members.iter().all(|from| must_serve(from, to)));
+        while let Some(next) =
+            doubted.iter().position(|to| served.iter().any(|from| must_serve(from, to)))
+        {
+            served.push(doubted.remove(next));
+        }
+        members.into_iter().filter(|name| served.contains(name)).collect()
+    }
+
+    /// Takes the step that each alert calls for, after which every member must converge. Returns how
+    /// many stay cut off, which they may only if the notices leave no honest person able to act.
+    pub(super) fn let_members_back_in(&mut self) -> Result<usize> {
+        for _ in 0..MOST_ROUNDS {
+            let all = self.pool_within_reach()?;
+            let (members, served) =
+                (self.members(&all, &HONEST), self.served_members(&all, &HONEST));
+            let cut_off = Vec::from_iter(members.into_iter().filter(|it| !served.contains(it)));
+            let mut has_acted = self.accept_losses()?;
+            for name in &cut_off {
+                has_acted |= self.let_back_in(name, &all)?;
+            }
+            if !has_acted {
+                return Ok(cut_off.len());
+            }
+            self.heal(&HONEST)?;
+            let all = self.pool_within_reach()?;
+            self.check_convergence(&all, &self.served_members(&all, &HONEST))?;
+        }
+        bail!("members are still cut off after {MOST_ROUNDS} rounds of steps")
+    }
+
+    /// Whether `from` sends `to` nothing, and tells its user that a notice or damage is why.
+    fn reports_cut_off(&self, from: &str, to: &str) -> bool {
+        let (laptop, to) = (self.laptop_of(from), self.key(to));
+        let is_suspended = laptop.dossier().permissions().unsettled().any(|who| who == to);
+        let is_barred = laptop.replica.damage().is_some_and(|damage| damage.barred.contains(&to));
+        laptop.replica.access(to) != Access::Member && (is_suspended || is_barred)
+    }
+
+    /// Says whether anyone had barred a member.
+    fn accept_losses(&mut self) -> Result<bool> {
+        let mut damages = self.fleet.laptops().values().filter_map(|it| it.replica.damage());
+        let has_bars = damages.any(|damage| !damage.barred.is_empty());
+        if has_bars {
+            let now = self.fleet.now;
+            self.steps.push(format!("{now:6} everyone accepts their losses"));
+            for name in HONEST {
+                self.laptop(name)?.replica.accept_loss(now);
+            }
+        }
+        Ok(has_bars)
+    }
+
+    /// Has an admin who is alerted give someone their role again. Says whether there was one.
+    fn let_back_in(&mut self, name: &str, all: &Dossier) -> Result<bool> {
+        let who = self.key(name);
+        let is_admin = |admin: &&str| {
+            let (laptop, key) = (self.laptop_of(admin), self.key(admin));
+            let views = [laptop.dossier().now(), all.now()];
+            laptop.replica.is_complete()
+                && views.iter().all(|it| it.require(key, Role::Admin).is_ok())
+        };
+        let is_alerted =
+            |admin: &&str| self.laptop_of(admin).dossier().permissions().roster.role(who).is_none();
+        let admin = HONEST.into_iter().filter(is_admin).find(is_alerted);
+        let (Some(admin), Some(role)) = (admin, all.roster().role(who)) else { return Ok(false) };
+        let now = self.fleet.now;
+        self.steps.push(format!("{now:6} {admin} lets {name} back in"));
+        let laptop = self.laptop(admin)?;
+        laptop.act(now, |view, by| view.plan_grant(by, who, role))?;
+        ensure!(laptop.dossier().permissions().roster.role(who) == Some(role), "that was in vain");
+        Ok(true)
+    }
+
+    pub(super) fn laptop_of(&self, name: &str) -> &Laptop {
+        &self.fleet.laptops()[&self.key(name)]
+    }
+}
