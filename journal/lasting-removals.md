@@ -54,4 +54,5 @@ next change of trustees, and so must those who vote after them.
 
 `voting.rs` in `testing/core-tests` lets four honest admins who seldom meet propose, vote and confirm at random, through the real planner,
 while the finally removed sign what they like. After every step, a replica that hears everything must still carry each revocation that any
-of them has seen firm and final. `make mutants` breaks each voting rule in turn. The solver's search is in [its own entry](checking-the-rule.md).
+of them has seen firm and final. `make mutants` breaks each voting rule in turn. Two of those mutants survived at first, and have tests of their own
+now: that voting for a charter backs what it upholds, and that what a charter drops is in its past. The solver's search is in [its own entry](checking-the-rule.md).

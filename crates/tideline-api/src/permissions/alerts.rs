@@ -135,7 +135,18 @@ impl Alerts<'_> {
         alerts.extend(
             view.dropped_motions().into_iter().filter_map(|it| self.dropped(it)).take(LISTED),
         );
+        alerts.iter_mut().for_each(|alert| self.mention_drops(alert));
         alerts
+    }
+
+    /// A remedy names the motions that it drops by id, so the hint says what they are.
+    fn mention_drops(&self, alert: &mut Alert) {
+        let ids = alert.remedy.iter().flat_map(|remedy| remedy.named_motions().0);
+        let drops = ids.filter_map(|id| self.view.ledger().find(id.parse().ok()?));
+        let drops = motions_in_words(self.view, &Vec::from_iter(drops));
+        if !drops.is_empty() {
+            alert.hint += &format!(" Your vote would give up {}.", list(&drops, "and"));
+        }
     }
 
     fn removed(&self, removal: Removal) -> Alert {

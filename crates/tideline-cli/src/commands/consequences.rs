@@ -118,6 +118,7 @@ fn work(Work { author, words, excerpt, .. }: &Work, fate: &str) -> String {
 }
 
 fn unseen(LastSeen { person, last_edit_at_s }: &LastSeen) -> String {
+    let person = person.plain();
     let age = |at_s: u32| {
         let then = UNIX_EPOCH + Duration::from_secs(at_s.into());
         HumanDuration(SystemTime::now().duration_since(then).unwrap_or_default())

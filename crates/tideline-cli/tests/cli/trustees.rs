@@ -183,6 +183,7 @@ fn a_trustee_who_was_voted_out_cannot_complete_an_old_motion() -> Result<()> {
     bob.run(&format!("vote-out d Cy --drop {contest} --yes"))?;
     ann.receive("d", &bob)?;
     assert!(refusal(&ann, "vote-out d Cy --yes")?.contains("--drop"));
+    assert!(ann.run("status d")?.contains("would give up the removal of Ann"));
     take_step(&ann)?;
     share(&[&ann, &bob])?;
     assert_eq!(removal(&ann, &cy)?, "final");

@@ -63,6 +63,31 @@ fn a_vote_for_a_charter_that_omits_what_the_voter_backed_writes_one_on_top() -> 
 }
 
 #[test]
+fn a_vote_for_a_charter_backs_what_it_upholds() -> Result<()> {
+    let mut council = Council::found(3, [0; 32])?;
+    let removal = council.remove(FAY, DAN)?;
+    council.tell(FAY, BEN)?;
+    let (trustees, upholds) = (council.keys(&[ANN, BEN, CAT]), [council.op(BEN, removal)?]);
+    council.act(BEN, |view, by| view.plan_charter(by, &trustees, None, &upholds))?;
+    council.propose(BEN, &[ANN, BEN, EVE])?;
+    assert_eq!(council.view(BEN).proposals()[0].upholds, upholds);
+    Ok(())
+}
+
+#[test]
+fn what_a_charter_drops_is_in_its_past_though_nothing_else_links_it() -> Result<()> {
+    let mut council = Council::found(3, [0; 32])?;
+    let removal = council.remove(BEN, DAN)?;
+    let (removal, trustees) = (council.op(BEN, removal)?, council.keys(&[ANN]));
+    let (author, follows, drops) = (trustees[0], Op(0), vec![removal]);
+    let deed = Deed::Charter { follows, trustees, quorum: 1, upholds: Vec::new(), drops };
+    let mut draft = council.0[BEN].dossier.draft();
+    let charter = draft.deed(author, None, &[follows], &[], &deed)?;
+    assert!(draft.graph().past(charter).contains(draft.graph(), removal));
+    Ok(())
+}
+
+#[test]
 fn a_vote_for_a_charter_that_is_not_late_enough_writes_one_on_top() -> Result<()> {
     let mut council = Council::found(3, [0; 32])?;
     let earlier = council.propose(ANN, &[ANN, BEN, DAN])?;
@@ -128,6 +153,24 @@ fn a_motion_is_dropped_only_if_each_voter_names_it() -> Result<()> {
     dropping(&mut council, CAT, removal, |it| it.vote(charter))?;
     assert!(!council.is_carried(CAT, removal));
     assert_eq!(council.view(CAT).dropped_motions(), []);
+    Ok(())
+}
+
+#[test]
+fn confirming_a_removal_does_not_lead_to_a_charter_that_drops_another() -> Result<()> {
+    let (mut council, removal) = without_dan()?;
+    council.tell(FAY, CAT)?;
+    council.remove(CAT, BEN)?;
+    council.tell(CAT, ANN)?;
+    let (trustees, dismissal) = (council.keys(&[ANN, CAT]), council.view(CAT).graph().end());
+    let dismissal = [Op(dismissal.0 - 1)];
+    dropping(&mut council, CAT, removal, |it| {
+        it.clone().upholding(&dismissal)?.propose(&trustees, None)
+    })?;
+    // Ann has backed the removal of Dan, and does not know that it is carried.
+    council.tell(CAT, ANN)?;
+    council.confirm(ANN, BEN)?;
+    assert!(council.view(ANN).proposals()[0].upholds.contains(&council.op(ANN, removal)?));
     Ok(())
 }
 

@@ -50,14 +50,16 @@ impl View<'_> {
     }
 
     /// Whether a charter leaves all as it is, but for its trustees and for upholding and dropping
-    /// what is asked. It may also uphold what a voter has backed and may not omit, provided that this
-    /// changes neither who is a member nor what counts.
+    /// what is asked. A voter may not omit what they have backed, so it may also uphold motions that
+    /// change neither who is a member nor what counts, and drop those that would.
     pub fn does_no_more(&self, charter: Entry, upholds: &Motions, drops: &Motions) -> bool {
         let ledger = self.ledger();
         let expected = &(&self.carried() | upholds) - drops;
         let extra = &Motions::from_iter(ledger.upholds(charter).iter().copied()) - &expected;
         let has_vote = self.roster().voters(charter).next().is_some();
-        ledger.drops(charter).all(|dropped| !expected.contains(&dropped))
+        let unasked = &Motions::from_iter(ledger.drops(charter)) - drops;
+        unasked.is_disjoint(&expected)
+            && self.consequential(&unasked, &expected) == unasked
             && extra.is_disjoint(drops)
             && (extra.is_empty() || has_vote && self.consequential(&extra, &expected).is_empty())
     }
