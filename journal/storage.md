@@ -26,7 +26,7 @@ mechanism was taken out and the tests run again.
 | Syncing a WAL left by a crash | After `kill -9` a commit is visible but not durable: it is loaded, sent to peers, then lost in a power cut | 1 |
 | A `tail` row, and positions without gaps | A flipped count of cells hides the last rows with no error | 1 |
 | Generations | Salvage brings back compacted and removed blocks from unused corners of the file | 4 |
-| Masking each body with its checksum | A member could paste a forged piece into a document, and salvage would take it for a block | 1 |
+| Masking each body with its checksum, which [encryption](sealing.md) has since replaced | A member could paste a forged piece into a document, and salvage would take it for a block | 1 |
 | Syncing the directory after a rename | The key can vanish | 1 |
 
 Two more rest on reasoning alone. `auto_vacuum=FULL` leaves no free list, in which a flipped page number would make

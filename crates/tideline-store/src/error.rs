@@ -15,8 +15,17 @@ pub enum Error {
     #[error("the disk is full, so nothing could be saved to {0}")]
     DiskFull(PathBuf),
     /// Both copies of the key are unreadable. A new one would be another person, so none is made.
-    #[error("both copies of the key in {0} are damaged")]
+    #[error("both copies of the key in {0} are damaged or missing")]
     KeyDamaged(PathBuf),
+    /// The key is under a passphrase, which has not been given.
+    #[error("{0} is sealed, and needs its passphrase")]
+    Sealed(PathBuf),
+    /// The passphrase does not open the key.
+    #[error("that is not the passphrase of this home")]
+    WrongPassphrase,
+    /// The home has another key than the one that was to be put back.
+    #[error("{0} belongs to another key")]
+    OtherKey(PathBuf),
     /// A write met damage and did not happen. Positions are void until the log is loaded again.
     #[error("the dossier's file was damaged ({0}) and must be loaded again")]
     Damaged(#[from] Damage),

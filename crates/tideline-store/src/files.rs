@@ -62,15 +62,37 @@ impl Drop for Draft {
     }
 }
 
+/// The drafts in `directory`. Unless one is being written, a crash left them.
+pub(crate) fn drafts_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = files_in(directory)?;
+    files.retain(|path| path.extension().is_some_and(|extension| extension == DRAFT_EXTENSION));
+    Ok(files)
+}
+
 /// Deletes the drafts that a crash left in `directory`.
 pub(crate) fn sweep_drafts(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == DRAFT_EXTENSION) {
-            if_present(fs::remove_file(path))?;
-        }
-    }
-    Ok(())
+    drafts_in(directory)?.iter().try_for_each(|draft| if_present(fs::remove_file(draft)).map(drop))
+}
+
+pub(crate) fn files_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// Overwrites a small file, if there is one, and then deletes it durably. A disk that writes each
+/// change to a new place may keep the old bytes all the same.
+pub(crate) fn shred(path: &Path) -> io::Result<()> {
+    let Some(mut file) = if_present(File::options().write(true).open(path))? else { return Ok(()) };
+    file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+    file.sync_all()?;
+    fs::remove_file(path)?;
+    sync_parent(path)
+}
+
+/// Replaces the file at `path` by `bytes`.
+pub(crate) fn write(path: &Path, bytes: &[u8], durability: Durability) -> Result<(), Error> {
+    let mut draft = Draft::beside(path)?;
+    draft.file.write_all(bytes).at(path)?;
+    draft.publish(path, durability).at(path)
 }
 
 /// Replaces the file at `path` by `value` and a checksum that also covers `label`.
@@ -80,9 +102,7 @@ pub(crate) fn write_checked(
     value: &[u8],
     durability: Durability,
 ) -> Result<(), Error> {
-    let mut draft = Draft::beside(path)?;
-    draft.file.write_all(&[value, checksum(label, value).as_bytes()].concat()).at(path)?;
-    draft.publish(path, durability).at(path)
+    write(path, &[value, checksum(label, value).as_bytes()].concat(), durability)
 }
 
 /// Reads what [`write_checked`] wrote, or nothing if it is absent or damaged.

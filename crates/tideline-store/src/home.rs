@@ -2,7 +2,6 @@
 
 use std::{
     fs::{self, File, Permissions, TryLockError},
-    io,
     ops::Deref,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -14,19 +13,25 @@ use std::{
 use hex::FromHex;
 
 use crate::{
-    DossierId, Log, Records, Seed,
+    DossierId, Durability, Log, Records, Seed,
+    cipher::Cipher,
     error::{At, Error},
     files, format, key,
+    keyring::Keyring,
+    records,
 };
 
 const DOSSIERS: &str = "dossiers";
 const RECORDS: &str = "records";
+/// An empty record, by which a recovered key can be recognized in a sealed home that holds no other.
+const KEY_CHECK_RECORD: &str = "key-check";
 const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// What any process may do with a home, even while another has it locked.
 #[derive(Clone, Debug)]
 pub struct Home {
     path: PathBuf,
+    keyring: Keyring,
 }
 
 impl Home {
@@ -47,7 +52,7 @@ impl Home {
         for name in [RECORDS, DOSSIERS] {
             files::make_private_directory(&path.join(name)).at(&path)?;
         }
-        Ok(Self { path })
+        Ok(Self { keyring: Keyring::new(path.clone(), path.join(DOSSIERS)), path })
     }
 
     /// Where the home is.
@@ -58,19 +63,62 @@ impl Home {
     /// The seed of this peer's key, drawn at random on first use. Processes that race all get the
     /// same one.
     pub fn seed(&self) -> Result<Seed, Error> {
-        let mut fresh = Seed::default();
-        getrandom::fill(&mut fresh).map_err(io::Error::other).at(&self.path)?;
-        self.seed_or(fresh)
+        self.keyring.seed()
     }
 
     /// As [`Home::seed`], but a home that has no key yet adopts `fresh`.
     pub fn seed_or(&self, fresh: Seed) -> Result<Seed, Error> {
-        key::read_or_create(&self.path, fresh)
+        self.keyring.seed_or(fresh)
+    }
+
+    /// Whether the key is kept only under a passphrase.
+    pub fn is_sealed(&self) -> Result<bool, Error> {
+        key::is_sealed(&self.path)
+    }
+
+    /// Whether the home is sealed, and this process has not been given the passphrase.
+    pub fn needs_passphrase(&self) -> Result<bool, Error> {
+        Ok(!self.keyring.is_unlocked() && self.is_sealed()?)
+    }
+
+    /// Opens a sealed home for this value and its clones. It takes most of a second.
+    pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
+        key::unseal(&self.path, passphrase).map(|seed| self.keyring.remember(seed))
+    }
+
+    /// Puts the key, and with it everything else, under a new passphrase. Logs may stay open.
+    pub fn seal(&self, passphrase: &str) -> Result<(), Error> {
+        let seed = self.seed()?;
+        self.records().put(KEY_CHECK_RECORD, &[], Durability::Durable)?;
+        self.keyring.remember(seed);
+        key::keep(&self.path, &seed, Some(passphrase))
+    }
+
+    /// Puts a key into an empty home, or back into its own home, where it is damaged or its
+    /// passphrase is forgotten. The home is then not sealed, unless a passphrase is given.
+    pub fn recover(&self, seed: Seed, passphrase: Option<&str>) -> Result<(), Error> {
+        let is_its_own = self.keyring.is_new()?
+            || self.seed().is_ok_and(|present| present == seed)
+            || records::any_decrypts(&self.path.join(RECORDS), Cipher::of_home(&seed))?;
+        if !is_its_own {
+            return Err(Error::OtherKey(self.path.clone()));
+        }
+        self.keyring.remember(seed);
+        match passphrase {
+            Some(passphrase) => self.seal(passphrase),
+            None => key::keep(&self.path, &seed, None),
+        }
     }
 
     /// The records of the home as a whole.
     pub fn records(&self) -> Records {
-        Records { directory: self.path.join(RECORDS), prefix: String::new() }
+        let keyring = Some(self.keyring.clone());
+        Records { directory: self.path.join(RECORDS), prefix: String::new(), keyring }
+    }
+
+    /// The records that can be read without the key, and so by anyone who has the disk.
+    pub fn public_records(&self) -> Records {
+        Records { prefix: "public.".into(), keyring: None, ..self.records() }
     }
 
     /// The records of one dossier, which need not have a log.
@@ -92,7 +140,7 @@ impl Home {
     }
 
     /// The file of a dossier's log. Once the [`Log`] is dropped, with room on the disk, a copy of
-    /// this file alone is a copy of the log. Until then the rest is in the same path plus `-wal`.
+    /// this file is a copy of the log, for a home with the same key. Until then the rest is in the same path plus `-wal`.
     pub fn log_path(&self, dossier: &DossierId) -> PathBuf {
         self.path.join(DOSSIERS).join(format!("{}.db", hex::encode(dossier)))
     }
@@ -142,12 +190,16 @@ pub struct LockedHome {
 impl LockedHome {
     /// Opens a dossier's log. A new one is empty, and has no file until its first append.
     pub fn log(&self, dossier: &DossierId) -> Result<Log, Error> {
-        Log::open(self.log_path(dossier), *dossier, Arc::clone(&self.lock))
+        self.open_log(self.log_path(dossier), dossier)
     }
 
     /// Opens a dossier's second log, likewise.
     pub fn set_aside_log(&self, dossier: &DossierId) -> Result<Log, Error> {
-        Log::open(self.set_aside_path(dossier), *dossier, Arc::clone(&self.lock))
+        self.open_log(self.set_aside_path(dossier), dossier)
+    }
+
+    fn open_log(&self, path: PathBuf, dossier: &DossierId) -> Result<Log, Error> {
+        Log::open(path, self.keyring.cipher()?.for_purpose(dossier), Arc::clone(&self.lock))
     }
 }
 

@@ -1,4 +1,8 @@
 //! The one thing that no peer can give back: this person's key, kept twice.
+//!
+//! All else in a home is encrypted under that key from the start. So sealing a home has only to put
+//! the key under a passphrase, and no text is ever on the disk in the clear. A readable key that is
+//! not sealed takes precedence, so a crash while sealing leaves the home either as it was or sealed.
 
 use std::{
     fs::{self, File},
@@ -9,30 +13,32 @@ use crate::{
     Seed,
     error::{At, Error},
     files::{self, Durability},
+    passphrase,
 };
 
 const COPIES: [&str; 2] = ["key", "key.copy"];
+const SEALED_COPIES: [&str; 2] = ["key.sealed", "key.sealed.copy"];
+const SEALED_LABEL: &str = "tideline sealed key, format 3";
 const LABEL: &str = "tideline key, format 1";
 /// Two damaged copies may disagree on this many bytes of the seed, and it can still be found.
 const MOST_DOUBTFUL_BYTES: usize = 12;
 /// So many bytes of a damaged checksum still leave no doubt about a seed.
 const CONVINCING_BYTES: usize = 24;
 
-/// The seed kept in `home`, which is `fresh` if there has never been one.
-pub(crate) fn read_or_create(home: &Path, fresh: Seed) -> Result<Seed, Error> {
+/// The seed kept in `home`. If there has never been one it is `fresh`, and without that it is lost.
+pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, Error> {
     // The second copy is written only when the first is durable, so two good copies need no lock.
     if let [Some(seed), Some(_)] = read_copies(home)? {
         return Ok(seed);
     }
-    // The directory's own lock, unlike the home's, is held only for the length of this call.
-    let turn = File::open(home).at(home)?;
-    turn.lock().at(home)?;
+    let _turn = take_turn(home)?;
     let copies = read_copies(home)?;
     let surviving = copies.into_iter().flatten().next().or_else(|| piece_together(home));
-    if surviving.is_none() && COPIES.iter().any(|name| home.join(name).exists()) {
-        return Err(Error::KeyDamaged(home.to_owned()));
+    if surviving.is_none() && has_any(home, SEALED_COPIES) {
+        return Err(Error::Sealed(home.to_owned()));
     }
-    let seed = surviving.unwrap_or(fresh);
+    let fresh = fresh.filter(|_| !has_any(home, COPIES));
+    let seed = surviving.or(fresh).ok_or_else(|| Error::KeyDamaged(home.to_owned()))?;
     for (name, _) in COPIES.iter().zip(copies).filter(|(_, copy)| copy.is_none()) {
         match files::write_checked(&home.join(name), LABEL, &seed, Durability::Durable) {
             // Mending a copy can wait for a day when there is room.
@@ -41,6 +47,60 @@ pub(crate) fn read_or_create(home: &Path, fresh: Seed) -> Result<Seed, Error> {
         }
     }
     Ok(seed)
+}
+
+/// Whether the key is kept only under a passphrase.
+pub(crate) fn is_sealed(home: &Path) -> Result<bool, Error> {
+    Ok(has_any(home, SEALED_COPIES) && read_copies(home)? == [None; 2])
+}
+
+/// Whether there is any file of a key, however damaged.
+pub(crate) fn exists(home: &Path) -> bool {
+    has_any(home, COPIES) || has_any(home, SEALED_COPIES)
+}
+
+/// Keeps `seed` under `passphrase` and in no other way, or without one, in the clear.
+pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result<(), Error> {
+    let (names, label, bytes, superseded) = match passphrase {
+        Some(passphrase) => {
+            (SEALED_COPIES, SEALED_LABEL, passphrase::wrap(seed, passphrase).at(home)?, COPIES)
+        }
+        None => (COPIES, LABEL, seed.to_vec(), SEALED_COPIES),
+    };
+    let _turn = take_turn(home)?;
+    for name in names {
+        files::write_checked(&home.join(name), label, &bytes, Durability::Durable)?;
+    }
+    // A crash while the key was first written may have left it in a draft.
+    let drafts = files::drafts_in(home).at(home)?;
+    let mut leftovers = drafts.into_iter().chain(superseded.map(|name| home.join(name)));
+    leftovers.try_for_each(|file| files::shred(&file).at(&file))
+}
+
+/// The seed of a sealed home. A damaged copy is mended from the other.
+pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<Seed, Error> {
+    let _turn = take_turn(home)?;
+    let [first, second] =
+        SEALED_COPIES.map(|name| files::read_checked(&home.join(name), SEALED_LABEL));
+    let copies = [first?, second?];
+    // The first copy is the newer, if a crash interrupted a change of passphrase.
+    let wrapped = copies.iter().flatten().next().ok_or(Error::KeyDamaged(home.to_owned()))?;
+    let seed = passphrase::unwrap(wrapped, passphrase).at(home)?.ok_or(Error::WrongPassphrase)?;
+    for (name, _) in SEALED_COPIES.iter().zip(&copies).filter(|it| it.1.as_ref() != Some(wrapped)) {
+        // Mending a copy can wait for a day when there is room.
+        _ = files::write_checked(&home.join(name), SEALED_LABEL, wrapped, Durability::Durable);
+    }
+    Ok(seed)
+}
+
+/// Locks the directory itself. Unlike the home's lock, this is held only for the length of a call.
+fn take_turn(home: &Path) -> Result<File, Error> {
+    let turn = File::open(home).at(home)?;
+    turn.lock().at(home).map(|()| turn)
+}
+
+fn has_any(home: &Path, names: [&str; 2]) -> bool {
+    names.iter().any(|name| home.join(name).exists())
 }
 
 fn read_copies(home: &Path) -> Result<[Option<Seed>; 2], Error> {

@@ -1,9 +1,10 @@
 //! A peer's disk. It knows nothing of operations: it keeps opaque bytes, and never returns others
-//! than it was given.
+//! than it was given. Records and logs are always encrypted, under a key derived from the owner's.
 //!
 //! ```text
 //! format-3                the version of all the rest                  Home::open
 //! key, key.copy           the identity, twice                          Home::seed
+//! key.sealed, and a copy  the same under a passphrase, instead         Home::seal
 //! lock                    held by the one process that may open logs   Home::lock
 //! records/NAME.record     small values of the home                     Home::records
 //! records/DOSSIER.*       small values of a dossier                    Home::dossier_records
@@ -27,14 +28,17 @@
 //! ```
 //!
 //! We assume of the disk only that what `fsync` has confirmed stays there, apart from occasional
-//! damage, which checksums catch. Every call blocks, so keep them off an asynchronous runtime.
+//! damage, which decryption catches. Every call blocks, so keep them off an asynchronous runtime.
 
+mod cipher;
 mod error;
 mod files;
 mod format;
 mod home;
 mod key;
+mod keyring;
 mod log;
+mod passphrase;
 mod records;
 
 pub use error::{Damage, Error};
@@ -44,7 +48,7 @@ pub use home::{Home, LockedHome};
 pub use log::{Block, Log, MAX_BLOCK_BYTES, Position, Replacement};
 pub use records::Records;
 
-/// The id of a dossier, which names its file and keys its checksums.
+/// The id of a dossier, which names its file and keeps its cipher apart from the others.
 pub type DossierId = [u8; 32];
 
 /// The secret from which a peer's key pair derives.

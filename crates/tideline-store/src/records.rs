@@ -1,10 +1,15 @@
 //! Small named values, each a file of its own, so that reading one opens no database.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use crate::{
+    cipher::Cipher,
     error::{At, Error},
     files::{self, Durability},
+    keyring::Keyring,
 };
 
 /// The records of a home or of one dossier. Names are lower-case letters, digits, `-` and `_`.
@@ -15,13 +20,17 @@ use crate::{
 pub struct Records {
     pub(crate) directory: PathBuf,
     pub(crate) prefix: String,
+    /// Without one, the records can be read by anyone who can read the disk.
+    pub(crate) keyring: Option<Keyring>,
 }
 
 impl Records {
     /// The value last put under `name`. A damaged one reads as absent.
     pub fn get(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
         let file_name = self.file_name(name)?;
-        files::read_checked(&self.directory.join(&file_name), &file_name)
+        let path = self.directory.join(&file_name);
+        let Some(bytes) = files::if_present(fs::read(&path)).at(&path)? else { return Ok(None) };
+        Ok(self.cipher(&file_name)?.decrypt(bytes))
     }
 
     /// Whether anything was put under `name`, even if it has been damaged since.
@@ -33,7 +42,8 @@ impl Records {
     /// Sets `name` to `value`. If this fails, the old value remains.
     pub fn put(&self, name: &str, value: &[u8], durability: Durability) -> Result<(), Error> {
         let file_name = self.file_name(name)?;
-        files::write_checked(&self.directory.join(&file_name), &file_name, value, durability)
+        let path = self.directory.join(&file_name);
+        files::write(&path, &self.cipher(&file_name)?.encrypt(value).at(&path)?, durability)
     }
 
     /// Forgets `name` durably, whether or not it was set. This works on a full disk.
@@ -43,6 +53,20 @@ impl Records {
         files::sync_parent(&path).at(&path)
     }
 
+    /// Every name under which something was put.
+    pub fn names(&self) -> Result<Vec<String>, Error> {
+        let name = |path: &PathBuf| {
+            let name = path.file_name()?.to_str()?.strip_prefix(&self.prefix)?;
+            name.strip_suffix(".record").filter(|name| !name.contains('.')).map(String::from)
+        };
+        Ok(files::files_in(&self.directory).at(&self.directory)?.iter().filter_map(name).collect())
+    }
+
+    fn cipher(&self, file_name: &str) -> Result<Cipher, Error> {
+        let cipher = self.keyring.as_ref().map_or(Ok(Cipher::PUBLIC), Keyring::cipher)?;
+        Ok(cipher.for_purpose(file_name.as_bytes()))
+    }
+
     fn file_name(&self, name: &str) -> Result<String, Error> {
         let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
         if name.is_empty() || !name.bytes().all(is_plain) {
@@ -50,4 +74,13 @@ impl Records {
         }
         Ok(format!("{}{name}.record", self.prefix))
     }
+}
+
+/// Whether any record in `directory`, of the home or of a dossier, was encrypted with `cipher`.
+pub(crate) fn any_decrypts(directory: &Path, cipher: Cipher) -> Result<bool, Error> {
+    let decrypts = |path: &PathBuf| {
+        let purpose = path.file_name()?.as_encoded_bytes();
+        cipher.for_purpose(purpose).decrypt(fs::read(path).ok()?)
+    };
+    Ok(files::files_in(directory).at(directory)?.iter().any(|path| decrypts(path).is_some()))
 }

@@ -9,12 +9,12 @@ use std::{
 use rusqlite::{Connection, OpenFlags, Params, Row, Transaction, config::DbConfig};
 
 use super::{
-    Block, Position,
+    Block, MAX_BLOCK_BYTES, Position,
     piece::{Header, PAGE_BYTES, Piece, Span, row_key},
     tail, wal,
 };
 use crate::{
-    DossierId,
+    cipher::Cipher,
     error::{At, Damage, Error},
     format::{self, FORMAT_VERSION},
 };
@@ -31,13 +31,13 @@ const CACHE_BYTES: usize = 256 << 10;
 pub(super) struct Database {
     connection: Connection,
     path: PathBuf,
-    pub dossier: DossierId,
+    pub cipher: Cipher,
 }
 
 impl Database {
     /// Makes an empty log in a draft file. It has no journal, since nobody reads a torn draft.
-    pub fn create(path: &Path, dossier: DossierId) -> Result<Self, Error> {
-        let database = Self::connect(path, dossier)?;
+    pub fn create(path: &Path, cipher: Cipher) -> Result<Self, Error> {
+        let database = Self::connect(path, cipher)?;
         // Auto-vacuum leaves no list of free pages, in which one flipped byte would make SQLite
         // write over a live page. Setting it is a write, so the journal must be off by then.
         database.execute(&format!(
@@ -47,7 +47,7 @@ impl Database {
              {SCHEMA}",
             APPLICATION_ID_BASE + FORMAT_VERSION
         ))?;
-        database.change("INSERT INTO tail VALUES (?1)", [tail::encode(&dossier, 0)])?;
+        database.change("INSERT INTO tail VALUES (?1)", [tail::encode(&cipher, 0)])?;
         Ok(database)
     }
 
@@ -60,12 +60,12 @@ impl Database {
     }
 
     /// Opens a log without writing to it, so that this works on a full disk.
-    pub fn open(path: &Path, dossier: DossierId) -> Result<Self, Error> {
+    pub fn open(path: &Path, cipher: Cipher) -> Result<Self, Error> {
         // SQLite deletes the WAL of an empty file, and that WAL may be all that is left.
         if fs::metadata(path).at(path)?.len() < PAGE_BYTES as u64 {
             return Err(Damage::new("the file was cut short").into());
         }
-        let database = Self::connect(path, dossier)?;
+        let database = Self::connect(path, cipher)?;
         database.check_format()?;
         wal::adopt(path)?;
         database.execute(&format!(
@@ -78,12 +78,12 @@ impl Database {
         Ok(database)
     }
 
-    fn connect(path: &Path, dossier: DossierId) -> Result<Self, Error> {
+    fn connect(path: &Path, cipher: Cipher) -> Result<Self, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(path, flags).at(path)?;
         // Closing a damaged file must leave both it and its WAL as they are, for salvage.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).at(path)?;
-        let database = Self { connection, path: path.to_owned(), dossier };
+        let database = Self { connection, path: path.to_owned(), cipher };
         // An exclusive connection needs no shared-memory file, which a full disk would refuse.
         database.execute(
             "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON",
@@ -106,7 +106,7 @@ impl Database {
     }
 
     pub fn next_position(&self) -> Result<Position, Error> {
-        let next = tail::parse(&self.dossier, &self.value::<Vec<u8>>("SELECT mark FROM tail")?);
+        let next = tail::parse(&self.cipher, &self.value::<Vec<u8>>("SELECT mark FROM tail")?);
         Ok(next.ok_or_else(|| Damage::new("the mark of the log's end is altered"))?)
     }
 
@@ -164,16 +164,20 @@ impl Database {
     }
 
     pub fn insert(&self, span: Span, block: Block) -> Result<(), Error> {
-        let header = Header::of(&self.dossier, span, block)?;
+        let bytes = block.ids.len() + block.pack.len();
+        if bytes > MAX_BLOCK_BYTES {
+            return Err(Error::BlockTooLarge(bytes));
+        }
+        let (header, content) = Header::encrypt(&self.cipher, span, block).at(&self.path)?;
         let mut row = Vec::new();
         (0..header.piece_count()).try_for_each(|index| {
-            header.encode_piece(block, index, &mut row);
+            header.encode_piece(&content, index, &mut row);
             self.change("INSERT INTO pieces VALUES (?1, ?2)", (row_key(span.position, index), &row))
         })
     }
 
     pub fn commit_with_tail(&self, transaction: Transaction, next: Position) -> Result<(), Error> {
-        self.change("UPDATE tail SET mark = ?1", [tail::encode(&self.dossier, next)])?;
+        self.change("UPDATE tail SET mark = ?1", [tail::encode(&self.cipher, next)])?;
         transaction.commit().at(&self.path)
     }
 

@@ -19,7 +19,7 @@ use std::{
 pub use self::replacement::Replacement;
 use self::{database::Database, piece::Header, salvage::Salvage};
 use crate::{
-    DossierId,
+    cipher::Cipher,
     error::{At, Damage, Error},
     files::Durability,
     home::Lock,
@@ -45,7 +45,7 @@ pub struct Block<'a> {
 /// Every write is one transaction, and is durable when it returns.
 pub struct Log {
     path: PathBuf,
-    dossier: DossierId,
+    cipher: Cipher,
     /// `None` while the file is absent or damaged.
     database: Option<Database>,
     /// The blocks known to begin a damaged file that could not be rebuilt yet.
@@ -61,10 +61,10 @@ impl Log {
         fs4::available_space(self.path.parent()?).ok()
     }
 
-    pub(crate) fn open(path: PathBuf, dossier: DossierId, lock: Arc<Lock>) -> Result<Self, Error> {
+    pub(crate) fn open(path: PathBuf, cipher: Cipher, lock: Arc<Lock>) -> Result<Self, Error> {
         let checked = Vec::new();
         let mut log =
-            Self { path, dossier, database: None, checked, damage: None, _home_lock: lock };
+            Self { path, cipher, database: None, checked, damage: None, _home_lock: lock };
         log.connect()?;
         Ok(log)
     }
@@ -139,7 +139,7 @@ impl Log {
         if self.path.try_exists().at(&self.path)? {
             return Ok(());
         }
-        let mut first = Replacement::new(&self.path, self.dossier, 0)?;
+        let mut first = Replacement::new(&self.path, self.cipher, 0)?;
         first.append(&[block])?;
         first.finish(0)?.publish(&self.path, Durability::Durable).at(&self.path)
     }
@@ -147,7 +147,7 @@ impl Log {
     /// Begins a file that can take this log's place.
     pub fn replacement(&mut self) -> Result<Replacement, Error> {
         let start = self.next_position()?;
-        Replacement::new(&self.path, self.dossier, start)
+        Replacement::new(&self.path, self.cipher, start)
     }
 
     /// Puts the blocks of `replacement` in the place of all the log's. After a crash or a failure,
@@ -202,7 +202,7 @@ impl Log {
     fn connect(&mut self) -> Result<(), Error> {
         let is_settled = self.database.is_some() || self.damage.is_some();
         if !is_settled && self.path.try_exists().at(&self.path)? {
-            match Database::open(&self.path, self.dossier) {
+            match Database::open(&self.path, self.cipher) {
                 Err(Error::Damaged(damage)) => self.abandon(damage, Vec::new()),
                 outcome => self.database = Some(outcome?),
             }
@@ -218,7 +218,7 @@ impl Log {
 
     /// Searches the files for blocks, which also shows how far the damage goes.
     fn salvage(&mut self) -> Result<Salvage, Error> {
-        let salvage = Salvage::search(&self.path, &self.dossier, &self.checked)?;
+        let salvage = Salvage::search(&self.path, &self.cipher, &self.checked)?;
         if let Some(damage) = &mut self.damage {
             damage.intact_from = salvage.intact_from;
         }
@@ -227,7 +227,7 @@ impl Log {
 
     /// Makes a fresh file. A new log is made in the same way, from a salvage of nothing.
     fn rebuild(&mut self, salvage: &Salvage) -> Result<Database, Error> {
-        let replacement = Replacement::new(&self.path, self.dossier, 0)?;
+        let replacement = Replacement::new(&self.path, self.cipher, 0)?;
         replacement.place(salvage.blocks())?;
         let draft = replacement.finish(salvage.end)?;
         if let Some(damage) = &self.damage {
@@ -240,7 +240,7 @@ impl Log {
         draft.publish(&self.path, Durability::Durable).at(&self.path)?;
         wal::remove(&self.path)?;
         self.damage = None;
-        Database::open(&self.path, self.dossier)
+        Database::open(&self.path, self.cipher)
     }
 }
 

@@ -3,19 +3,21 @@
 //! found again with no help from SQLite.
 //!
 //! ```text
-//! magic 4 | crc 4 | index 4 | header 60 | up to BODY_BYTES of ids ++ pack, masked
-//! header: first 8 | position 8 | generation 4 | ids_bytes 4 | pack_bytes 4 | checksum 32
+//! magic 4 | crc 4 | index 4 | header 60 | up to BODY_BYTES of ids ++ pack, encrypted
+//! header: first 8 | position 8 | generation 4 | ids_bytes 4 | pack_bytes 4 | trailer 32
 //! ```
 //!
-//! Numbers are little-endian. The checksum decides whether a block is good. The CRC, of all that
-//! follows it, serves only salvage, to tell a sound piece and to repair one wrong byte.
+//! Numbers are little-endian. A block is good if it decrypts, which covers its header too. The CRC,
+//! of all that follows it, serves only salvage, to tell a sound piece and to repair one wrong byte.
+//! Salvage trusts whatever looks like a piece, and it is encryption that keeps anyone from planting
+//! one by pasting it into a document.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, io, ops::Range};
 
 use memchr::memmem;
 
-use super::{Block, MAX_BLOCK_BYTES, Position};
-use crate::{DossierId, Error};
+use super::{Block, Position};
+use crate::cipher::{Cipher, Trailer};
 
 pub(super) const PAGE_BYTES: usize = 16 * 1024;
 pub(super) const MAGIC: [u8; 4] = *b"\x89TL1";
@@ -52,19 +54,17 @@ pub(super) struct Header {
     pub span: Span,
     ids_bytes: u32,
     pack_bytes: u32,
-    checksum: [u8; 32],
+    trailer: Trailer,
 }
 
 impl Header {
-    pub fn of(dossier: &DossierId, span: Span, block: Block) -> Result<Self, Error> {
-        let bytes = block.ids.len() + block.pack.len();
-        if bytes > MAX_BLOCK_BYTES {
-            return Err(Error::BlockTooLarge(bytes));
-        }
-        let ids_bytes = block.ids.len() as u32;
-        let pack_bytes = block.pack.len() as u32;
-        let unsealed = Self { span, ids_bytes, pack_bytes, checksum: [0; 32] };
-        Ok(Self { checksum: unsealed.hash(dossier, &[block.ids, block.pack]), ..unsealed })
+    /// Encrypts a block, and returns its header with the content that its pieces are to share.
+    pub fn encrypt(cipher: &Cipher, span: Span, block: Block) -> io::Result<(Self, Vec<u8>)> {
+        let (ids_bytes, pack_bytes) = (block.ids.len() as u32, block.pack.len() as u32);
+        let mut header = Self { span, ids_bytes, pack_bytes, trailer: Trailer::default() };
+        let mut content = [block.ids, block.pack].concat();
+        header.trailer = cipher.encrypt_in_place(&header.numbers(), &mut content)?;
+        Ok((header, content))
     }
 
     pub fn content_bytes(&self) -> usize {
@@ -75,9 +75,10 @@ impl Header {
         self.content_bytes().div_ceil(BODY_BYTES).max(1) as u32
     }
 
-    /// Whether `content`, the joined bodies of the pieces, is what was written under this header.
-    pub fn matches(&self, dossier: &DossierId, content: &[u8]) -> bool {
-        self.hash(dossier, &[content]) == self.checksum
+    /// Decrypts `content`, the joined bodies of the pieces, and says whether it is what was written
+    /// under this header.
+    pub fn decrypt(&self, cipher: &Cipher, content: &mut [u8]) -> bool {
+        cipher.decrypt_in_place(&self.numbers(), content, &self.trailer)
     }
 
     /// The block in `content`, unless it only marks a removal.
@@ -86,20 +87,15 @@ impl Header {
         (!content.is_empty()).then_some(Block { pack, ids })
     }
 
-    /// Writes piece number `index` of `block` over `row`.
-    pub fn encode_piece(&self, block: Block, index: u32, row: &mut Vec<u8>) {
+    /// Writes piece number `index` of the encrypted `content` over `row`.
+    pub fn encode_piece(&self, content: &[u8], index: u32, row: &mut Vec<u8>) {
         row.clear();
         row.extend(MAGIC);
         row.extend([0; 4]);
         row.extend(index.to_le_bytes());
         row.extend(self.numbers());
-        row.extend(self.checksum);
-        let body_start = row.len();
-        let Range { start, end } = self.body_range(index);
-        let ids = block.ids.len();
-        row.extend(&block.ids[start.min(ids)..end.min(ids)]);
-        row.extend(&block.pack[start.saturating_sub(ids)..end.saturating_sub(ids)]);
-        self.mask(&mut row[body_start..]);
+        row.extend(self.trailer);
+        row.extend(&content[self.body_range(index)]);
         let crc = crc32fast::hash(&row[CRC.end..]);
         row[CRC].copy_from_slice(&crc.to_le_bytes());
     }
@@ -113,27 +109,6 @@ impl Header {
         let wide = [self.span.first, self.span.position].map(u64::to_le_bytes);
         let narrow = [self.span.generation, self.ids_bytes, self.pack_bytes].map(u32::to_le_bytes);
         [wide.as_flattened(), narrow.as_flattened()].concat()
-    }
-
-    fn hash(&self, dossier: &DossierId, content: &[&[u8]]) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_keyed(dossier);
-        for part in content {
-            hasher.update(part);
-        }
-        hasher.update(&self.numbers()).finalize().into()
-    }
-
-    /// Masks or unmasks a body. Salvage trusts whatever looks like a piece, so nobody may be able
-    /// to plant one by pasting it into a document: changing the paste changes this mask.
-    fn mask(&self, body: &mut [u8]) {
-        let apply = |bytes: &mut [u8]| {
-            bytes.iter_mut().zip(self.checksum).for_each(|(byte, mask)| *byte ^= mask);
-        };
-        let (whole, rest) = body.as_chunks_mut::<32>();
-        for chunk in whole.iter_mut() {
-            apply(chunk);
-        }
-        apply(rest);
     }
 }
 
@@ -162,7 +137,7 @@ impl<'a> Piece<'a> {
             },
             ids_bytes: u32::from_le_bytes(take(rest)?),
             pack_bytes: u32::from_le_bytes(take(rest)?),
-            checksum: take(rest)?,
+            trailer: take(rest)?,
         };
         if index >= header.piece_count() {
             return None;
@@ -187,9 +162,7 @@ impl<'a> Piece<'a> {
     }
 
     pub fn append_body_to(&self, content: &mut Vec<u8>) {
-        let start = content.len();
         content.extend_from_slice(self.body);
-        self.header.mask(&mut content[start..]);
     }
 }
 

@@ -4,7 +4,7 @@
 //! have depends only on the error. If the error is a single byte, then running that difference
 //! backwards through the CRC's register leaves just that byte, after as many steps as it lies from
 //! the end. About one time in a thousand a larger error looks the same, so what comes out of here
-//! is a guess, which the block's checksum must confirm.
+//! is a guess, which decrypting the block must confirm.
 
 use super::piece::{CRC, LENGTH_FIELDS, MAGIC, PAGE_BYTES, Piece};
 

@@ -3,7 +3,7 @@
 use std::{ops::Range, path::Path};
 
 use super::{Block, Position, database::Database, piece::Span};
-use crate::{DossierId, error::Error, files::Draft};
+use crate::{cipher::Cipher, error::Error, files::Draft};
 
 /// Blocks that [will replace](crate::Log::install) all of a log's. Any thread can fill it, while
 /// the log stays in use. If it is dropped, or the process dies, nothing has changed.
@@ -15,9 +15,9 @@ pub struct Replacement {
 
 impl Replacement {
     /// Makes an empty file beside `path`, whose blocks will have positions from `start` on.
-    pub(super) fn new(path: &Path, dossier: DossierId, start: Position) -> Result<Self, Error> {
+    pub(super) fn new(path: &Path, cipher: Cipher, start: Position) -> Result<Self, Error> {
         let draft = Draft::beside(path)?;
-        let replacement = Self { database: Database::create(draft.path(), dossier)?, draft };
+        let replacement = Self { database: Database::create(draft.path(), cipher)?, draft };
         replacement.skip_to(start)?;
         Ok(replacement)
     }

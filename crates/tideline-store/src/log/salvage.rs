@@ -8,7 +8,7 @@ use super::{
     repair, tail, wal,
 };
 use crate::{
-    DossierId,
+    cipher::Cipher,
     error::{At, Error},
     files,
 };
@@ -34,7 +34,7 @@ type PiecesByIndex<'a> = BTreeMap<u32, Vec<Piece<'a>>>;
 impl Salvage {
     /// Searches the files, which SQLite must not have open. The log is known to begin with exactly
     /// the blocks in `checked`, so those keep their positions.
-    pub fn search(path: &Path, dossier: &DossierId, checked: &[Header]) -> Result<Self, Error> {
+    pub fn search(path: &Path, cipher: &Cipher, checked: &[Header]) -> Result<Self, Error> {
         let read = |path: &Path| files::if_present(fs::read(path)).at(path);
         let images = [read(path)?, read(&wal::path_of(path))?].map(Option::unwrap_or_default);
         let rows = images.iter().flat_map(|image| likely_starts(image).map(|at| &image[at..]));
@@ -50,10 +50,15 @@ impl Salvage {
                     Some(header.span.position) > known_through
                         || checked.binary_search(header).is_ok()
                 })
-                .filter_map(|(header, pieces)| assemble(dossier, header, &pieces))
+                .filter_map(|(header, pieces)| assemble(cipher, header, &pieces))
                 .collect();
+        // A crash during a rebuild leaves blocks both in the new file and, under other salts, in
+        // the old one's WAL.
+        blocks.dedup_by(|one, other| {
+            one.header.span == other.header.span && one.content == other.content
+        });
         drop_superseded(&mut blocks, known_through);
-        let marked_end = images.iter().filter_map(|image| tail::search(dossier, image)).max();
+        let marked_end = images.iter().filter_map(|image| tail::search(cipher, image)).max();
         let has_file = path.try_exists().at(path)?;
         // If a file says nothing of its end, it has held one block at least.
         Ok(Self::of(blocks, marked_end.unwrap_or(has_file.into())))
@@ -96,7 +101,7 @@ fn sort_pieces<'a>(rows: impl Iterator<Item = &'a [u8]>) -> BTreeMap<Header, Pie
 
 /// A piece has several versions only if its repair was ambiguous, which is too rare to happen twice
 /// in one block.
-fn assemble(dossier: &DossierId, header: Header, pieces: &PiecesByIndex) -> Option<Survivor> {
+fn assemble(cipher: &Cipher, header: Header, pieces: &PiecesByIndex) -> Option<Survivor> {
     let attempts = pieces.values().map(Vec::len).max()?;
     (0..attempts).find_map(|attempt| {
         let mut content = Vec::new();
@@ -104,7 +109,7 @@ fn assemble(dossier: &DossierId, header: Header, pieces: &PiecesByIndex) -> Opti
             versions.get(attempt).or(versions.first())?.append_body_to(&mut content);
         }
         let position = header.span.position;
-        header.matches(dossier, &content).then_some(Survivor { header, position, content })
+        header.decrypt(cipher, &mut content).then_some(Survivor { header, position, content })
     })
 }
 

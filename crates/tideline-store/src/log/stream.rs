@@ -12,7 +12,7 @@ use super::{
     piece::{Header, Piece},
 };
 use crate::{
-    DossierId,
+    cipher::Cipher,
     error::{Damage, Error},
 };
 
@@ -36,7 +36,7 @@ pub(super) fn stream(
         let (full, batches) = sync_channel(1);
         // Buffers go back to be filled again: fresh memory costs a page fault every 4 KiB.
         let (recycle, spare) = channel();
-        let reader = scope.spawn(move || Reader::new(database.dossier, full, spare).read(database));
+        let reader = scope.spawn(move || Reader::new(database.cipher, full, spare).read(database));
         for Batch { headers, mut contents } in batches {
             let mut rest = contents.as_slice();
             for header in &headers {
@@ -56,7 +56,7 @@ pub(super) fn stream(
 }
 
 struct Reader {
-    dossier: DossierId,
+    cipher: Cipher,
     full: SyncSender<Batch>,
     spare: Receiver<Vec<u8>>,
     batch: Batch,
@@ -67,8 +67,8 @@ struct Reader {
 }
 
 impl Reader {
-    fn new(dossier: DossierId, full: SyncSender<Batch>, spare: Receiver<Vec<u8>>) -> Self {
-        Self { dossier, full, spare, batch: Batch::default(), next_position: 0, next_index: 0 }
+    fn new(cipher: Cipher, full: SyncSender<Batch>, spare: Receiver<Vec<u8>>) -> Self {
+        Self { cipher, full, spare, batch: Batch::default(), next_position: 0, next_index: 0 }
     }
 
     fn read(mut self, database: &Database) -> Result<(), Error> {
@@ -94,7 +94,8 @@ impl Reader {
         if self.next_index < header.piece_count() {
             return Ok(());
         }
-        if !header.matches(&self.dossier, &contents[contents.len() - header.content_bytes()..]) {
+        let start = contents.len() - header.content_bytes();
+        if !header.decrypt(&self.cipher, &mut contents[start..]) {
             return Err(Damage::new(format!("block {} fails its checksum", header.span.position)));
         }
         *current = None;

@@ -6,24 +6,24 @@
 //! ```
 
 use super::Position;
-use crate::DossierId;
+use crate::cipher::Cipher;
 
 const MAGIC: [u8; 4] = *b"\x89END";
 
 /// The mark of a log whose next block will be at `next`.
-pub(super) fn encode(dossier: &DossierId, next: Position) -> Vec<u8> {
+pub(super) fn encode(cipher: &Cipher, next: Position) -> Vec<u8> {
     let next = next.to_le_bytes();
-    [&MAGIC[..], &next, &blake3::keyed_hash(dossier, &next).as_bytes()[..8]].concat()
+    [&MAGIC[..], &next, &cipher.checksum(&next)[..8]].concat()
 }
 
 /// Reads the mark with which `bytes` begin, unless it is damaged.
-pub(super) fn parse(dossier: &DossierId, bytes: &[u8]) -> Option<Position> {
+pub(super) fn parse(cipher: &Cipher, bytes: &[u8]) -> Option<Position> {
     let next = Position::from_le_bytes(*bytes.strip_prefix(&MAGIC)?.first_chunk()?);
-    bytes.starts_with(&encode(dossier, next)).then_some(next)
+    bytes.starts_with(&encode(cipher, next)).then_some(next)
 }
 
 /// The furthest end that any intact mark in a file's image gives.
-pub(super) fn search(dossier: &DossierId, image: &[u8]) -> Option<Position> {
+pub(super) fn search(cipher: &Cipher, image: &[u8]) -> Option<Position> {
     let starts = memchr::memmem::find_iter(image, &MAGIC);
-    starts.filter_map(|start| parse(dossier, &image[start..])).max()
+    starts.filter_map(|start| parse(cipher, &image[start..])).max()
 }

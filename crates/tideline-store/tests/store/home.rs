@@ -143,7 +143,7 @@ fn a_damaged_record_reads_as_absent() {
     let records = Home::open(root.path()).unwrap().records();
     for seed in 0..20 {
         records.put("name", b"value", Durability::Cache).unwrap();
-        flip_bytes(root.path(), 1, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
+        flip_bytes(&root.path().join("records"), 1, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
         assert_eq!(records.get("name").unwrap(), None);
     }
 }

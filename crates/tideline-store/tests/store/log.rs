@@ -15,6 +15,7 @@ fn blocks_of_every_size_come_back_from_a_copy_of_the_file() {
     let sizes = [(1, 0), (0, 32), (16_255, 0), (16_224, 32), (1, 16_256), (16 << 20, 64_000)];
     let samples = sizes.map(|(pack, ids)| Sample::new(0, pack, ids));
     append(&mut open_log(source.path()), &samples);
+    lock(copy.path()).seed_or(lock(source.path()).seed().unwrap()).unwrap();
     fs::copy(log_path(source.path()), log_path(copy.path())).unwrap();
     assert_eq!(load_undamaged(&mut open_log(copy.path())), samples);
 }
@@ -105,9 +106,9 @@ fn a_newer_format_is_refused_and_left_untouched() {
     let path = log_path(root.path());
     let mut bytes = fs::read(&path).unwrap();
     // The last bytes of SQLite's user_version and application_id.
-    (bytes[63], bytes[71]) = (3, 3);
+    (bytes[63], bytes[71]) = (4, 4);
     fs::write(&path, &bytes).unwrap();
-    assert!(matches!(lock(root.path()).log(&DOSSIER), Err(Error::NewerFormat { version: 3, .. })));
+    assert!(matches!(lock(root.path()).log(&DOSSIER), Err(Error::NewerFormat { version: 4, .. })));
     assert!(fs::read(&path).unwrap() == bytes);
 }
 

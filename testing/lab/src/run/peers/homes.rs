@@ -1,13 +1,11 @@
 //! Writing the homes of peers that are about to become real.
 //!
 //! Three hundred homes share nearly all of two million operations. That part is encoded once, as a
-//! base log, and copied; each home then gets its own difference. A home is left in place by a rewind,
-//! so the next copy rewrites only the little that the peer changed.
+//! base, and written to each home under its own key; each then gets its own difference.
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    os::unix::fs::FileExt,
+    fs,
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
@@ -20,33 +18,40 @@ use tideline_core::{
     graph::{Cut, Name},
 };
 use tideline_harness::process;
-use tideline_store::{FORMAT_VERSION, Home, Seed};
+use tideline_store::{Durability, FORMAT_VERSION, Home, Seed};
 
 use crate::run::stage::Case;
 
 /// Fewer operations than this are quicker to append than to share.
 const WORTH_A_BASE_OPS: usize = 100_000;
-const CHUNK_BYTES: usize = 256 << 10;
 
 /// How to make one dossier's log in one home.
 #[derive(Clone)]
 pub struct Recipe {
     dossier: OpId,
-    /// The files to copy first: where each is, and where in a home it goes.
-    base: Vec<(PathBuf, PathBuf)>,
+    base: Option<Arc<Base>>,
     rest: Arc<Vec<Block>>,
 }
 
-/// The latest base log of each dossier.
-pub struct Bases {
-    home: Home,
+/// The part of a dossier that many homes share.
+struct Base {
     /// Names, because a rewind gives handles new meanings.
-    tips: BTreeMap<OpId, Vec<Name>>,
+    tips: Vec<Name>,
+    blocks: Vec<Block>,
+    /// The records that a real home would have, by name.
+    records: Vec<(String, Vec<u8>)>,
+}
+
+/// The latest base of each dossier.
+pub struct Bases {
+    /// A home in which the real program is shown each base.
+    scratch: PathBuf,
+    latest: BTreeMap<OpId, Arc<Base>>,
 }
 
 impl Bases {
     pub fn new(path: &Path) -> Result<Self> {
-        Ok(Self { home: Home::open(path)?, tips: BTreeMap::new() })
+        Ok(Self { scratch: path.into(), latest: BTreeMap::new() })
     }
 
     /// A recipe for each of `views`. `lasting` is what the next rewind will leave of the dossier.
@@ -72,35 +77,27 @@ impl Bases {
         let is_based = view.covers(base) && base.branches().next().is_some();
         let start = if is_based { base } else { &Cut::default() };
         let rest = Arc::new(case.world.blocks(start, view)?);
-        Ok(Recipe {
-            dossier,
-            base: if is_based { self.files_of(dossier)? } else { Vec::new() },
-            rest,
-        })
+        Ok(Recipe { dossier, base: self.latest.get(&dossier).filter(|_| is_based).cloned(), rest })
     }
 
-    /// A dossier's log and records, each with its path within the home.
-    fn files_of(&self, dossier: OpId) -> Result<Vec<(PathBuf, PathBuf)>> {
-        let mut files = files_under(self.home.path())?;
-        let id = dossier.to_string();
-        files.retain(|file| {
-            file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&id))
-        });
-        let place = |file: PathBuf| Ok((file.clone(), file.strip_prefix(self.home.path())?.into()));
-        files.into_iter().map(place).collect()
-    }
-
-    /// Has the real program open a base once. It leaves the snapshot that a real home would have, and
-    /// that every peer would otherwise write while it is being timed and weighed.
-    fn season(&self, dossier: OpId) -> Result<()> {
+    /// Has the real program open a base once, and returns the records that it leaves. Among them is
+    /// the snapshot, which every peer would otherwise write while it is being timed and weighed.
+    fn season(&self, dossier: OpId, blocks: &[Block]) -> Result<Vec<(String, Vec<u8>)>> {
+        let home = Home::open(&self.scratch)?;
+        append(&home, dossier, blocks)?;
         let mut status = Command::new(process::program()?);
         let output = status
             .arg("--home")
-            .arg(self.home.path())
+            .arg(home.path())
             .args(["status", &dossier.to_string()])
             .output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        let (records, mut found) = (home.dossier_records(&dossier.0), Vec::new());
+        for name in records.names()? {
+            found.extend(records.get(&name)?.map(|value| (name, value)));
+        }
+        fs::remove_dir_all(home.path())?;
+        Ok(found)
     }
 
     /// Returns what the base log holds, after replacing it if a much better one can be had.
@@ -110,7 +107,7 @@ impl Bases {
         let Some(mut common) = large.next().cloned() else { return Ok(Cut::default()) };
         large.for_each(|view| common.intersect(view));
         let is_nearly_all = |part: &Cut| common.count_beyond(graph, part) < WORTH_A_BASE_OPS;
-        if let Some((old, true)) = self.tips.get(&case.id()).map(|tips| case.locate(tips))
+        if let Some((old, true)) = self.latest.get(&case.id()).map(|base| case.locate(&base.tips))
             && common.covers(&old)
             && is_nearly_all(&old)
         {
@@ -119,11 +116,9 @@ impl Bases {
         if let Some(lasting) = lasting.filter(|lasting| is_nearly_all(lasting)) {
             common.intersect(lasting);
         }
-        self.tips.remove(&case.id());
-        self.files_of(case.id())?.iter().try_for_each(|(file, _)| fs::remove_file(file))?;
-        append(&self.home, case.id(), &case.world.blocks(&Cut::default(), &common)?)?;
-        self.season(case.id())?;
-        self.tips.insert(case.id(), case.names(&common));
+        let blocks = case.world.blocks(&Cut::default(), &common)?;
+        let (tips, records) = (case.names(&common), self.season(case.id(), &blocks)?);
+        self.latest.insert(case.id(), Arc::new(Base { tips, blocks, records }));
         Ok(common)
     }
 }
@@ -131,25 +126,37 @@ impl Bases {
 /// Makes `path` a home with this key and these logs, and nothing else.
 pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
     let home = Home::open(path)?;
-    let copies = recipes.iter().flat_map(|recipe| &recipe.base);
-    let copies = BTreeMap::from_iter(copies.map(|(file, place)| (home.path().join(place), file)));
     let marker = home.path().join(format!("format-{FORMAT_VERSION}"));
-    let is_unwanted = |file: &PathBuf| *file != marker && !copies.contains_key(file);
-    let mut unwanted = files_under(home.path())?.into_iter().filter(is_unwanted);
-    unwanted.try_for_each(fs::remove_file)?;
+    files_under(home.path())?
+        .iter()
+        .filter(|&file| *file != marker)
+        .try_for_each(fs::remove_file)?;
     home.seed_or(secret)?;
-    copies.iter().try_for_each(|(copy, original)| mirror(original, copy))?;
-    recipes.iter().try_for_each(|recipe| append(&home, recipe.dossier, &recipe.rest))
+    for Recipe { dossier, base, rest } in recipes {
+        if let Some(base) = base {
+            // A replacement is written once, where an append also passes through the journal.
+            home.lock(Duration::ZERO)?.log(&dossier.0)?.replace_all(&to_store(&base.blocks))?;
+            let records = home.dossier_records(&dossier.0);
+            for (name, value) in &base.records {
+                // Unless it is synced now, the peer's first save waits for it while the clock runs.
+                records.put(name, value, Durability::Durable)?;
+            }
+        }
+        append(&home, *dossier, rest)?;
+    }
+    Ok(())
 }
 
 /// Adds to a log in a home on which no peer runs.
 pub fn append(home: &Home, dossier: OpId, blocks: &[Block]) -> Result<()> {
-    let blocks = blocks.iter().map(|it| tideline_store::Block { pack: &it.pack, ids: &it.ids });
-    let blocks = Vec::from_iter(blocks);
     if !blocks.is_empty() {
-        home.lock(Duration::ZERO)?.log(&dossier.0)?.append(&blocks)?;
+        home.lock(Duration::ZERO)?.log(&dossier.0)?.append(&to_store(blocks))?;
     }
     Ok(())
+}
+
+fn to_store(blocks: &[Block]) -> Vec<tideline_store::Block<'_>> {
+    blocks.iter().map(|it| tideline_store::Block { pack: &it.pack, ids: &it.ids }).collect()
 }
 
 fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -159,46 +166,4 @@ fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
         files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
     }
     Ok(files)
-}
-
-/// Makes `copy` equal to `original`, writing only where they differ. It is synced, or the peer's
-/// first save would wait for gigabytes of the lab's writes while the clock runs.
-fn mirror(original: &Path, copy: &Path) -> Result<()> {
-    if !copy.exists() {
-        fs::copy(original, copy)?;
-        return Ok(File::open(copy)?.sync_all()?);
-    }
-    let original = File::open(original)?;
-    let copy = File::options().read(true).write(true).open(copy)?;
-    let length = original.metadata()?.len();
-    copy.set_len(length)?;
-    let (mut wanted, mut found) = (vec![0; CHUNK_BYTES], vec![0; CHUNK_BYTES]);
-    for offset in (0..length).step_by(CHUNK_BYTES) {
-        let size = CHUNK_BYTES.min((length - offset) as usize);
-        original.read_exact_at(&mut wanted[..size], offset)?;
-        copy.read_exact_at(&mut found[..size], offset)?;
-        if wanted[..size] != found[..size] {
-            copy.write_all_at(&wanted[..size], offset)?;
-        }
-    }
-    Ok(copy.sync_all()?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_mirror_equals_its_original_whatever_it_held() -> Result<()> {
-        let directory = tempfile::tempdir()?;
-        let original = directory.path().join("original");
-        let copy = directory.path().join("copy");
-        for (length, step) in [(CHUNK_BYTES + 9, 1), (3 * CHUNK_BYTES + 1, 1), (CHUNK_BYTES, 3)] {
-            let bytes = Vec::from_iter((0..length).map(|index| (index * step % 251) as u8));
-            fs::write(&original, &bytes)?;
-            mirror(&original, &copy)?;
-            assert!(fs::read(&copy)? == bytes);
-        }
-        Ok(())
-    }
 }

@@ -1,0 +1,78 @@
+//! How a process comes by a home's key: from its file, by a passphrase, or from its owner.
+
+use std::{
+    fmt, io,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+use crate::{
+    Seed,
+    cipher::Cipher,
+    error::{At, Error},
+    files, key,
+};
+
+/// The key of one home, as far as this process has it. Clones share what they learn.
+#[derive(Clone)]
+pub(crate) struct Keyring {
+    home: PathBuf,
+    /// Where the home keeps its logs, which would be lost to a new key.
+    logs: PathBuf,
+    /// The key of a sealed home, once it has been unlocked.
+    unlocked: Arc<OnceLock<Seed>>,
+    cipher: Arc<OnceLock<Cipher>>,
+}
+
+impl Keyring {
+    pub fn new(home: PathBuf, logs: PathBuf) -> Self {
+        Self { home, logs, unlocked: Arc::default(), cipher: Arc::default() }
+    }
+
+    /// The key, which is drawn at random in a home that has never had one.
+    pub fn seed(&self) -> Result<Seed, Error> {
+        let mut fresh = Seed::default();
+        getrandom::fill(&mut fresh).map_err(io::Error::from).at(&self.home)?;
+        self.seed_or(fresh)
+    }
+
+    /// The key, which is `fresh` in a home that has never had one.
+    pub fn seed_or(&self, fresh: Seed) -> Result<Seed, Error> {
+        if let Some(&seed) = self.unlocked.get() {
+            return Ok(seed);
+        }
+        key::read_or_create(&self.home, self.has_no_logs()?.then_some(fresh))
+    }
+
+    /// Whether the home has never had a key.
+    pub fn is_new(&self) -> Result<bool, Error> {
+        Ok(!key::exists(&self.home) && self.has_no_logs()?)
+    }
+
+    pub fn is_unlocked(&self) -> bool {
+        self.unlocked.get().is_some()
+    }
+
+    /// Holds on to the key, which the home's files no longer give away.
+    pub fn remember(&self, seed: Seed) {
+        _ = self.unlocked.set(seed);
+    }
+
+    pub fn cipher(&self) -> Result<Cipher, Error> {
+        if let Some(&cipher) = self.cipher.get() {
+            return Ok(cipher);
+        }
+        let cipher = Cipher::of_home(&self.seed()?);
+        Ok(*self.cipher.get_or_init(|| cipher))
+    }
+
+    fn has_no_logs(&self) -> Result<bool, Error> {
+        Ok(files::files_in(&self.logs).at(&self.logs)?.is_empty())
+    }
+}
+
+impl fmt::Debug for Keyring {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Keyring").field("home", &self.home).finish_non_exhaustive()
+    }
+}
