@@ -28,6 +28,8 @@ pub struct Identity {
     /// The name that they go by in dossiers that they make. Elsewhere, an admin names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// Whether this home is under a passphrase.
+    pub is_sealed: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -87,7 +89,8 @@ pub struct Created {
 #[utoipa::path(get, path = "/api/identity", responses((status = OK, body = Identity)))]
 pub(crate) async fn identity(State(service): State<Service>) -> Answer<Identity> {
     let (key, name) = (service.peer.key(), service.own_name()?);
-    Ok(Json(Identity { key: key.to_string(), fingerprint: fingerprint(key), name }))
+    let is_sealed = service.peer.home().is_sealed()?;
+    Ok(Json(Identity { key: key.to_string(), fingerprint: fingerprint(key), name, is_sealed }))
 }
 
 /// Sets the name that this person goes by in dossiers that they make.

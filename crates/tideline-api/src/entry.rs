@@ -19,10 +19,12 @@ use axum::{Extension, Json, extract::State};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tideline_core::OpId;
+use tideline_store::{Durability, Home};
 use utoipa::ToSchema;
 
 use crate::{Access, Answer, Kind, Problem, Service, service::random_bytes};
 
+const TOKEN_RECORD: &str = "token";
 const PAGE_FILE: &str = "editor.html";
 /// Short enough to copy by hand, and far too long to guess within its lifetime.
 const CODE_BYTES: usize = 10;
@@ -60,7 +62,7 @@ pub(crate) struct EntryCode {
 /// What follows `Authorization: Bearer`.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Token {
-    token: String,
+    pub token: String,
 }
 
 /// Prepares to let a browser in.
@@ -130,6 +132,17 @@ impl EntryCodes {
             .position(|(code, _)| code.as_bytes().ct_eq(typed.trim().as_bytes()).into());
         index.is_some_and(|index| codes.swap_remove(index).1.elapsed() < CODE_LIFETIME)
     }
+}
+
+/// The API's token. It stays the same from run to run, so that an open editor outlives a restart.
+pub(crate) fn token(home: &Home) -> Result<String, Problem> {
+    if let Some(secret) = home.records().get(TOKEN_RECORD)? {
+        return Ok(hex::encode(secret));
+    }
+    let secret = random_bytes()?;
+    // On a full disk it lasts for this run alone.
+    _ = home.records().put(TOKEN_RECORD, &secret, Durability::Cache);
+    Ok(hex::encode(secret))
 }
 
 fn not_running() -> Problem {

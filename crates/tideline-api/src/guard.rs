@@ -21,22 +21,20 @@ pub struct Access {
     pub token: String,
 }
 
-impl Access {
-    fn is_own_host(&self, host: &str) -> bool {
-        host == self.address.to_string() || host == format!("localhost:{}", self.address.port())
-    }
+fn is_own_host(address: SocketAddr, host: &str) -> bool {
+    host == address.to_string() || host == format!("localhost:{}", address.port())
 }
 
 /// A foreign `Host` is a page whose name was rebound to loopback, and a foreign `Origin` is a page
 /// that asks outright.
 pub(crate) async fn refuse_foreigners(
-    State(access): State<Arc<Access>>,
+    State(address): State<SocketAddr>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let is_own = |value: &HeaderValue, scheme: &str| {
         let host = value.to_str().ok().and_then(|value| value.strip_prefix(scheme));
-        host.is_some_and(|host| access.is_own_host(host))
+        host.is_some_and(|host| is_own_host(address, host))
     };
     let headers = request.headers();
     if headers.get(header::HOST).is_some_and(|host| is_own(host, ""))
@@ -44,7 +42,7 @@ pub(crate) async fn refuse_foreigners(
     {
         return Ok(next.run(request).await);
     }
-    let hint = format!("use http://{} and nothing else", access.address);
+    let hint = format!("use http://{address} and nothing else");
     Err(Kind::Forbidden.because("the request's Host or Origin is not this peer", hint))
 }
 

@@ -30,6 +30,7 @@ mod moving;
 mod network;
 mod permissions;
 mod problem;
+mod sealing;
 mod server;
 mod service;
 mod sharing;
@@ -70,6 +71,7 @@ pub use permissions::{
     people::{Members, People, Profile},
 };
 pub use problem::{Kind, Problem};
+pub use sealing::{RecoveryPhrase, Seal, check_passphrase};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Review, Status, SyncState};

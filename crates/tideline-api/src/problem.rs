@@ -33,6 +33,8 @@ pub enum Kind {
     Invalid,
     /// The token is missing or wrong.
     Unauthenticated,
+    /// The home is sealed, and its passphrase has not been given.
+    Sealed,
     /// The person, or the web page that asked, may not do this.
     Forbidden,
     /// What it names is not here.
@@ -57,6 +59,7 @@ impl Kind {
         match self {
             Self::Invalid => StatusCode::BAD_REQUEST,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Sealed => StatusCode::LOCKED,
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::Conflict => StatusCode::CONFLICT,
@@ -177,11 +180,26 @@ impl From<Unprovable> for Problem {
 
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
-        use tideline_store::Error::{DiskFull, InUse, Io, KeyDamaged, NewerFormat, OlderFormat};
+        use tideline_store::Error::{
+            DiskFull, InUse, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, Sealed,
+            WrongPassphrase,
+        };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
             InUse(_) => (Kind::Conflict, "wait for that process to end, or stop it"),
-            KeyDamaged(_) => (Kind::Failed, "put back the file `key` from a backup of the home"),
+            KeyDamaged(_) => {
+                (Kind::Failed, "put back the key's files from a backup, or run `tideline recover`")
+            }
+            Sealed(_) => (
+                Kind::Sealed,
+                "give it with --passphrase-file; if it is forgotten, run `tideline recover`",
+            ),
+            WrongPassphrase => {
+                (Kind::Forbidden, "try again; if it is forgotten, run `tideline recover`")
+            }
+            OtherKey(_) => {
+                (Kind::Conflict, "nothing was changed; give an empty folder with --home")
+            }
             NewerFormat { .. } => (Kind::Failed, "install the newer version"),
             OlderFormat { .. } => (
                 Kind::Failed,

@@ -10,8 +10,8 @@ use axum::{
     routing::get,
     serve::ListenerExt,
 };
-use tideline_store::{Durability, Home};
-use tokio::net::TcpListener;
+use tideline_store::Home;
+use tokio::{net::TcpListener, sync::Notify};
 use utoipa::{
     Modify, OpenApi,
     openapi::{
@@ -28,12 +28,13 @@ use crate::{
     history::{log, transfer, verify, why},
     hubs, metrics, moving, network,
     permissions::{acts, charters, dismissal, history, names, people},
-    problem, service, status,
+    problem,
+    sealing::{self, Unlocking},
+    status,
 };
 
 /// Room for a bundle of the largest dossier, many times over.
 const BODY_BYTES: usize = 2 << 30;
-const TOKEN_RECORD: &str = "token";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -105,12 +106,18 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(network::contacts, network::steer))
         .routes(routes!(metrics::metrics))
         .routes(routes!(entry::offer_entry))
+        .routes(routes!(sealing::seal))
         .merge(editor::routes())
 }
 
 /// What can be asked without the token.
 fn open_routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new().routes(routes!(entry::enter))
+}
+
+/// What can be asked while the home is sealed.
+fn sealed_routes() -> OpenApiRouter<Unlocking> {
+    OpenApiRouter::new().routes(routes!(sealing::unlock))
 }
 
 /// The API with no guard on it, for a caller in the same process.
@@ -125,6 +132,7 @@ pub fn router(service: Service) -> Router {
 /// The API's description of itself. It is built when asked for, so an idle peer does not hold it.
 pub fn description() -> openapi::OpenApi {
     let mut description = routes().merge(open_routes()).into_openapi();
+    description.merge(sealed_routes().into_openapi());
     Conventions.modify(&mut description);
     description
 }
@@ -149,14 +157,13 @@ impl Modify for Conventions {
 
 /// A socket that is bound, and does not answer yet.
 pub struct Server {
-    listener: TcpListener,
-    access: Access,
+    listener: std::net::TcpListener,
+    address: SocketAddr,
 }
 
 impl Server {
-    /// Binds an address, which must be on loopback. The token stays the same from run to run, so
-    /// that an open editor outlives a restart.
-    pub async fn bind(home: &Home, address: SocketAddr) -> Result<Self, Problem> {
+    /// Binds an address, which must be on loopback.
+    pub async fn bind(address: SocketAddr) -> Result<Self, Problem> {
         if !address.ip().is_loopback() {
             let cause = format!("the API would be open to other machines at {address}");
             return Err(Kind::Invalid.because(cause, "give --api an address on 127.0.0.1 or [::1]"));
@@ -168,17 +175,37 @@ impl Server {
             kind.because(cause, "give --api another port; port 0 picks a free one")
         })?;
         let address = listener.local_addr().map_err(Problem::unexpected)?;
-        Ok(Self { listener, access: Access { address, token: token(home)? } })
+        Ok(Self { listener: listener.into_std().map_err(Problem::unexpected)?, address })
     }
 
-    /// What a client needs.
-    pub fn access(&self) -> &Access {
-        &self.access
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// What a client needs in order to use this server for an unlocked home.
+    pub fn access(&self, home: &Home) -> Result<Access, Problem> {
+        Ok(Access { address: self.address, token: entry::token(home)? })
+    }
+
+    /// Serves only the editor's screen that asks for the passphrase, until that has been given.
+    pub async fn await_passphrase(&self, home: &Home) -> Result<(), Problem> {
+        let (path, unlocked) = (home.path().to_owned(), Arc::new(Notify::new()));
+        let unlocking =
+            Unlocking { home: Arc::new(home.clone().into()), unlocked: unlocked.clone() };
+        let api = Router::from(sealed_routes())
+            .layer(map_response(problem::explain_rejection))
+            .fallback(async move || Problem::from(tideline_store::Error::Sealed(path)))
+            .with_state(unlocking);
+        let guard = from_fn_with_state(self.address, guard::refuse_foreigners);
+        let serving = axum::serve(self.listener()?, editor::pages().merge(api).layer(guard))
+            .with_graceful_shutdown(unlocked.clone().notified_owned());
+        serving.await.map_err(Problem::unexpected)
     }
 
     /// Answers until the future is dropped.
-    pub async fn serve(self, service: Service) -> Result<(), Problem> {
-        let access = Arc::new(self.access);
+    pub async fn serve(self, service: Service, access: Access) -> Result<(), Problem> {
+        let access = Arc::new(access);
         let open = Router::from(open_routes()).layer(map_response(problem::explain_rejection));
         let open = editor::pages().merge(open.with_state(service.clone()));
         let api = router(service)
@@ -188,11 +215,16 @@ impl Server {
         // In this order, it is the API that answers for an unknown path.
         let guarded = open
             .merge(api)
-            .layer(Extension(access.clone()))
-            .layer(from_fn_with_state(access, guard::refuse_foreigners));
+            .layer(Extension(access))
+            .layer(from_fn_with_state(self.address, guard::refuse_foreigners));
         // Without it an answer is merely slower.
-        let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
+        let listener = self.listener()?.tap_io(|stream| _ = stream.set_nodelay(true));
         axum::serve(listener, guarded).await.map_err(Problem::unexpected)
+    }
+
+    /// Another handle on the socket, which stays bound when that handle is dropped.
+    fn listener(&self) -> Result<TcpListener, Problem> {
+        self.listener.try_clone().and_then(TcpListener::from_std).map_err(Problem::unexpected)
     }
 }
 
@@ -205,14 +237,4 @@ async fn read_body(request: Request) -> Result<Request, Problem> {
         Kind::Invalid.because(cause, "send the whole of it, and less than 2 GiB")
     })?;
     Ok(Request::from_parts(head, bytes.into()))
-}
-
-fn token(home: &Home) -> Result<String, Problem> {
-    if let Some(secret) = home.records().get(TOKEN_RECORD)? {
-        return Ok(hex::encode(secret));
-    }
-    let secret = service::random_bytes()?;
-    // On a full disk it lasts for this run alone.
-    _ = home.records().put(TOKEN_RECORD, &secret, Durability::Cache);
-    Ok(hex::encode(secret))
 }

@@ -14,6 +14,9 @@ pub struct Arguments {
     /// Where your key and dossiers are kept [default: ~/.tideline]
     #[arg(long, global = true, env = "TIDELINE_HOME", value_name = "DIR")]
     pub home: Option<PathBuf>,
+    /// A file that holds the passphrase of a sealed home, so that it is not asked for
+    #[arg(long, global = true, env = "TIDELINE_PASSPHRASE_FILE", value_name = "FILE")]
+    pub passphrase_file: Option<PathBuf>,
     /// Print JSON, and ask no questions (implies --yes, except for a promotion by name)
     #[arg(long, global = true)]
     pub json: bool,
@@ -32,6 +35,12 @@ pub enum Command {
     Hub(Hub),
     #[command(flatten)]
     Ask(Request),
+    /// Bring your key back from its recovery phrase: on a new laptop, or for a forgotten passphrase
+    Recover {
+        /// A file that holds the 24 words, so that they are not asked for
+        #[arg(long, value_name = "FILE")]
+        phrase_file: Option<PathBuf>,
+    },
     /// Print the script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
     /// Print the description of the local API, which a running peer serves at /openapi.json
@@ -47,6 +56,12 @@ pub enum Request {
         /// Set the name that you go by in dossiers that you make
         #[arg(long)]
         name: Option<String>,
+    },
+    /// Put this home under a passphrase, or change it, and print the phrase that recovers your key
+    Seal {
+        /// A file that holds the passphrase from now on [default: that of --passphrase-file]
+        #[arg(long, value_name = "FILE")]
+        new_passphrase_file: Option<PathBuf>,
     },
     /// List your dossiers, or the documents in one
     List { dossier: Option<String> },

@@ -1,5 +1,5 @@
 //! Taking turns at a home. Whoever holds its lock is its peer; a peer that serves the API says
-//! where, in a record that only this user can read.
+//! where, in a record that only this user can read, and that needs no passphrase.
 
 use std::{path::PathBuf, pin::pin, time::Duration};
 
@@ -8,7 +8,7 @@ use tideline_api::{Access, Kind, Problem};
 use tideline_store::{Durability, Error, Home, LockedHome};
 use tokio::time::{sleep, timeout};
 
-use crate::client::Client;
+use crate::{client::Client, console::Console, passphrase};
 
 const ACCESS_RECORD: &str = "api";
 /// Long enough for another command to open a large dossier, or to make a first copy.
@@ -29,6 +29,22 @@ pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
     let usual = || Some(std::env::home_dir()?.join(".tideline"));
     let homeless = || Kind::Invalid.because("you have no home folder", "give one with --home");
     Ok(Home::open(path.or_else(usual).ok_or_else(homeless)?)?)
+}
+
+/// Unlocks a sealed home with the passphrase that was given, or else with one typed now. Nothing is
+/// asked if a running peer can do the work.
+pub async fn unlock(home: &Home, given: Option<&str>, console: Console) -> Result<(), Problem> {
+    if !home.needs_passphrase()? {
+        return Ok(());
+    }
+    match given {
+        Some(passphrase) => home.unlock(passphrase)?,
+        None if console.is_attended() && matches!(take_turn(home).await?, Turn::Ours(_)) => {
+            home.unlock(&passphrase::ask("Passphrase")?)?;
+        }
+        None => {}
+    }
+    Ok(())
 }
 
 /// Waits until the home is free, or a running peer answers for it.
@@ -67,18 +83,18 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
 /// Tells later commands where the API is.
 pub fn announce(home: &Home, access: &Access) -> Result<(), Problem> {
     let record = serde_json::to_vec(access).map_err(Problem::unexpected)?;
-    Ok(home.records().put(ACCESS_RECORD, &record, Durability::Cache)?)
+    Ok(home.public_records().put(ACCESS_RECORD, &record, Durability::Cache)?)
 }
 
 /// Undoes [`announce`].
 pub fn withdraw(home: &Home) -> Result<(), Problem> {
     if announced(home)?.is_some() {
-        home.records().remove(ACCESS_RECORD)?;
+        home.public_records().remove(ACCESS_RECORD)?;
     }
     Ok(())
 }
 
 fn announced(home: &Home) -> Result<Option<Access>, Problem> {
-    let record = home.records().get(ACCESS_RECORD)?;
+    let record = home.public_records().get(ACCESS_RECORD)?;
     Ok(record.and_then(|record| serde_json::from_slice(&record).ok()))
 }

@@ -9,7 +9,9 @@ mod arguments;
 mod client;
 mod commands;
 mod console;
+mod files;
 mod home;
+mod passphrase;
 
 use std::process::ExitCode;
 

@@ -55,6 +55,8 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/decode", "reads no dossier"),
     ("/api/enter", "reads no dossier"),
     ("/api/entry", "reads no dossier"),
+    ("/api/seal", "reads no dossier"),
+    ("/api/unlock", "reads no dossier"),
     ("/api/identity", "reads no dossier"),
     ("/api/network", "reads no dossier"),
     ("/api/join", "is the other end of serving"),

@@ -21,6 +21,11 @@ export async function enter(code: string) {
   localStorage.setItem("token", (await post("enter", { code })).token);
 }
 
+/** Opens a sealed home, which also lets this browser in. */
+export async function unlock(passphrase: string) {
+  localStorage.setItem("token", (await post("unlock", { passphrase })).token);
+}
+
 /**
  * Takes any secret out of the address, where a route may follow it. Tideline itself only ever puts
  * a one-time code there; a program that drives a browser may give the token.

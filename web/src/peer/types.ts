@@ -1215,6 +1215,40 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/seal": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Puts this home under a passphrase, and answers with the phrase that recovers it. */
+        post: operations["seal"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/unlock": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Opens a sealed home, and lets in the browser that asks. Until then, nothing else is answered. */
+        post: operations["unlock"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/verify": {
         parameters: {
             query?: never;
@@ -1797,6 +1831,8 @@ export interface components {
         Identity: {
             /** @description Their key as words, which an admin can check with them before giving them a role. */
             fingerprint: string;
+            /** @description Whether this home is under a passphrase. */
+            is_sealed: boolean;
             /** @description Their key. */
             key: string;
             /** @description The name that they go by in dossiers that they make. Elsewhere, an admin names them. */
@@ -1864,7 +1900,7 @@ export interface components {
          * @description A class of failure.
          * @enum {string}
          */
-        Kind: "invalid" | "unauthenticated" | "forbidden" | "not_found" | "conflict" | "unreachable" | "disk_full" | "failed";
+        Kind: "invalid" | "unauthenticated" | "sealed" | "forbidden" | "not_found" | "conflict" | "unreachable" | "disk_full" | "failed";
         /** @description A revocation that a file leaves out. */
         LackedRevocation: {
             /** @description Who signed it. */
@@ -2177,6 +2213,9 @@ export interface components {
              */
             ops?: string[];
         };
+        Passphrase: {
+            passphrase: string;
+        };
         /** @description The permission state, for people to read. */
         People: {
             /** @description The admins from senior to junior, then editors, readers and the removed. */
@@ -2269,6 +2308,11 @@ export interface components {
             awaited: number;
             /** @description How many other members are known to hold it. */
             holders: number;
+        };
+        /** @description The key of a home, as words. */
+        RecoveryPhrase: {
+            /** @description Twenty-four words. Whoever has them can act as this person, and read this home. */
+            phrase: string;
         };
         /** @description What came of asking the members at hand for their work. */
         Refreshed: {
@@ -2392,6 +2436,13 @@ export interface components {
             deleted_by: string[];
             fate: components["schemas"]["Fate"];
             text: string;
+        };
+        /** @description Seals a home, or changes its passphrase. */
+        Seal: {
+            /** @description The passphrase until now, which is required if there is one. */
+            current?: string | null;
+            /** @description The passphrase from now on. */
+            passphrase: string;
         };
         /** @description Operations that are signed and durable. */
         Signed: {
@@ -2757,6 +2808,7 @@ export type Partner = components['schemas']['Partner'];
 export type Passage = components['schemas']['Passage'];
 export type PassageCount = components['schemas']['PassageCount'];
 export type PassageFilter = components['schemas']['PassageFilter'];
+export type Passphrase = components['schemas']['Passphrase'];
 export type People = components['schemas']['People'];
 export type Person = components['schemas']['Person'];
 export type Problem = components['schemas']['Problem'];
@@ -2766,6 +2818,7 @@ export type Proposal = components['schemas']['Proposal'];
 export type Propose = components['schemas']['Propose'];
 export type Prospect = components['schemas']['Prospect'];
 export type Reach = components['schemas']['Reach'];
+export type RecoveryPhrase = components['schemas']['RecoveryPhrase'];
 export type Refreshed = components['schemas']['Refreshed'];
 export type Remark = components['schemas']['Remark'];
 export type Removal = components['schemas']['Removal'];
@@ -2777,6 +2830,7 @@ export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
 export type Run = components['schemas']['Run'];
+export type Seal = components['schemas']['Seal'];
 export type Signed = components['schemas']['Signed'];
 export type Span = components['schemas']['Span'];
 export type Standing = components['schemas']['Standing'];
@@ -5294,6 +5348,70 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Progress"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    seal: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Seal"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["RecoveryPhrase"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    unlock: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Passphrase"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Token"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -5,6 +5,7 @@ import { useAnswer } from "../parts/hooks";
 import { enter, enterByAddress, get, Problem } from "../peer/client";
 import { route } from "../route";
 import { Home, Welcome } from "./Home";
+import { Unlock } from "./Sealing";
 import { Shell } from "./Shell";
 
 export function App() {
@@ -13,7 +14,10 @@ export function App() {
   const { value: me, failure } = useAnswer(() => identify(), [visits]);
   const { dossier } = route.value;
   // A new code arrives as a change of address.
-  useEffect(() => void ((!me || location.hash.includes("=")) && again()), [route.value]);
+  useEffect(
+    () => void ((typeof me !== "object" || location.hash.includes("=")) && again()),
+    [route.value],
+  );
   if (failure) {
     return (
       <main class="front">
@@ -25,14 +29,15 @@ export function App() {
       </main>
     );
   }
-  if (me === null) return <Entrance entered={again} />;
+  if (me === "unauthenticated") return <Entrance entered={again} />;
+  if (me === "sealed") return <Unlock unlocked={again} />;
   if (!me) return null;
   return (
     <>
       {dossier ? (
         <Shell key={dossier} id={dossier} me={me.key} />
       ) : me.name ? (
-        <Home me={me} />
+        <Home me={me} changed={again} />
       ) : (
         <Welcome named={again} />
       )}
@@ -41,13 +46,14 @@ export function App() {
   );
 }
 
-/** Who the user is, or null if this browser has not been let in. */
+/** Who the user is, or why this browser may not know yet. */
 async function identify() {
   await enterByAddress();
   try {
     return await get("identity");
   } catch (problem) {
-    if (problem instanceof Problem && problem.kind === "unauthenticated") return null;
+    const kind = problem instanceof Problem && problem.kind;
+    if (kind === "unauthenticated" || kind === "sealed") return kind;
     throw problem;
   }
 }

@@ -11,6 +11,7 @@ import type { Identity, Summary } from "../peer/types";
 import { link } from "../route";
 import { count, STANDINGS } from "../words";
 import { Join, NewDossier } from "./Founding";
+import { Protection } from "./Sealing";
 
 const Brand = () => (
   <p class="brand">
@@ -42,7 +43,7 @@ export function Welcome({ named }: { named(): void }) {
   );
 }
 
-export function Home({ me }: { me: Identity }) {
+export function Home({ me, changed }: { me: Identity; changed(): void }) {
   const { value: dossiers, failure } = useAnswer(() => get("dossiers"), []);
   useEffect(() => void (document.title = "Tideline"), []);
   return (
@@ -73,6 +74,7 @@ export function Home({ me }: { me: Identity }) {
           </button>
         </div>
       </section>
+      <Protection me={me} changed={changed} />
       <section>
         <h2>Your key</h2>
         <p class="soft">

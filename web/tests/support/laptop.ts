@@ -34,6 +34,14 @@ export class Laptop {
     } = JSON.parse(line));
   }
 
+  /** Starts on a sealed home, and waits until the editor can ask for the passphrase. */
+  async upLocked() {
+    const addresses = ["--listen", "127.0.0.1:0", "--api", new URL(this.origin).host];
+    const flags = ["--home", this.home, "up", "--manual", "--no-discovery", ...addresses];
+    this.process = spawn(TIDELINE, flags, { stdio: ["ignore", "ignore", "pipe"] });
+    await once(createInterface(this.process.stderr!), "line");
+  }
+
   async kill(signal: NodeJS.Signals = "SIGKILL") {
     const { process } = this;
     this.process = undefined;

@@ -10,7 +10,7 @@ use serde_json::json;
 use tideline_api::{Decoded, Document, DocumentText, Import, Imported, Kind, Problem, count};
 
 use super::{Context, Outcome};
-use crate::{client::within, console::is_deceptive};
+use crate::{client::within, console::is_deceptive, files::file_problem};
 
 const EXTENSION: &str = ".md";
 /// File systems allow 255, and the extension and perhaps an id must fit too.
@@ -76,21 +76,6 @@ impl Context {
             vec![format!("Wrote {} to {}.", count(files.len(), "document"), folder.display())]
         })
     }
-}
-
-pub fn file_problem(path: &Path, error: &io::Error) -> Problem {
-    let (kind, hint) = match error.kind() {
-        io::ErrorKind::InvalidData => {
-            let cause = format!("{} is not valid UTF-8", path.display());
-            return Kind::Invalid.because(cause, "convert it, for instance with `iconv -t UTF-8`");
-        }
-        io::ErrorKind::AlreadyExists => {
-            (Kind::Conflict, "choose another name, or delete that file")
-        }
-        io::ErrorKind::StorageFull => (Kind::DiskFull, "free some space there and try again"),
-        _ => (Kind::Failed, "check the path, and that you may use it"),
-    };
-    kind.because(format!("cannot use {}: {error}", path.display()), hint)
 }
 
 fn is_markdown(file: &Path) -> bool {

@@ -6,8 +6,9 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tideline_api::{BundleRead, Explanation, bundle, count};
 
-use super::{Context, Outcome, folders::file_problem};
+use super::{Context, Outcome};
 use crate::client::{next_chunk, segment, within};
+use crate::files::file_problem;
 
 impl Context {
     pub async fn log(&self, dossier: &str) -> Outcome {

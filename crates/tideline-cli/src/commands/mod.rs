@@ -11,6 +11,7 @@ mod history;
 mod hub;
 mod moving;
 mod people;
+mod sealing;
 mod status;
 mod text;
 mod trustees;
@@ -28,7 +29,7 @@ use crate::{
     arguments::{Arguments, Bundle, Command, Motions, Request},
     client::Client,
     console::Console,
-    home,
+    home, passphrase,
 };
 
 type Outcome = Result<(), Problem>;
@@ -36,17 +37,39 @@ type Outcome = Result<(), Problem>;
 /// What every command has to work with.
 struct Context {
     home: Home,
+    /// What `--passphrase-file` holds.
+    passphrase: Option<String>,
     client: Client,
     console: Console,
 }
 
-pub async fn run(Arguments { home, command, .. }: Arguments, console: Console) -> Outcome {
+pub async fn run(arguments: Arguments, console: Console) -> Outcome {
+    let Arguments { home, passphrase_file, command, .. } = arguments;
+    let passphrase = passphrase_file.as_deref().map(passphrase::read).transpose()?;
     match command {
-        Command::Up(up) => up::run(&home::open(home)?, up, console).await,
-        Command::Hub(options) => hub::run(&home::open(home)?, options, console).await,
+        Command::Up(up) => up::run(&home::open(home)?, passphrase.as_deref(), up, console).await,
+        Command::Recover { phrase_file } => sealing::recover(
+            &home::open(home)?,
+            phrase_file.as_deref(),
+            passphrase.as_deref(),
+            console,
+        ),
+        Command::Hub(options) => {
+            let home = home::open(home)?;
+            home::unlock(&home, passphrase.as_deref(), console).await?;
+            hub::run(&home, options, console).await
+        }
         Command::Ask(request) => {
             let home = home::open(home)?;
-            let mut context = Context { client: Client::connect(&home).await?, home, console };
+            if passphrase.is_some()
+                && !home.is_sealed()?
+                && !matches!(request, Request::Seal { .. })
+            {
+                console.warn("this home has no passphrase; `tideline seal` gives it one");
+            }
+            home::unlock(&home, passphrase.as_deref(), console).await?;
+            let client = Client::connect(&home).await?;
+            let mut context = Context { home, passphrase, client, console };
             let outcome = context.run(request).await;
             let outcome = context.warn_of_damage(outcome).await;
             context.client.close().await;
@@ -69,6 +92,9 @@ impl Context {
         match request {
             Request::Open { dossier } => self.open_editor(dossier).await,
             Request::Id { name } => self.id(name).await,
+            Request::Seal { new_passphrase_file } => {
+                self.seal(new_passphrase_file.as_deref()).await
+            }
             Request::List { dossier: None } => self.list_dossiers().await,
             Request::List { dossier: Some(dossier) } => self.list_documents(&dossier).await,
             Request::New(new) => self.create(new).await,

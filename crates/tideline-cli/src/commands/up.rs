@@ -8,7 +8,7 @@ use std::{
 use serde::Serialize;
 use tideline_api::{Entry, Kind, Problem, Server, Service, parse_hub};
 use tideline_node::{Network, Peer};
-use tideline_store::Home;
+use tideline_store::{Home, LockedHome};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
@@ -31,12 +31,28 @@ struct Ready {
     token: String,
 }
 
-pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
+pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console) -> Outcome {
     start_logging();
+    // Someone who is about to be shown the editor gives the passphrase there.
+    let asks_in_browser = passphrase.is_none() && !up.no_open && !console.json;
+    if !asks_in_browser {
+        home::unlock(home, passphrase, console).await?;
+    }
+    // A second peer is told of the first, before any address that they share can fail it.
+    let turn = take_turn(home).await?;
+    let server = bind(up.api, USUAL_API, Server::bind).await?;
+    let was_locked = asks_in_browser && home.needs_passphrase()?;
+    let turn = if was_locked {
+        drop(turn);
+        ask_in_browser(&server, home, console).await?;
+        take_turn(home).await?
+    } else {
+        turn
+    };
     let mut terminate = signal(SignalKind::terminate()).map_err(Problem::unexpected)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Problem::unexpected)?;
     let relay = up.relay.as_deref().map(parse_hub).transpose()?;
-    let peer = open_peer(home).await?;
+    let peer = Peer::open(turn)?;
     if relay.is_some() || up.no_relay {
         peer.set_relay(relay);
     }
@@ -45,21 +61,21 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     tokio::spawn(crate::allocator::release_after_closings(peer.clone()));
     let service = Service::new(peer.clone());
 
-    let server = bind(up.api, USUAL_API, async |address| Server::bind(home, address).await).await?;
     let listen = bind(up.listen, USUAL_LISTEN, async |listen| {
         let advertise = up.advertise;
         let discovery = !up.no_discovery;
         service.go_online(Network { listen, advertise, discovery, port_mapping: up.map_port }).await
     });
-    let (listen, access) = (listen.await?, server.access().clone());
+    let (listen, access) = (listen.await?, server.access(home)?);
     // With a full disk the peer can still serve others, though commands cannot find it.
     home::announce(home, &access).unwrap_or_else(|problem| console.complain(&problem));
 
     let api = format!("http://{}", access.address);
     let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token.clone() };
-    greet(&ready, &up, console, || service.offer_entry(&access, None))?;
+    let opens_browser = !up.no_open && !was_locked;
+    greet(&ready, opens_browser, console, || service.offer_entry(&access, None))?;
     let outcome = tokio::select! {
-        outcome = server.serve(service) => outcome,
+        outcome = server.serve(service, access) => outcome,
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     };
@@ -68,9 +84,19 @@ pub async fn run(home: &Home, up: Up, console: Console) -> Outcome {
     outcome.and(withdrawn)
 }
 
-async fn open_peer(home: &Home) -> Result<Peer, Problem> {
+async fn ask_in_browser(server: &Server, home: &Home, console: Console) -> Outcome {
+    let editor = format!("http://{}/", server.address());
+    console.warn(&format!("this home is sealed; give its passphrase at {editor}"));
+    if io::stdout().is_terminal() {
+        // The address has been shown, so the user can go there by hand.
+        _ = open::that_detached(editor);
+    }
+    server.await_passphrase(home).await
+}
+
+async fn take_turn(home: &Home) -> Result<LockedHome, Problem> {
     match home::take_turn(home).await? {
-        Turn::Ours(home) => Ok(Peer::open(home)?),
+        Turn::Ours(home) => Ok(home),
         Turn::Running(access) => Err(Kind::Conflict.because(
             format!("a peer is already running on this home, at http://{}", access.address),
             "use that one, or give another --home",
@@ -94,7 +120,7 @@ async fn bind<T>(
 
 fn greet(
     ready: &Ready,
-    up: &Up,
+    opens_browser: bool,
     console: Console,
     offer_entry: impl FnOnce() -> Result<Entry, Problem>,
 ) -> Outcome {
@@ -106,7 +132,7 @@ fn greet(
     console.say([format!("Your peer is {}@{}", ready.key, ready.listen)])?;
     console.say(browser::directions(&entry))?;
     console.say(["Press Ctrl-C to stop. Everything that is saved stays saved."])?;
-    if up.no_open { Ok(()) } else { browser::start_browser(&entry, console) }
+    if opens_browser { browser::start_browser(&entry, console) } else { Ok(()) }
 }
 
 /// `TIDELINE_LOG=debug` or `TIDELINE_LOG=tideline_sync=trace` says more.

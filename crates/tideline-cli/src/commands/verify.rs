@@ -7,7 +7,8 @@ use tideline_api::{
     count,
 };
 
-use super::{Context, Outcome, folders::file_problem};
+use super::{Context, Outcome};
+use crate::files::file_problem;
 use crate::{arguments::Verify, client::within, console::table};
 
 impl Context {

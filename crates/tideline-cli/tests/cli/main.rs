@@ -20,6 +20,7 @@ mod old_formats;
 mod permissions;
 mod quotas;
 mod review;
+mod sealing;
 mod set_aside;
 mod sharing;
 mod terminal;

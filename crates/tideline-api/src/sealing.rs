@@ -1,0 +1,125 @@
+//! Putting a home under a passphrase, opening it again, and the phrase that recovers its key.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use bip39::{Language, Mnemonic};
+use serde::{Deserialize, Serialize};
+use tideline_store::{Home, Seed};
+use tokio::sync::{Mutex, Notify};
+use utoipa::ToSchema;
+
+use crate::{
+    Answer, Kind, Problem, Service,
+    entry::{Token, token},
+};
+
+/// Seals a home, or changes its passphrase.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    /// The passphrase from now on.
+    pub passphrase: String,
+    /// The passphrase until now, which is required if there is one.
+    pub current: Option<String>,
+}
+
+/// The key of a home, as words.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RecoveryPhrase {
+    /// Twenty-four words. Whoever has them can act as this person, and read this home.
+    pub phrase: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Passphrase {
+    passphrase: String,
+}
+
+/// A sealed home for which a browser is to give the passphrase.
+#[derive(Clone)]
+pub(crate) struct Unlocking {
+    /// Locked during a guess, so that guesses are slow and only one at a time takes memory.
+    pub home: Arc<Mutex<Home>>,
+    pub unlocked: Arc<Notify>,
+}
+
+impl RecoveryPhrase {
+    /// The words are the key itself in BIP-39's English list, with a checksum.
+    fn of(seed: &Seed) -> Result<Self, Problem> {
+        let words = Mnemonic::from_entropy_in(Language::English, seed);
+        Ok(Self {
+            phrase: words.map_err(|error| Kind::Failed.because(error, "try again"))?.to_string(),
+        })
+    }
+
+    /// The key that it stands for. Case, numbering and punctuation are ignored.
+    pub fn seed(&self) -> Result<Seed, Problem> {
+        let typed = self.phrase.to_lowercase();
+        let words = typed.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
+        let words = Vec::from_iter(words);
+        let wrong = |cause: String| {
+            Kind::Invalid
+                .because(cause, "compare it with the 24 words that `tideline seal` printed")
+        };
+        match Mnemonic::parse_in_normalized(Language::English, &words.join(" ")) {
+            Ok(mnemonic) if words.len() == 24 => {
+                Ok(std::array::from_fn(|index| mnemonic.to_entropy_array().0[index]))
+            }
+            Err(bip39::Error::UnknownWord(index)) => {
+                Err(wrong(format!("word {} of the recovery phrase is misspelt", index + 1)))
+            }
+            _ if words.len() == 24 => {
+                Err(wrong("a word of the recovery phrase is wrong or out of place".into()))
+            }
+            _ => Err(wrong(format!("the recovery phrase has {} words", words.len()))),
+        }
+    }
+}
+
+/// Fails if a passphrase is no passphrase at all.
+pub fn check_passphrase(passphrase: &str) -> Result<(), Problem> {
+    if passphrase.trim().is_empty() {
+        let hint = "choose one of four or five unrelated words";
+        return Err(Kind::Invalid.because("the passphrase is empty", hint));
+    }
+    Ok(())
+}
+
+/// Puts this home under a passphrase, and answers with the phrase that recovers it.
+#[utoipa::path(post, path = "/api/seal",
+    request_body = Seal, responses((status = OK, body = RecoveryPhrase)))]
+pub(crate) async fn seal(
+    State(service): State<Service>,
+    Json(Seal { passphrase, current }): Json<Seal>,
+) -> Answer<RecoveryPhrase> {
+    check_passphrase(&passphrase)?;
+    let home = Home::clone(service.peer.home());
+    let seal = move || {
+        // Otherwise anyone who found the editor open could walk away with the key.
+        if home.is_sealed()? {
+            home.unlock(&current.unwrap_or_default())?;
+        }
+        home.seal(&passphrase)?;
+        RecoveryPhrase::of(&home.seed()?).map(Json)
+    };
+    service.aside(seal).await?
+}
+
+/// Opens a sealed home, and lets in the browser that asks. Until then, nothing else is answered.
+#[utoipa::path(post, path = "/api/unlock", security(()),
+    request_body = Passphrase, responses((status = OK, body = Token)))]
+pub(crate) async fn unlock(
+    State(Unlocking { home, unlocked }): State<Unlocking>,
+    Json(Passphrase { passphrase }): Json<Passphrase>,
+) -> Answer<Token> {
+    let home = home.lock_owned().await;
+    let guess = move || {
+        home.unlock(&passphrase)?;
+        let token = token(&home);
+        unlocked.notify_one();
+        Ok(Json(Token { token: token? }))
+    };
+    tokio::task::spawn_blocking(guess).await.map_err(Problem::unexpected)?
+}

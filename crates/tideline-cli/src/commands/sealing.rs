@@ -1,0 +1,69 @@
+//! `tideline seal` and `tideline recover`.
+
+use std::{path::Path, time::Duration};
+
+use serde_json::json;
+use tideline_api::{Kind, RecoveryPhrase, Seal, check_passphrase};
+use tideline_core::Signer;
+use tideline_store::Home;
+
+use super::{Context, Outcome};
+use crate::{console::Console, passphrase};
+
+impl Context {
+    pub async fn seal(&self, new_passphrase_file: Option<&Path>) -> Outcome {
+        let is_attended = self.console.is_attended();
+        let current = match &self.passphrase {
+            None if self.home.is_sealed()? && is_attended => {
+                Some(passphrase::ask("The present passphrase")?)
+            }
+            given => given.clone(),
+        };
+        let passphrase = match (new_passphrase_file, &self.passphrase) {
+            (Some(file), _) => passphrase::read(file)?,
+            (None, Some(given)) => given.clone(),
+            (None, None) => passphrase::ask_for_new(self.console)?,
+        };
+        let recovery = self.client.post("/api/seal", &Seal { passphrase, current }).await?;
+        self.console.report(&recovery, |RecoveryPhrase { phrase }| {
+            let words = Vec::from_iter(phrase.split(' '));
+            let rows = words.chunks(6).map(|row| format!("    {}", row.join(" ")));
+            let before = ["This home is sealed. Write down its recovery phrase:", ""];
+            let after = [
+                "",
+                "With it, `tideline recover` opens this home if you forget the passphrase, and",
+                "brings your key back on a new laptop. So can anyone else: keep it apart from this one.",
+            ];
+            before.map(String::from).into_iter().chain(rows).chain(after.map(String::from)).collect()
+        })
+    }
+}
+
+pub fn recover(
+    home: &Home,
+    phrase_file: Option<&Path>,
+    passphrase: Option<&str>,
+    console: Console,
+) -> Outcome {
+    let phrase = match phrase_file {
+        Some(file) => passphrase::read(file)?,
+        None if console.is_attended() => passphrase::ask("The 24 words of your recovery phrase")?,
+        None => {
+            let hint = "put it in a file, and give that with --phrase-file";
+            return Err(Kind::Invalid.because("no recovery phrase was given", hint));
+        }
+    };
+    let seed = RecoveryPhrase { phrase }.seed()?;
+    passphrase.map(check_passphrase).transpose()?;
+    home.lock(Duration::ZERO)?.recover(seed, passphrase)?;
+
+    let key = Signer::from_seed(seed).key().to_string();
+    let mut lines = vec![format!("Your key is back: {key}")];
+    if home.dossiers()?.is_empty() {
+        lines.push("For each dossier, `tideline join` a ticket from any colleague.".into());
+    }
+    if passphrase.is_none() {
+        lines.push("This home has no passphrase now. `tideline seal` gives it one.".into());
+    }
+    console.report(&json!({ "key": key }), |_| lines)
+}

@@ -1,0 +1,102 @@
+//! A sealed home gives away nothing without its passphrase, and the recovery phrase brings it back.
+
+use std::{fs, path::Path};
+
+use anyhow::Result;
+use tideline_harness::{Laptop, Sandbox};
+use tideline_store::Home;
+
+use crate::{colleague, founder, import, refusal};
+
+const RIGHT: &str = "--passphrase-file right";
+
+/// Seals a home, and leaves its recovery phrase in the file `phrase`.
+fn seal(sandbox: &Sandbox, laptop: &Laptop) -> Result<()> {
+    fs::write(sandbox.path().join("right"), "pier gull rope lantern\n")?;
+    fs::write(sandbox.path().join("wrong"), "pier gull rope\n")?;
+    Ok(fs::write(sandbox.path().join("phrase"), laptop.field(&format!("{RIGHT} seal"), "phrase")?)?)
+}
+
+fn any_file_holds(folder: &Path, secret: &[u8]) -> Result<bool> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let holds = match path.is_dir() {
+            true => any_file_holds(&path, secret)?,
+            false => fs::read(&path)?.windows(secret.len()).any(|bytes| bytes == secret),
+        };
+        if holds {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+#[test]
+fn a_home_that_is_sealed_while_it_runs_holds_no_text_name_or_key() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.run("id --name Annabel")?;
+    import(&sandbox, &ann, "transcript", 1_000_000)?;
+    let seed = Home::open(ann.home())?.seed()?;
+    assert!(any_file_holds(ann.home(), &seed)?);
+
+    ann.up()?;
+    seal(&sandbox, &ann)?;
+    // While the peer runs, commands go through it and need no passphrase.
+    ann.run("edit d notes --at 8 --insert ' turned at noon'")?;
+    assert!(refusal(&ann, "--passphrase-file wrong seal")?.contains("not the passphrase"));
+    drop(ann.take_process());
+    for secret in [&seed[..], b"The tide", b"turned at noon", b"transcript", b"Annabel"] {
+        assert!(!any_file_holds(ann.home(), secret)?, "{}", String::from_utf8_lossy(secret));
+    }
+
+    for line in ["cat d notes", "id", "up --no-open --no-discovery"] {
+        assert!(refusal(&ann, line)?.contains("needs its passphrase"));
+    }
+    assert!(refusal(&ann, "--passphrase-file wrong cat d notes")?.contains("not the passphrase"));
+    assert_eq!(ann.run(&format!("{RIGHT} cat d notes"))?, "The tide turned at noon");
+    Ok(())
+}
+
+#[test]
+fn the_phrase_brings_a_key_back_on_a_new_laptop_which_then_fetches_its_dossier() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    seal(&sandbox, &dee)?;
+    fs::remove_dir_all(dee.home())?;
+
+    let phrase = fs::read_to_string(sandbox.path().join("phrase"))?;
+    fs::write(sandbox.path().join("typo"), phrase.replacen(' ', "xq ", 1))?;
+    assert!(refusal(&dee, "recover --phrase-file typo")?.contains("word 1 "));
+    assert_eq!(dee.field("recover --phrase-file phrase", "key")?, dee.key);
+
+    ann.up()?;
+    dee.run(&format!("join {}", ann.field("ticket d", "ticket")?))?;
+    dee.run("edit d notes --at 0 --insert 'Back. '")?;
+    dee.sync("d", &ann)?;
+    assert_eq!(ann.run("cat d notes")?, "Back. The tide");
+    Ok(())
+}
+
+#[test]
+fn the_phrase_opens_its_own_home_and_replaces_nobody_elses_key() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    seal(&sandbox, &ann)?;
+    assert!(refusal(&dee, "recover --phrase-file phrase")?.contains("another key"));
+    assert_eq!(dee.field("id", "key")?, dee.key);
+
+    ann.run("--passphrase-file wrong recover --phrase-file phrase")?;
+    assert!(refusal(&ann, &format!("{RIGHT} cat d notes"))?.contains("not the passphrase"));
+    assert_eq!(ann.run("--passphrase-file wrong cat d notes")?, "The tide");
+
+    // With no key at all, a new one would make the dossiers unreadable, so none is made.
+    for copy in ["key.sealed", "key.sealed.copy"] {
+        fs::remove_file(ann.home().join(copy))?;
+    }
+    assert!(refusal(&ann, "cat d notes")?.contains("tideline recover"));
+    ann.run("recover --phrase-file phrase")?;
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    Ok(())
+}

@@ -1,0 +1,29 @@
+import { expect } from "@playwright/test";
+import { press, sheet, test } from "./support/office";
+
+const PASSPHRASE = "pier gull rope lantern";
+
+test("a passphrase is offered, and is then needed after every start", async ({ office }) => {
+  const [ann] = await office.found("The port sold the pier.");
+  const page = await office.browse(ann);
+  await press(page, "Set a passphrase…");
+  await page.getByLabel("New passphrase").fill(PASSPHRASE);
+  await page.getByLabel("The same again").fill(PASSPHRASE);
+  await press(page, "Set it");
+  await expect(page.locator(".recovery-phrase li")).toHaveCount(24, { timeout: 30_000 });
+  await press(page, "I have written it down");
+
+  await ann.kill();
+  await ann.upLocked();
+  await expect(ann.ask("dossiers")).rejects.toThrow("sealed");
+  // Knowing the passphrase is enough to be let in.
+  await page.evaluate(() => localStorage.clear());
+  await page.reload();
+  await page.getByLabel("Passphrase").fill("pier gull rope");
+  await press(page, "Unlock");
+  await expect(page.getByRole("alert")).toContainText("not the passphrase", { timeout: 30_000 });
+  await page.getByLabel("Passphrase").fill(PASSPHRASE);
+  await press(page, "Unlock");
+  await page.locator(".cards a").first().click({ timeout: 30_000 });
+  await expect(sheet(page)).toHaveText("The port sold the pier.");
+});
