@@ -30,7 +30,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
-| [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and is shown what their vote and a quorum would change |
+| [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and each screen says three things: what is so, what the button does, and whose step is next |
+| [Moving](moving.md) | Any admin can copy the work to a new dossier, nobody follows unasked, and work that missed the move is named |
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Two deletions of one character are concurrent; a choice is an edit, and can itself collide |
@@ -56,7 +57,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | Page | Decision |
 |---|---|
 | [Checking the engine](checking-the-engine.md) | Against a naive model written from the rule alone, not against other replicas |
-| [Checking the rule](checking-the-rule.md) | A SAT solver searches every history up to a size, and the guarantee needed one more exception |
+| [Checking the rule](checking-the-rule.md) | A SAT solver searches every history up to a size, waivers included, and finds that a firm removal lasts |
 | [Checks that could not fail](checks-that-could-not-fail.md) | An attack must be shown to have arrived, and a promise to have been tested |
 | [The cost fuzzer](cost-fuzzer.md) | Small programs of attack are bred for the growth of their cost, in every stage and route |
 | [Simulation](simulation.md) | The real protocol lives through faults and attacks on a virtual clock, from a seed |

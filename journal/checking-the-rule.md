@@ -24,10 +24,10 @@ difference. Three simplifications made it small, and each *adds* histories, so a
 - **No table of honest acts.** Encoding it would take a copy of the rule for each operation's past. Honest people may instead sign anything,
   except that they do not forget what they were known to have signed, and do not vote against an adoption that they have seen.
 
-## Stating the property was most of the work
+## Version 2: stating the property was most of the work
 
-"Final, and so nothing changes" is false as it stands, since other people can reopen a removal. [The rule](../docs/RULE.md#the-third-promise-precisely)
-now has two exact claims. Both are needed. The first looks only at the end of the history, and so cannot tell whether *loose* is rightly defined:
+"Final, and so nothing changes" is false as it stands, since other people can reopen a removal. So we made
+two exact claims. Both are needed. The first looks only at the end of the history, and so cannot tell whether *loose* is rightly defined:
 that word is about what honest trustees may yet do. The second names five things that others can do to undo a removal, and says that there is no sixth.
 
 ## Why we believe an answer of "none"
@@ -36,7 +36,7 @@ that word is about what honest trustees may yet do. The second names five things
   version 1 on 200.
 - Each counterexample is replayed on the naive model, with the attack and without, and it is an error if they do not differ.
 - It is an error if no history of the size has an attack at all.
-- Whatever is weakened, it finds the breach, within seconds. These are the fewest operations that it needed, with four people, and all are tests:
+- Whatever is weakened, it finds the breach, within seconds. These are the fewest operations that it needed, with four people,:
 
 | Weakened | Operations |
 |---|---|
@@ -73,8 +73,8 @@ Times are for one core of a busy machine.
 | With lemmas for the line too: honest, 10 and 5 | 26 s | 18 s |
 | Unruly, 16 and 6 | 133 s | 65 s |
 | Honest, 14 and 6 | 610 s | 368 s |
-| **Unruly, 20 and 7**, as in `make check-rule` | 1,050 s | |
-| **Honest, 15 and 6**, likewise | 1,080 s | |
+| **Unruly, 20 and 7** | 1,050 s | |
+| **Honest, 15 and 6** | 1,080 s | |
 | Honest, 16 and 6, or 14 and 7 | stopped after 2,000 s | |
 
 We expected the sweeps to be the hard part. Proved equal seat by seat, they are not: nearly all the time went into the first lemma, that
@@ -85,9 +85,44 @@ who signs on the strength of a void grant for an attacker with a vote.
 CaDiCaL is about twice as fast, which is worth about one operation. We chose batsat, which is plain Rust and builds in seconds, where the other adds a minute
 and a half of C++ to every fresh `make test`.
 
+## Version 3: a firm removal lasts
+
+Version 2's second claim excused so much that it said little: a lapse, a new trusteeship and a nudge were all "what others do".
+Version 3 promises that honest others do none of those, so the check now has to know how they vote. Each operation gets the line of its own
+past, which needs no sweeps, and honest endorsements must keep [the rule's conditions](../docs/RULE.md#the-third-promise-precisely) in that view.
+Who is hostile is for the solver to choose, within limits. The second claim became two, *lasting* and *deletion*.
+
+**Waivers had only been tried at random.** They are not links, so a grant can waive a revocation that the listing by rank puts after it.
+The circuit lets a grant waive any revocation that does not have that grant in its past, which is all that a hash forbids, and a little more.
+Deletion needs one more exception for them, a passed grant that waives the revocation, and the solver finds that breach in five operations
+if it is left out. They broke nothing else.
+
+| Claim | Operations, keys | Seconds, on one core of a busy machine |
+|---|---|---|
+RESULTS
+
+The circuit gives every vector its outcome, waivers and firmness included. Each of these is a test, and is replayed on the naive model:
+
+| Left out | A breach within |
+|---|---|
+| **All that version 3 added**: a trustee votes for a removal, and then for a charter that omits it | 5 operations |
+| `secure` and `firm` alone | 9 |
+| Backing by a vote for the motion; by a vote for a rival | 7; 8 |
+| No endorsing after a vote; later than every rival | 7; 8 |
+| Its trustees must be members | 5 |
+| The exception for a drop, a fork, a hostile voter, a fresh appointment, a waiver | 5 each |
+| The exception for a repair, a removed quorum | 7 each |
+
+Two of those need four keys. With three they showed no breach, and for a minute we took the encoding to be wrong. One condition is *not*
+needed for the guarantee, at least up to nine operations by four keys: that a charter upholds what its voter has seen carried. Those who
+carried it have backed it, and any quorum has one of them.
+
+One lemma needs care. "Nobody who endorsed the upholder votes for a later rival that omits the revocation" is false, since someone can vote for the
+rival first and then acknowledge the upholder's adoption. It holds of those who endorsed it *before* seeing it adopted, who are still a quorum.
+
 ## What remains
 
-It is bounded. Two changes of charter with a repair and an attack take about twenty operations, beyond the second claim's reach. The lemmas look the
+It is bounded. Two changes of charter with a repair and an attack take about twenty operations, beyond the reach of the last two claims. The lemmas look the
 same at every size, which suggests a proof by induction, and nobody has written one. The check is of the rule and not of the engine, which is
 [held to the model](checking-the-engine.md) separately. At random, 60,343 attacks on longer histories changed nothing, and of 57,296 that others built
 on, one changed an outcome, by a nudge.

@@ -45,3 +45,21 @@ may say "final". The outline that guards against a change between looking and si
 - Voting out two of three founders, one after the other and with all due care, makes both removals contestable for ever,
   since they are a quorum of the first charter. The preview shows the first removal reopening. Five trustees bear two.
 - Adding trustees later does not cure a sole founder, so the form for a new dossier starts at three.
+
+## Three sentences
+
+All of that was accurate, and a new user could not follow it. The dialog for voting someone out ran to nine statements, with
+eight digits of key after each name. It said "can contest it" of now and "cannot undo it" of later, and it never said what a charter is.
+
+| Option | Why not, or why |
+|---|---|
+| Reword the peer's sentences | Each explains one obstacle, and there can be three at once. Shorter words do not make them fewer. |
+| A wizard, a page for each stage | A trustee takes one step and leaves for days. There is no session to walk through. |
+| **The peer names the one next step, as data, and the editor words it** | Every dialog is "Now", "If you go ahead" and "After that", and every alert is the same three things. |
+
+What is *later* now appears only after "until then" or "which then", so two tenses cannot be read as one. Four things stay outside
+"Details", since missing them costs something: text that would be excluded, a new trustee's fingerprint, a final removal that would
+reopen, and the peer's cautions about what is unusual. A key is shown only beside a name that could mislead.
+
+The peer's offer of a vote names the motions that it must drop. The editor strips those, and disables the button until each is ticked,
+so that "Vote" alone never drops one. The tests fail if a dialog or alert shows a word of the rule's, or a key, outside "Details".

@@ -9,8 +9,9 @@ export function count(number: number, noun: string): string {
 }
 
 /** As in "Ann, Ben and Cat". */
-export function listOf(items: string[]): string {
-  return new Intl.ListFormat("en-GB").format(items);
+export function listOf(items: string[], joint: "and" | "or" = "and"): string {
+  const type = joint === "and" ? "conjunction" : "disjunction";
+  return new Intl.ListFormat("en-GB", { type }).format(items);
 }
 
 /** Times are only ever claimed, and decide nothing. */
@@ -56,7 +57,7 @@ export const STANDINGS: Record<Standing, string> = {
   editor: "Editor",
   reader: "Reader",
   final: "Removed, final",
-  contestable: "Removed, contestable",
+  contestable: "Removed, not yet final",
 };
 
 export function shorten(text: string, length: number): string {

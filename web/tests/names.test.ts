@@ -57,6 +57,6 @@ test("an admin who invites or promotes sees the fingerprint on the other's first
   await press(page, "Done");
   await manage(page, "Ben", "Change role…");
   await page.getByLabel("Admin").check();
-  await expect(dialog(page)).toContainText("will be an admin");
+  await expect(dialog(page)).toContainText("This makes Ben an admin");
   await expect(dialog(page).locator(".fingerprint")).toHaveText(words);
 });

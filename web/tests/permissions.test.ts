@@ -1,4 +1,5 @@
 import { expect } from "@playwright/test";
+import { expectSituation, takeStep } from "./support/council";
 import {
   agree,
   dialog,
@@ -28,7 +29,7 @@ test("a removal in mid-edit keeps the cursor, says what went, and can be restore
   await expect(sheet(bens)).toContainText("The mayor 🖋 signed. Seen.");
 
   await manage(anns, "Dee", "Remove…");
-  await expect(dialog(anns)).toContainText("will be removed, and cannot undo it");
+  await expect(dialog(anns)).toContainText("This removes Dee for good");
   await expect(dialog(anns)).toContainText("You are not in sync with any colleague");
   await agree(anns, "Remove");
 
@@ -115,7 +116,7 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
     await office.open(cat),
   ];
   await manage(bens, "Ann", "Remove as of a moment…");
-  await expect(dialog(bens)).toContainText("can contest it");
+  await expect(dialog(bens)).toContainText("Ann can undo the removal");
   await ann.disconnect();
   await agree(bens, "Remove");
   await manage(anns, "Ben", "Remove as of a moment…");
@@ -131,14 +132,12 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
   await office.sync(ben, cat);
   await expect(bens.getByRole("button", { name: "Contest…" })).toBeVisible();
 
-  await press(cats, "Confirm…");
-  await agree(cats, "Confirm the removal");
+  await takeStep(cats, "Vote");
   await office.sync(cat, ann);
-  await press(anns, "Vote…");
-  await agree(anns, "Vote for it");
+  await takeStep(anns, "Vote");
   await office.sync(cat, ann);
   await expect(cats.getByRole("list", { name: "People" })).toContainText("Removed, final");
-  await expect(cats.getByRole("button", { name: "Confirm…" })).toHaveCount(0);
+  await expect(cats.getByRole("button", { name: "Vote…" })).toHaveCount(0);
 });
 
 test("a senior contests a junior's removal, and is back", async ({ office }) => {
@@ -191,8 +190,8 @@ test("an admin is told of a removal that lapsed, and adopts it", async ({ office
   await office.sync(ben, ann);
   const page = await office.open(ann);
   await visit(page, "1 to review");
-  await press(page, "Adopt…");
-  await agree(page, "Confirm the removal");
+  await expectSituation(page, "Dee is a member again");
+  await takeStep(page, "Remove again");
   expect((await office.ask(ann, "members")).removed[dee.key]).toBe("final");
 });
 
@@ -200,7 +199,7 @@ test("a removal that would no longer do what was shown is not signed", async ({ 
   const [ann, ben, dee] = await office.found("Text.", { Ben: "admin", Dee: "editor" });
   const page = await office.open(ben);
   await manage(page, "Dee", "Remove…");
-  await expect(dialog(page)).toContainText("cannot undo it");
+  await expect(dialog(page)).toContainText("removes Dee for good");
   // Just as the button is pressed, news comes that Dee is now senior to Ben.
   await page.route("**/revoke?*", async (route) => {
     await office.ask(ann, "grant", { who: dee.key, role: "admin" });
@@ -211,7 +210,7 @@ test("a removal that would no longer do what was shown is not signed", async ({ 
   });
   await press(page, "Remove");
   await expect(dialog(page).getByRole("alert")).toContainText("no longer do what you were shown");
-  await expect(dialog(page)).toContainText("can contest it");
+  await expect(dialog(page)).toContainText("Dee can undo the removal");
   expect((await office.ask(ben, "members")).removed).toEqual({});
 });
 
@@ -244,7 +243,7 @@ test("a colleague's typing does not make the removal dialog say that nobody is i
   const [ann, dee] = await office.found("Text.", { Dee: "editor" });
   const [anns, dees] = [await office.open(ann), await office.open(dee)];
   await manage(anns, "Dee", "Remove…");
-  await expect(dialog(anns)).toContainText("will be removed");
+  await expect(dialog(anns)).toContainText("removes Dee");
   const warnings = await dialog(anns).evaluateHandle((dialog) => {
     const seen: string[] = [];
     const look = () =>

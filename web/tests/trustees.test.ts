@@ -1,40 +1,50 @@
-import { expect, type Page } from "@playwright/test";
-import { agree, dialog, manage, type Office, press, test, visit } from "./support/office";
-
-const people = (page: Page) => page.getByRole("list", { name: "People" });
-const trustees = (page: Page) => page.getByRole("region", { name: "Trustees" });
-
-function threeTrustees(office: Office, others: Record<string, string> = {}) {
-  return office.found("Text.", { Ben: "admin", Cat: "admin", ...others }, ["Ann", "Ben", "Cat"]);
-}
+import { expect } from "@playwright/test";
+import {
+  expectGist,
+  expectSituation,
+  people,
+  photograph,
+  situations,
+  takeStep,
+  threeTrustees,
+  trustees,
+} from "./support/council";
+import { agree, dialog, manage, press, test, visit } from "./support/office";
 
 test("the founder is voted out in one step each, and it is not called final early", async ({
   office,
 }) => {
   const [ann, ben, cat] = await threeTrustees(office);
+  await office.sync(ben, cat);
   await ann.kill();
   const [bens, cats] = [await office.open(ben), await office.open(cat)];
+  await visit(bens, "People");
+  await expect(trustees(bens)).toContainText("The signed list of them is called the charter");
+  await photograph(bens);
   await manage(bens, "Ann", "Vote out…");
-  const [now, later] = [0, 1].map((nth) => dialog(bens).locator(".consequences").nth(nth));
-  await expect(now).toContainText(/can contest it.*needs 1 more, from Cat/s);
-  await expect(later).toContainText("cannot undo it");
-  await expect(dialog(bens)).toContainText("that removes you too");
+  await expectGist(bens, [
+    "Ann is an admin and a trustee.",
+    /^This casts your vote to make you and Cat the trustees, leaving out Ann.* locks Ann out at once/,
+    "Cat must vote too; until then, Ann can undo the removal and remove you instead.",
+  ]);
   await agree(bens, "Vote them out");
+  await expectSituation(bens, "To make it final, Cat must vote too. There is nothing for you");
   await office.sync(cat, ben);
   await ben.disconnect();
 
   await visit(cats, "1 to review");
+  await expectSituation(cats, "To make it final, you must vote too.");
   await press(cats, "Vote…");
-  await expect(dialog(cats)).toContainText("It leaves out Ann");
-  await agree(cats, "Vote for it");
-  await expect(cats.locator(".attention").first()).toContainText("known to have reached Ben");
-  await expect(people(cats)).toContainText("Removed, contestable");
+  await expectGist(cats, [/^Ben has proposed/, /deciding vote/, /^Ben must go online/]);
+  await agree(cats, "Vote");
+  await expectSituation(cats, "To make it final, Ben must go online");
+  await expect(people(cats)).toContainText("Removed, not yet final");
 
   await office.sync(cat, ben);
   await expect(people(cats)).toContainText("Removed, final");
-  await expect(trustees(cats)).toContainText(/(Ben and Cat|Cat and Ben) together/);
+  await expect(trustees(cats)).toContainText("you and Ben, and both must agree");
   const history = cats.getByRole("list", { name: "Permission history" });
-  await expect(history).toContainText(/Ben saw the charter adopted.*Ben proposed.*In force/s);
+  await expect(history).toContainText(/Ben saw the result.*Ben proposed.*The present trustees/s);
 });
 
 test("a founder who contests in mid-vote is voted out all the same", async ({ office }) => {
@@ -42,7 +52,14 @@ test("a founder who contests in mid-vote is voted out all the same", async ({ of
   await ann.disconnect();
   await office.ask(ben, "vote-out", { who: ann.key });
   await office.sync(ann, ben);
-  await office.ask(ann, "contest", {});
+  await ann.disconnect();
+  const anns = await office.browse(ann);
+  await anns.locator(".cards a").click();
+  await expect(anns.getByRole("alert")).toContainText("Ben removed you");
+  await photograph(anns);
+  await press(anns, "Contest…");
+  await expectGist(anns, [/not yet final/, /lets you back in as an admin/, /Cat/]);
+  await agree(anns, "Contest");
   for (const laptop of [ben, cat]) await office.sync(laptop, ann);
 
   const cats = await office.open(cat);
@@ -50,9 +67,10 @@ test("a founder who contests in mid-vote is voted out all the same", async ({ of
   await expect(cats.getByRole("list", { name: "Permission history" })).toContainText(
     /Ben proposed.*together Awaits votes/,
   );
+  await expectSituation(cats, "struck back");
   await press(cats, "Side with Ben…");
-  await expect(dialog(cats)).toContainText(/Ben \w+ will be an admin/);
-  await agree(cats, "Vote for it");
+  await expectGist(cats, [/^Ben has proposed/, /lets Ben back in as an admin/, /Ben/]);
+  await agree(cats, "Side with Ben");
   await office.sync(ben, cat);
   await expect(people(cats).locator(".removed")).toHaveText([/Ann.*Removed, final/]);
 });
@@ -65,13 +83,16 @@ test("a trustee's lost key is replaced in one step each", async ({ office }) => 
   await manage(anns, "Cat", "Replace a lost key…");
   await anns.getByLabel("Their new key").fill(fresh.key);
   await expect(dialog(anns).locator(".fingerprint")).toHaveText(fingerprint);
+  await expectGist(anns, ["Cat is an admin and a trustee.", /new key/, /^Ben must vote too/]);
   await press(anns, "Replace the key");
   await expect(dialog(anns)).toContainText("Send this to Cat");
 
   await visit(bens, "1 to review");
+  await expectSituation(bens, "you must vote too");
   await press(bens, "Vote…");
   await expect(dialog(bens).locator(".fingerprint")).toHaveText(fingerprint);
-  await agree(bens, "Vote for it");
+  await expectGist(bens, [/^Ann has proposed/, /deciding vote/, /^Ann must go online/]);
+  await agree(bens, "Vote");
   await expect(people(bens)).toContainText(/Cat \(old key\).*Removed, final/s);
   const charter = await office.ask(ben, "trustees");
   expect(charter.trustees.toSorted()).toEqual([ann.key, ben.key, fresh.key].toSorted());
@@ -84,19 +105,87 @@ test("the trustees are changed by a proposal and a vote", async ({ office }) => 
   await visit(anns, "People");
   await press(anns, "Change the trustees…");
   await anns.getByRole("checkbox", { name: "Cat" }).uncheck();
-  await expect(dialog(anns)).toContainText("none can be voted out");
+  await expect(dialog(anns).locator(".warning")).toContainText("none can be voted out");
   await anns.getByRole("checkbox", { name: "Dee" }).check();
-  await expect(dialog(anns)).toContainText(/needs 1 more, from Ben.* or Cat/);
+  await expectGist(anns, [
+    "The trustees are you, Ben and Cat, and any 2 can decide.",
+    /to make you, (Ben and Dee|Dee and Ben) the trustees, leaving out Cat/,
+    /^(Ben or Cat|Cat or Ben) must vote too; until then, the trustees stay as they are/,
+  ]);
   await agree(anns, "Propose");
 
   await visit(bens, "1 to review");
-  await press(bens, "Vote…");
-  await agree(bens, "Vote for it");
+  await expectSituation(bens, "You or Cat must vote too");
+  await takeStep(bens, "Vote");
   await expect(people(anns).getByRole("listitem").filter({ hasText: "Trustee" })).toHaveText([
     /Ann/,
     /Ben/,
     /Dee/,
   ]);
+});
+
+test("two changes begun apart are both made, by pressing whatever is offered", async ({
+  office,
+}) => {
+  const [ann, ben, cat, dee] = await threeTrustees(office, { Dee: "admin" });
+  const fresh = await office.laptop("Cat's new laptop");
+  await Promise.all([cat.kill(), ann.disconnect()]);
+  const trustees = [ann, ben, cat, dee].map(({ key }) => key);
+  await office.ask(ann, "replace-key", { who: cat.key, key: fresh.key });
+  await office.ask(ben, "propose", { trustees });
+
+  const laptops = [ann, ben, dee];
+  const pages = await Promise.all(laptops.map((laptop) => office.open(laptop)));
+  const share = async () => {
+    for (const laptop of [ben, dee, ben, dee]) await office.sync(laptop, ann);
+  };
+  let steps = 0;
+  for (let idle = 0, turn = 0; idle < laptops.length; turn = (turn + 1) % laptops.length) {
+    await share();
+    const { alerts } = await office.ask(laptops[turn], "status");
+    idle = alerts.some((alert: { remedy?: object }) => alert.remedy) ? 0 : idle + 1;
+    if (idle) continue;
+    expect(++steps).toBeLessThan(8);
+    const page = pages[turn];
+    await page.reload();
+    await visit(page, "People");
+    const button = situations(page).getByRole("button").first();
+    const label = (await button.innerText()).replace("…", "");
+    await photograph(page);
+    await button.click();
+    await expectGist(page, [/\w/, /^This casts/, /\w/]);
+    await agree(page, label);
+  }
+  const expected = [ann, ben, fresh, dee].map(({ key }) => key);
+  expect((await office.ask(ben, "trustees")).trustees.toSorted()).toEqual(expected.toSorted());
+  expect((await office.ask(ben, "members")).removed).toEqual({ [cat.key]: "final" });
+});
+
+test("an earlier decision is dropped only by each voter's separate choice", async ({ office }) => {
+  const [ann, ben, cat, dee] = await threeTrustees(office, { Dee: "editor" });
+  const { op } = await office.ask(ann, "revoke", { who: dee.key });
+  for (const laptop of [ann, ben]) {
+    await office.sync(ben, ann);
+    await office.ask(laptop, "vote", { op });
+  }
+  for (const laptop of [ben, cat]) await office.sync(laptop, ann);
+  const [anns, cats] = [await office.open(ann), await office.open(cat)];
+  await visit(anns, "People");
+  await press(anns, "Change the trustees…");
+  await dialog(anns).getByText("Also drop an earlier decision").click();
+  await anns.getByLabel("Drop the removal of Dee").check();
+  await expectGist(anns, [/^The trustees are/, /drop the removal of Dee/, /must vote too/]);
+  await agree(anns, "Propose");
+
+  await visit(cats, "1 to review");
+  await expectSituation(cats, "drop the removal of Dee");
+  await press(cats, "Vote…");
+  await expectGist(cats, [/drop the removal of Dee/, /deciding vote/, /^Nobody else/]);
+  await expect(dialog(cats).getByRole("button", { name: "Vote" })).toBeDisabled();
+  await cats.getByLabel("Drop the removal of Dee").check();
+  await agree(cats, "Vote");
+  const { in_force } = await office.ask(cat, "charters");
+  expect(in_force).toMatchObject({ upholds: [], drops: ["the removal of Dee"] });
 });
 
 test("the line is repaired in one step each", async ({ office }) => {
@@ -112,9 +201,11 @@ test("the line is repaired in one step each", async ({ office }) => {
   for (const laptop of [ann, ben]) {
     const page = await office.open(laptop);
     await visit(page, "People");
-    await expect(people(page)).toContainText("Removed, contestable");
+    await expect(people(page)).toContainText("Removed, not yet final");
+    await expectSituation(page, "for the repair");
     await press(page, "Repair…");
-    await agree(page, "Vote for the repair");
+    await expectGist(page, [/former trustee/, /^This casts/, /\w/]);
+    await agree(page, "Repair");
     await office.sync(ben, ann);
   }
   await expect.poll(async () => (await office.ask(ben, "members")).removed[cat.key]).toBe("final");
@@ -134,16 +225,25 @@ test("an admin who cannot make a removal final is told who can, and offered noth
     await office.open(dee),
   ];
   await manage(cats, "Ben", "Remove…");
-  await expect(dialog(cats)).toContainText("that removes you too");
+  await expectGist(cats, [
+    "Ben is an admin.",
+    /^This locks Ben out at once/,
+    "Ann must confirm it; until then, Ben can undo the removal and remove you instead.",
+  ]);
   await agree(cats, "Remove");
 
   await visit(dees, "1 to review");
-  await expect(dees.locator(".attention").first()).toContainText(/not final.*confirms it: Ann/);
-  await expect(dees.getByRole("button", { name: "Confirm…" })).toHaveCount(0);
+  await expectSituation(dees, "To make it final, Ann must confirm it.");
+  await expect(situations(dees).getByRole("button")).toHaveCount(0);
   await visit(anns, "1 to review");
+  await expectSituation(anns, "To make it final, you must confirm it.");
   await press(anns, "Confirm…");
-  await agree(anns, "Confirm the removal");
+  await expectGist(anns, [/^Ben is locked out/, /makes the removal of Ben final/, /^Nobody else/]);
+  await agree(anns, "Confirm");
   await expect(people(dees)).toContainText("Removed, final");
+
+  await manage(anns, "Dee", "Remove…");
+  await expectGist(anns, ["Dee is an admin.", /^This removes Dee for good/, /^Nobody else/]);
 });
 
 test("a new dossier has three trustees unless its founder chooses otherwise", async ({
@@ -154,11 +254,13 @@ test("a new dossier has three trustees unless its founder chooses otherwise", as
   const page = await office.browse(ann);
   await press(page, "New dossier");
   await page.getByLabel("Name of the dossier").fill("Harbour");
+  await expect(dialog(page)).toContainText(/survives one trustee.*survives two.*survives none/);
+  await photograph(page);
   for (const [index, { name, key }] of [ben, cat].entries()) {
     await page.getByLabel(`Trustee ${index + 2}: name`).fill(name);
     await page.getByLabel(`Trustee ${index + 2}: key`).fill(key);
   }
   await agree(page, "Make the dossier");
   await visit(page, "People");
-  await expect(trustees(page)).toContainText("any 2 of Ann, Ben and Cat");
+  await expect(trustees(page)).toContainText("you, Ben and Cat, and any 2 can decide");
 });

@@ -18,7 +18,7 @@ export function Identity({ person, fingerprint, similar }: IdentityCheck) {
   return (
     <div class="identity">
       <p>
-        The fingerprint of <Name person={person} withKey />
+        The fingerprint of <Name person={person} />
       </p>
       <Fingerprint words={fingerprint} />
       {similar.map((other) => (

@@ -23,25 +23,14 @@ export function Name({ person, withKey }: { person: Person; withKey?: boolean })
   );
 }
 
-/** Ann, Ben and Cat. */
-export function Names({ people }: { people: Person[] }) {
-  const joint = (index: number) => (index === people.length - 1 ? " and " : ", ");
-  return (
-    <>
-      {people.map((person, index) => (
-        <>
-          {index > 0 && joint(index)}
-          <Name person={person} />
-        </>
-      ))}
-    </>
-  );
+/** Leaves out the key that the peer puts after a name. One that comes with a warning stays. */
+export function withoutKeys(text: string): string {
+  return text.replaceAll(/ \([0-9a-f]{8}\)/g, "");
 }
 
-/** A sentence from the peer, with the key after each name set as quietly as it is elsewhere. */
+/** A sentence from the peer. */
 export function Sentence({ text }: { text: string }) {
-  const parts = text.split(/\(([0-9a-f]{8})\)/);
-  return <>{parts.map((part, index) => (index % 2 ? <code class="soft">{part}</code> : part))}</>;
+  return <>{withoutKeys(text)}</>;
 }
 
 export function Avatar({ person }: { person: Person }) {

@@ -50,14 +50,16 @@ export class Dossier {
   readonly isRemovalExpected = computed(
     () => !!this.status.value?.alerts.some(({ concern }) => concern === "removal_expected"),
   );
+  /** Whether what is written here is likely to be lost to the user's colleagues. */
+  private readonly isWritingInVain = computed(
+    () => this.isRemovalExpected.value || !!this.status.value?.moved,
+  );
   /**
    * Whether the user has read that warning and chosen to go on. They must be able to, since a
-   * removal that will never stand can cause it too.
+   * removal that will never stand can cause it too, and so can a move that nobody wants.
    */
   readonly writesAnyway = signal(false);
-  readonly isWritingPaused = computed(
-    () => this.isRemovalExpected.value && !this.writesAnyway.value,
-  );
+  readonly isWritingPaused = computed(() => this.isWritingInVain.value && !this.writesAnyway.value);
   readonly canEdit = computed(
     () =>
       !!this.status.value?.complete &&
@@ -185,7 +187,7 @@ export class Dossier {
     const before = this.status.peek()?.operations;
     this.status.value = await this.get("status", { digest: false });
     if (this.status.value.operations !== before) this.refreshReview();
-    if (!this.isRemovalExpected.value) this.writesAnyway.value = false;
+    if (!this.isWritingInVain.value) this.writesAnyway.value = false;
   };
 
   private readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);

@@ -2,15 +2,20 @@
 
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
-import { closeDialog } from "../parts/Dialog";
-import { Identity } from "../parts/Fingerprint";
+import { closeDialog, openDialog } from "../parts/Dialog";
+import { HowToCompare, Identity } from "../parts/Fingerprint";
 import { Failure, Form } from "../parts/Form";
+import { Gist } from "../parts/Gist";
 import { useAnswer } from "../parts/hooks";
+import { withoutKeys } from "../parts/Name";
 import { post } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import { unhandled } from "../peer/routes";
 import type { Consequences as Foreseen, IdentityCheck, Intention } from "../peer/types";
+import { whatIsLeft, whatIsSo, whatItDoes } from "../trustees/forecast";
+import { Voice } from "../trustees/sentences";
 import { Consequences } from "./Consequences";
+import { DropChoices, useDrops } from "./Drops";
 import type { Within } from "./Shell";
 import { UnseenWork } from "./UnseenWork";
 
@@ -18,6 +23,8 @@ interface ActProps extends Within {
   /** There is none until the form has been filled in. */
   act?: Intention;
   action: string;
+  /** Whether to offer to drop earlier decisions of the trustees, besides any that must be named. */
+  offersDrops?: boolean;
   signed?(): void;
   children?: ComponentChildren;
 }
@@ -41,10 +48,18 @@ function sign(dossier: Dossier, act: Intention, shown: string): Promise<unknown>
   return unhandled(act);
 }
 
+/** Opens the dialog for a step that the peer has offered. */
+export function takeStep(dossier: Dossier, act: Intention, label: string) {
+  openDialog(label, <Act dossier={dossier} act={act} action={label} />);
+}
+
 /** The preview follows the dossier, and the peer signs nothing but what it showed. */
-export function Act({ dossier, act, action, signed = closeDialog, children }: ActProps) {
+export function Act(props: ActProps) {
+  const { dossier, action, offersDrops = false, signed = closeDialog, children } = props;
   const { operations } = dossier.status.value!;
   const [attempts, setAttempts] = useState(0);
+  const [voice, drops] = [new Voice(dossier), useDrops()];
+  const act = props.act && drops.named(props.act);
   const chosen = JSON.stringify(act);
   const is = (kind: "grant" | "propose") => typeof act === "object" && kind in act;
   const refreshing = useMemo(
@@ -56,11 +71,13 @@ export function Act({ dossier, act, action, signed = closeDialog, children }: Ac
     return { chosen, foreseen: act && (await dossier.post("preview", act)) };
   }, [chosen, operations, attempts]);
   const foreseen = preview.value?.foreseen;
+  const isUndecided = foreseen?.droppable.some(({ must_name }) => must_name);
+  const toCheck = foreseen?.subjects.filter((subject) => needsChecking(subject, foreseen)) ?? [];
   return (
     <Form
       action={action}
-      isGrave={!is("grant") && !is("propose")}
-      isDisabled={!foreseen || preview.value?.chosen !== chosen}
+      isGrave={!!foreseen?.revoked.length}
+      isDisabled={!foreseen || preview.value?.chosen !== chosen || isUndecided}
       submit={() =>
         sign(dossier, act!, foreseen!.outline)
           .then(signed)
@@ -69,17 +86,27 @@ export function Act({ dossier, act, action, signed = closeDialog, children }: Ac
       cancel={closeDialog}
     >
       {children}
-      <Failure message={preview.isStale ? "" : preview.failure} />
-      {foreseen?.subjects
-        .filter((subject) => needsChecking(subject, foreseen))
-        .map((subject) => (
-          <Identity {...subject} />
-        ))}
-      {foreseen && <Consequences {...foreseen} />}
+      {act && (
+        <Gist
+          now={whatIsSo(voice, act, foreseen)}
+          ahead={foreseen && whatItDoes(voice, foreseen)}
+          after={foreseen && whatIsLeft(voice, foreseen)}
+        />
+      )}
+      <Failure message={preview.isStale ? "" : withoutKeys(preview.failure ?? "")} />
       {act && !foreseen && !preview.failure && (
         <p class="note soft">Working out what this would change…</p>
       )}
+      {toCheck.map((subject) => (
+        <Identity {...subject} />
+      ))}
+      {toCheck.length > 0 && <HowToCompare />}
+      {is("propose") && foreseen?.charter?.weakness && (
+        <p class="note warning">{foreseen.charter.weakness}</p>
+      )}
+      <DropChoices drops={drops} droppable={foreseen?.droppable ?? []} offersAll={offersDrops} />
       {!!foreseen?.revoked.length && <UnseenWork dossier={dossier} />}
+      {foreseen && <Consequences voice={voice} foreseen={foreseen} />}
     </Form>
   );
 }

@@ -1,13 +1,12 @@
 // What needs someone's attention, with the step that they can take.
 
-import { Sentence } from "../parts/Name";
-import type { Dossier } from "../peer/dossier";
+import { Card } from "../parts/Gist";
+import { withoutKeys } from "../parts/Name";
 import type { Alert } from "../peer/types";
-import { nameOf } from "../words";
-import { giveRoleAfresh } from "./Invite";
-import { confirmRemoval, contest, remove } from "./Removals";
+import { Voice } from "../trustees/sentences";
+import { Terms } from "./Consequences";
 import type { Within } from "./Shell";
-import { repair, vote } from "./Trustees";
+import { situationOf } from "./situations";
 
 /** What keeps the user's own work from their colleagues is shown above every page instead. */
 export function hasBanner({ concern }: Alert): boolean {
@@ -27,38 +26,11 @@ export function WorkWaiting({ dossier }: Within) {
 
 export function Attention({ dossier, alert }: Within & { alert: Alert }) {
   if (hasBanner(alert)) return null;
-  const [label, take] = stepFor(dossier, alert) ?? [];
-  const isOnNotice = alert.concern === "suspended" || alert.concern === "served_on_notice";
+  const charter = alert.step?.charter;
   return (
-    <div class="note warning attention">
-      <p>
-        <strong>
-          <Sentence text={alert.message} />
-        </strong>{" "}
-        <Sentence text={alert.hint} />
-      </p>
-      {take && <button onClick={take}>{label}</button>}
-      {isOnNotice && dossier.isAdmin.value && (
-        <button onClick={() => giveRoleAfresh(dossier, alert.person)}>Let them in…</button>
-      )}
-    </div>
+    <Card {...situationOf(dossier, alert)}>
+      {alert.concern === "contestable" && <p>{withoutKeys(alert.hint)}</p>}
+      {charter && <Terms voice={new Voice(dossier)} charter={charter} />}
+    </Card>
   );
-}
-
-function stepFor(
-  dossier: Dossier,
-  { concern, person, remedy }: Alert,
-): [label: string, take: () => void] | undefined {
-  if (!remedy) return;
-  if (remedy === "contest") return ["Contest…", () => contest(dossier)];
-  if ("vote" in remedy) {
-    const label = concern === "dispute" ? `Side with ${nameOf(person)}…` : "Vote…";
-    return [label, () => vote(dossier, remedy.vote.op)];
-  }
-  if ("revoke" in remedy) return ["Remove…", () => remove(dossier, person, remedy.revoke.since)];
-  if ("repair" in remedy) return ["Repair…", () => repair(dossier)];
-  if ("grant" in remedy)
-    return ["Demote afresh…", () => giveRoleAfresh(dossier, person, remedy.grant.role)];
-  if ("confirm" in remedy)
-    return [concern === "lapsed" ? "Adopt…" : "Confirm…", () => confirmRemoval(dossier, person)];
 }

@@ -1,113 +1,135 @@
 // What an act would change, shown before anything is signed.
 
-import { Name, Names, Sentence } from "../parts/Name";
+import { Details } from "../parts/Gist";
+import { Name, Sentence } from "../parts/Name";
 import type { Charter, Consequences as Foreseen, Effects, Standing, Work } from "../peer/types";
+import { reopened } from "../trustees/forecast";
+import { sentence, type Voice, WHAT_A_CHARTER_IS } from "../trustees/sentences";
 import { claimedTime, count } from "../words";
 
 const OUTCOMES: Record<Standing, string> = {
   admin: "will be an admin",
   editor: "will be an editor",
   reader: "will be a reader",
-  final: "will be removed, and cannot undo it",
-  contestable: "will be removed, but can contest it",
+  final: "will be removed for good",
+  contestable: "will be locked out, though not yet for good",
 };
 
-export function Consequences(foreseen: Foreseen) {
-  const { charter, after_votes, excluded, revoked, missing_steps, cautions } = foreseen;
+interface Props {
+  voice: Voice;
+  foreseen: Foreseen;
+}
+
+/** Work that would be lost, and whatever is out of the ordinary, is never put behind "Details". */
+export function Consequences({ voice, foreseen }: Props) {
+  const excluded = [...foreseen.excluded, ...(foreseen.after_votes?.excluded ?? [])];
+  const undone = reopened(foreseen).map(({ person }) => person);
   return (
     <>
+      {excluded.map((work) => (
+        <p class="note warning">
+          <Fate work={work} fate="will be excluded" />
+        </p>
+      ))}
+      {undone.length > 0 && (
+        <p class="note warning">
+          The removal of {voice.names(undone)} will stop being final, because too many of the same
+          trustees will be gone. Moving to a new dossier avoids that.
+        </p>
+      )}
+      {foreseen.cautions.map((caution) => (
+        <p class="note warning">
+          <Sentence text={caution} />
+        </p>
+      ))}
+      <Details>
+        <Particulars voice={voice} foreseen={foreseen} />
+      </Details>
+    </>
+  );
+}
+
+function Particulars({ voice, foreseen }: Props) {
+  const { charter, after_votes, excluded, revoked, notes } = foreseen;
+  return (
+    <>
+      <h3>Straight away</h3>
       <ul class="consequences">
-        {charter && <Terms {...charter} />}
         <Changes {...foreseen} />
-        {!excluded.length && !after_votes?.excluded.length && (
-          <li>Nothing that you can see now will be excluded.</li>
-        )}
+        {!excluded.length && <li>Nothing that you can see now will be excluded.</li>}
         {revoked.map(({ person, last_edit_at_s }) => (
           <li>
-            Any work by <Name person={person} /> that has not reached you will be excluded.{" "}
             {last_edit_at_s
-              ? `Their last edit here is dated ${claimedTime(last_edit_at_s)}.`
-              : "You have none of theirs."}
-          </li>
-        ))}
-        {missing_steps.map((step) => (
-          <li>
-            <Sentence text={step} />
+              ? `The last edit by ${voice.name(person)} that you have is dated ${claimedTime(last_edit_at_s)}.`
+              : `You have no edits by ${voice.name(person)}.`}
           </li>
         ))}
       </ul>
       {after_votes && (
-        <div class="identity">
-          <h3>Only once the trustees have carried this, and seen that they have</h3>
+        <>
+          <h3>When the vote is over</h3>
           <ul class="consequences">
             <Changes {...after_votes} />
           </ul>
-        </div>
-      )}
-      {[charter?.weakness, ...cautions].map(
-        (caution) =>
-          caution && (
-            <p class="note warning">
-              <Sentence text={caution} />
-            </p>
-          ),
-      )}
-    </>
-  );
-}
-
-/** Who has the last word under a charter. */
-export function Deciders({ trustees, quorum }: Charter) {
-  const names = <Names people={trustees} />;
-  if (trustees.length === 1) return <>{names} alone</>;
-  if (trustees.length === quorum) return <>{names} together</>;
-  return (
-    <>
-      any {quorum} of {names}
-    </>
-  );
-}
-
-function Terms(charter: Charter) {
-  return (
-    <li>
-      A new charter gives the last word to <Deciders {...charter} />.
-      {charter.leaves_out.length > 0 && (
-        <>
-          {" "}
-          It leaves out <Names people={charter.leaves_out} />.
         </>
       )}
-      {charter.upholds.length > 0 && (
-        <Sentence text={` It upholds ${charter.upholds.join(", and ")}.`} />
-      )}
-    </li>
+      {charter && <Terms voice={voice} charter={charter} />}
+      {notes.map((note) => (
+        <p>
+          <Sentence text={note} />
+        </p>
+      ))}
+    </>
   );
 }
 
-function Changes({ people, excluded, restored }: Effects) {
+/** All that a charter says. */
+export function Terms({ voice, charter }: { voice: Voice; charter: Charter }) {
+  const { author, upholds, drops, weakness } = charter;
+  return (
+    <>
+      <h3>The new charter, by {voice.name(author)}</h3>
+      <p class="soft">{WHAT_A_CHARTER_IS}</p>
+      <ul class="consequences">
+        <li>{sentence(voice.trustees(charter))}</li>
+        {upholds.map((decision) => (
+          <li>
+            <Sentence text={`The trustees stand by ${decision}.`} />
+          </li>
+        ))}
+        {drops.map((decision) => (
+          <li>
+            <Sentence text={`The trustees no longer stand by ${decision}.`} />
+          </li>
+        ))}
+        {weakness && <li>{weakness}</li>}
+      </ul>
+    </>
+  );
+}
+
+function Changes({ people, restored }: Effects) {
   return (
     <>
       {people.map(({ person, is_you, before, after }) => (
         <li>
-          <Name person={person} withKey />
-          {is_you && " (you)"} {after ? OUTCOMES[after] : "will have no seat"}
+          <Name person={person} />
+          {is_you && " (you)"} {after ? OUTCOMES[after] : "will not be a member"}
           {before === after && ", as now"}.
         </li>
       ))}
-      {excluded.map((work) => (
-        <Fate work={work} fate="will be excluded" />
-      ))}
       {restored.map((work) => (
-        <Fate work={work} fate="will count again" />
+        <li>
+          <Fate work={work} fate="will count again" />
+        </li>
       ))}
     </>
   );
 }
 
-function Fate({ work: { author, words, excerpt }, fate }: { work: Work; fate: string }) {
+export function Fate({ work: { author, words, excerpt }, fate }: { work: Work; fate: string }) {
   return (
-    <li>
+    <>
       <strong>{words ? count(words, "word") : "Changes"}</strong> by <Name person={author} /> {fate}
       {excerpt ? (
         <>
@@ -116,6 +138,6 @@ function Fate({ work: { author, words, excerpt }, fate }: { work: Work; fate: st
       ) : (
         "."
       )}
-    </li>
+    </>
   );
 }

@@ -197,7 +197,10 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   if (dossier.isRemoved.value) return ["waiting", "Your copy stops here"];
   if (!dossier.status.value.complete)
     return ["waiting", "Still arriving. You can write once it is all here."];
-  if (dossier.isWritingPaused.value) return ["waiting", "Paused, because you seem to be removed"];
+  if (dossier.isWritingPaused.value) {
+    const cause = dossier.isRemovalExpected.value ? "you seem to be removed" : "the work has moved";
+    return ["waiting", `Paused, because ${cause}`];
+  }
   if (dossier.isRemovalExpected.value)
     return ["provisional", "Saved on this computer, but likely to be excluded"];
   if (!dossier.canEdit.value) return ["waiting", "You can read this, but not change it"];

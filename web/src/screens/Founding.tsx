@@ -13,9 +13,9 @@ import { count, isKey } from "../words";
 const PROGRESS_PAUSE_MS = 200;
 
 const TRUSTEE_COUNTS: [trustees: number, label: string, meaning: string][] = [
-  [3, "Three, as we advise", "You and two colleagues. Any two can vote out or replace the third."],
-  [5, "Five", "Any three decide, so the dossier survives the loss of two."],
-  [1, "Only me", "Whoever takes your laptop owns the dossier, even if you add trustees later."],
+  [3, "Three", "The dossier survives one trustee losing their laptop or turning hostile."],
+  [5, "Five", "It survives two. Choose this for work that will go on for years."],
+  [1, "Only me", "It survives none: whoever takes your laptop owns the dossier for good."],
 ];
 
 function enter(dossier: string) {
@@ -48,8 +48,8 @@ export function NewDossier({ me }: { me: Person }) {
       <h3>Trustees</h3>
       <p class="soft">
         If admins fall out, or an admin’s laptop is stolen, a majority of the trustees has the last
-        word, even over you. The others become admins too, and you will find their invitation under
-        People.
+        word, even over you. After more losses than they can survive, the work must move to a new
+        dossier. They become admins too, and you will find their invitation under People.
       </p>
       <fieldset>
         <legend>How many</legend>

@@ -90,13 +90,14 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
   );
 }
 
-function Card({ id, name, role, operations, complete }: Summary) {
+function Card({ id, name, role, operations, complete, moved_to }: Summary) {
   const standing = !complete ? "Still arriving" : role ? STANDINGS[role] : "Removed";
   return (
     <li>
       <a href={link({ dossier: id, page: "write" })}>
         <bdi>{name ?? "Untitled dossier"}</bdi>
         <small>
+          {moved_to && "Moved to a new dossier · "}
           {standing} · {count(operations, "edit")}
         </small>
       </a>

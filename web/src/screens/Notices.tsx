@@ -123,8 +123,11 @@ export function Removed({ dossier }: Within) {
             "You are no longer in this dossier: the admin who invited you was removed."
           )}
         </strong>{" "}
-        Your copy stops here. Work of yours that they had not seen is excluded, but not destroyed.{" "}
-        {isFinal ? "Only a new invitation can undo this." : "You can contest this."}
+        Your copy stops here, and work of yours that they had not seen is excluded but not
+        destroyed.{" "}
+        {isFinal
+          ? "Only a new invitation can undo this."
+          : "It is not yet final: “Contest” lets you back in and removes them instead."}
       </p>
       <div class="buttons start">
         <ExportWork dossier={dossier} />

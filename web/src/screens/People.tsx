@@ -69,7 +69,7 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
     <li class={isMember ? "" : "removed"}>
       <Avatar person={person} />
       <div>
-        <Name person={person} withKey />
+        <Name person={person} />
         {is_you && " (you)"}
         <small>
           {STANDINGS[standing]}
@@ -122,7 +122,10 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
             ],
             governs && [
               "Remove from all dossiers…",
-              dialog(`Remove ${name} from all dossiers`, <RemoveEverywhere person={person} />),
+              dialog(
+                `Remove ${name} from all dossiers`,
+                <RemoveEverywhere dossier={dossier} person={person} />,
+              ),
             ],
           ]}
         />

@@ -13,8 +13,8 @@ const LANES_DRAWN = 8;
 const DUELS_DRAWN = 3;
 
 const FATES: Record<CharterFate, string> = {
-  in_force: "In force",
-  succeeded: "No longer in force",
+  in_force: "The present trustees",
+  succeeded: "Replaced since",
   proposed: "Awaits votes",
   void: "Has no effect",
 };
@@ -161,9 +161,9 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
         confirmed the {role ? "appointment" : "removal"} of {subject}
       </>
     ) : deed.charter?.is_acknowledgement ? (
-      "saw the charter adopted"
+      "saw the result of the vote"
     ) : (
-      "voted for the charter"
+      "voted for the new trustees"
     ),
     name: (
       <>

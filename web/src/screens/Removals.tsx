@@ -7,6 +7,8 @@ import { useAnswer } from "../parts/hooks";
 import { post } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Person } from "../peer/types";
+import { whatIsLeft, whatItDoes } from "../trustees/forecast";
+import { Voice } from "../trustees/sentences";
 import { claimedTime, count, nameOf } from "../words";
 import { Act, refresh } from "./Act";
 import { Consequences } from "./Consequences";
@@ -19,22 +21,10 @@ export function remove(dossier: Dossier, person: Person, since?: string | null) 
   );
 }
 
-export function confirmRemoval(dossier: Dossier, person: Person) {
-  openDialog(
-    `Confirm the removal of ${nameOf(person)}`,
-    <Act dossier={dossier} act={{ confirm: { who: person.key } }} action="Confirm the removal" />,
-  );
-}
-
 export function contest(dossier: Dossier) {
   openDialog(
     dossier.isRemoved.value ? "Contest your removal" : "Contest your demotion",
-    <Act dossier={dossier} act="contest" action="Contest">
-      <p class="soft">
-        This removes whoever removed you, and anyone who backed them. The more senior stays, unless
-        the trustees decide otherwise.
-      </p>
-    </Act>,
+    <Act dossier={dossier} act="contest" action="Contest" />,
   );
 }
 
@@ -75,8 +65,8 @@ export function RemoveSince({ dossier, person }: Within & { person: Person }) {
   );
 }
 
-export function RemoveEverywhere({ person }: { person: Person }) {
-  const who = person.key;
+export function RemoveEverywhere({ dossier, person }: Within & { person: Person }) {
+  const [who, voice] = [person.key, new Voice(dossier)];
   const [attempts, setAttempts] = useState(0);
   const { value, failure, isStale } = useAnswer(
     () => post("preview-dismissal", { who }),
@@ -111,7 +101,12 @@ export function RemoveEverywhere({ person }: { person: Person }) {
             <bdi>{dossier.name}</bdi>
           </h3>
           {consequences ? (
-            <Consequences {...consequences} />
+            <>
+              <p>
+                {whatItDoes(voice, consequences)} {whatIsLeft(voice, consequences)}
+              </p>
+              <Consequences voice={voice} foreseen={consequences} />
+            </>
           ) : (
             <p class="note warning">They will stay: {problem?.cause}.</p>
           )}

@@ -15,6 +15,7 @@ import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { catchStrayFiles, importDocuments, newDocument } from "./Filing";
 import { History } from "./History";
+import { MovedAway } from "./Moving";
 import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Search } from "./Search";
@@ -28,6 +29,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const dossier = useMemo(() => new Dossier(id, me), []);
   const [isListOpen, setListOpen] = useState(false);
   const damage = dossier.status.value?.damage;
+  const moved = dossier.status.value?.moved;
   useEffect(() => () => dossier.close(), []);
   useEffect(() => rescueUnsaved(dossier), []);
   useEffect(() => catchStrayFiles(dossier), []);
@@ -56,6 +58,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         <UnfinishedChanges dossier={dossier} />
+        {moved && <MovedAway dossier={dossier} moved={moved} />}
         {damage && <Damaged dossier={dossier} damage={damage} />}
         <WorkWaiting dossier={dossier} />
         <Content dossier={dossier} />

@@ -3,80 +3,71 @@
 import { useState } from "preact/hooks";
 import { openDialog } from "../parts/Dialog";
 import { Field } from "../parts/Form";
+import { Card } from "../parts/Gist";
 import { useAnswer } from "../parts/hooks";
-import { Name, Sentence } from "../parts/Name";
+import { PeopleChoice } from "../parts/PeopleChoice";
 import type { Dossier } from "../peer/dossier";
-import type { Person } from "../peer/types";
+import type { Charter, Person } from "../peer/types";
+import { isOut, sentence, Voice } from "../trustees/sentences";
+import { proposed } from "./situations";
 import { isKey, nameOf } from "../words";
 import { Act } from "./Act";
-import { Deciders } from "./Consequences";
+import { Terms } from "./Consequences";
 import { showInvitation } from "./Invite";
+import { move } from "./Moving";
 import type { Within } from "./Shell";
 
 export function Trustees({ dossier }: Within) {
-  const { deeds, people } = dossier;
+  const { deeds, people, status } = dossier;
   const { value } = useAnswer(() => dossier.get("charters"), [deeds.value, people.value]);
   if (!value) return null;
+  const voice = new Voice(dossier);
   const change = () => openDialog("Change the trustees", <ChangeTrustees dossier={dossier} />);
+  const isAtTheTop = ({ id }: Charter) =>
+    status.value?.alerts.some(({ step }) => step?.charter?.id === id);
   return (
     <section aria-label="Trustees">
       <h2>Trustees</h2>
-      <div class="attention">
-        <p>
-          The last word on any removal lies with <Deciders {...value.in_force} />.{" "}
-          <span class="soft">{value.in_force.weakness}</span>
-        </p>
-        {dossier.isAdmin.value && <button onClick={change}>Change the trustees…</button>}
-      </div>
-      {value.proposals.map(({ charter, progress, remedy }) => (
-        <div class="note attention" key={charter.id}>
-          <p>
-            <Name person={charter.author} /> proposes a charter that gives it to{" "}
-            <Deciders {...charter} />. <Sentence text={progress} />
-          </p>
-          {remedy && <button onClick={() => vote(dossier, charter.id)}>Vote…</button>}
+      <p>
+        <strong>{sentence(voice.trustees(value.in_force))}</strong> They have the last word on who
+        is removed, even over the most senior admin. The signed list of them is called the charter,
+        and it changes only when they vote for a new one.
+      </p>
+      {value.in_force.weakness && <p class="soft">{value.in_force.weakness}</p>}
+      {value.proposals
+        .filter(({ charter }) => !isAtTheTop(charter))
+        .map(({ charter, step, remedy }) => (
+          <Card key={charter.id} {...proposed(dossier, step, remedy)}>
+            <Terms voice={voice} charter={charter} />
+          </Card>
+        ))}
+      {dossier.isAdmin.value && (
+        <div class="buttons start">
+          <button onClick={change}>Change the trustees…</button>
+          <button onClick={() => move(dossier)}>Move to a new dossier…</button>
         </div>
-      ))}
+      )}
     </section>
   );
 }
 
 function ChangeTrustees({ dossier }: Within) {
   const candidates = dossier.people.value.people.filter(
-    ({ standing, is_trustee }) =>
-      standing === "admin" || (is_trustee && standing !== "final" && standing !== "contestable"),
+    ({ standing, is_trustee }) => standing === "admin" || (is_trustee && !isOut(standing)),
   );
-  const [trustees, setTrustees] = useState(() =>
+  const [present] = useState(() =>
     candidates.filter(({ is_trustee }) => is_trustee).map(({ person }) => person.key),
   );
-  const toggle = (key: string) =>
-    setTrustees(trustees.includes(key) ? trustees.filter((it) => it !== key) : [...trustees, key]);
+  const [trustees, setTrustees] = useState(present);
   return (
-    <Act dossier={dossier} act={{ propose: { trustees } }} action="Propose">
-      <fieldset class="stints">
-        <legend>Choose three or five of the admins</legend>
-        {candidates.map(({ person }) => (
-          <label class="choice">
-            <input
-              type="checkbox"
-              checked={trustees.includes(person.key)}
-              onChange={() => toggle(person.key)}
-            />
-            <Name person={person} withKey />
-          </label>
-        ))}
-      </fieldset>
-      <small>Someone who is left out stays a member. To remove a trustee, vote them out.</small>
+    <Act dossier={dossier} act={{ propose: { trustees } }} action="Propose" offersDrops>
+      <PeopleChoice
+        legend="Choose three or five admins. Anyone whom you untick stays a member."
+        people={candidates.map(({ person }) => person)}
+        chosen={trustees}
+        choose={setTrustees}
+      />
     </Act>
-  );
-}
-
-export function vote(dossier: Dossier, op: string) {
-  openDialog(
-    "Vote as a trustee",
-    <Act dossier={dossier} act={{ vote: { op } }} action="Vote for it">
-      <p class="soft">A vote cannot be taken back. If you do not agree, simply do not vote.</p>
-    </Act>,
   );
 }
 
@@ -84,18 +75,6 @@ export function voteOut(dossier: Dossier, person: Person) {
   openDialog(
     `Vote ${nameOf(person)} out`,
     <Act dossier={dossier} act={{ vote_out: { who: person.key } }} action="Vote them out" />,
-  );
-}
-
-export function repair(dossier: Dossier) {
-  openDialog(
-    "Repair the line of charters",
-    <Act dossier={dossier} act={{ repair: {} }} action="Vote for the repair">
-      <p class="soft">
-        Former trustees could still swap an old charter for another. A newer charter, voted for by
-        the other trustees of that time, stops them.
-      </p>
-    </Act>,
   );
 }
 
@@ -111,7 +90,7 @@ export function ReplaceKey({ dossier, person }: Within & { person: Person }) {
     >
       <Field
         label="Their new key"
-        hint="It takes over their role and their name, and the old key is removed. Have them read you its fingerprint."
+        hint="It is on the first page of Tideline on their new computer."
       >
         <input
           value={typed}

@@ -140,14 +140,15 @@ export async function tour(
 
   await press(page, "Change the trustees…");
   await within("trustees");
+  await press(page, "Move to a new dossier…");
+  await within("move");
   await manage(page, `Cat${tail}`, "Replace a lost key…");
   await page.getByLabel("Their new key").fill(stranger.key);
   await within("replace-key");
-  await press(page, "Confirm…");
+  await press(page, "Vote…");
   await within("vote-out");
   await office.ask(ann, "confirm", { who: ben.key });
-  await expect(page.getByRole("region", { name: "Trustees" })).toContainText("proposes");
-  await page.getByRole("heading", { name: "Trustees" }).evaluate((it) => it.scrollIntoView());
+  await expect(page.locator(".situation").first()).toContainText("must vote too");
   await stop("proposal", page);
 
   await visit(page, "Sync");

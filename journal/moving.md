@@ -1,0 +1,47 @@
+# Moving to a new dossier
+
+## The problem
+
+Once a quorum of any charter's trustees is gone, their removals are contestable for good. With three trustees that takes
+two lost laptops in the life of a dossier. The alert said "move the work to a new dossier", and the way to do it was
+`export`, `new`, `import`, a `grant` and a ticket for each of up to 300 people, and no way at all for comments.
+
+## What is copied
+
+| Option | Why not, or why |
+|---|---|
+| The whole graph, under a new create | An id covers its dossier, so every author would have to sign again, and the absent cannot. |
+| The old graph as an attachment of the new | It doubles every disk, and shows new members all that was ever deleted. |
+| **What is shown now, signed by the mover** | The old dossier keeps who wrote what. Each comment begins with its author's name. |
+
+A comment whose text has since been deleted has nothing to hang on, so the copy inserts one character and deletes it.
+
+## Who may point the members elsewhere
+
+A move is also a coup. The mover is the most senior admin of the new dossier and picks its trustees, and a thief who has
+contested their way back in can move the dossier too.
+
+| Option | Why not, or why |
+|---|---|
+| A vote of the trustees | They are what has failed. Their removed quorum could vote for its own dossier. |
+| Every pointer is listed, each with its author | An admin can sign any number, so the list needs a limit, and can then be crowded out. |
+| **One pointer, which any sitting admin can set or clear** | Two admins who move at once leave everyone pointed at the same one. It falls with its author's work, like a name. |
+
+So the pointer proves little, and nothing follows it unasked. The banner and `follow` name who signed it and say what they
+chose, and the request repeats the id that was shown, so a pointer that changes meanwhile is not followed. Joining hands
+nothing over: the mover is an admin, and had it all already. Someone of whose removal only word has come is left out.
+
+## Work that misses the move
+
+Laptops are offline for days, so the usual case is work written *before* the move that arrives after it. Order of arrival
+cannot tell that from copied work, except on the mover's own peer, and an ordinary edit has only its anchors in its past.
+We thought of putting a count for each author in the setting, which a fork makes ambiguous. Instead the pointer's `after`
+names the last copied edit of every branch, which needed nothing new in the format. What counts and is not in its past was
+left behind, on every peer alike, and the old dossier lists it by author. The editor also pauses typing there.
+
+## What remains
+
+- Work that missed the move is named, and must be copied across by hand.
+- Only the mover holds the new dossier at first, so they must be reachable until someone has followed.
+- A crash between founding and pointing leaves a dossier of which nobody has heard, and no command deletes one.
+- The two dossiers have one name. Once the new one is complete the name means that, and the old one goes by its id.

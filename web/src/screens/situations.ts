@@ -1,0 +1,115 @@
+// Each alert as three sentences: what is true now, whose step is next, and what its button will do.
+
+import type { Offer, Situation } from "../parts/Gist";
+import { withoutKeys } from "../parts/Name";
+import type { Dossier } from "../peer/dossier";
+import type { Alert, Intention, NextStep } from "../peer/types";
+import { move } from "./Moving";
+import { takeStep } from "./Act";
+import { sentence, Voice } from "../trustees/sentences";
+
+export function situationOf(dossier: Dossier, alert: Alert): Situation {
+  const { concern, person, remedy, step } = alert;
+  const voice = new Voice(dossier);
+  const who = voice.name(person);
+  const tell = (now: string, next: string, label: string, does: string): Situation => ({
+    now: sentence(now),
+    next: sentence(next),
+    offers: offer(dossier, remedy, label, does),
+  });
+  if (concern === "proposal" && step) return proposed(dossier, step, remedy);
+  if (concern === "contestable" && step) return unsettled(dossier, alert, step);
+  if (concern === "dispute")
+    return tell(
+      `${who} voted to remove someone, who struck back and removed ${who}`,
+      "you and the other trustees decide which of the two stays",
+      `Side with ${who}`,
+      `adds your vote to that of ${who}`,
+    );
+  if (concern === "overtaken")
+    return tell(
+      "your change of trustees was not made, because another change was made first",
+      "it is up to you whether to ask for it again",
+      "Propose again",
+      "puts your change to the vote, on top of the one that was made",
+    );
+  if (concern === "lapsed")
+    return tell(
+      `${voice.is(person)} a member again, because whoever removed them was removed too`,
+      `an admin must decide whether ${who} should stay`,
+      "Remove again",
+      `removes ${who} on your own authority`,
+    );
+  if (concern === "can_still_revoke" && remedy === "contest")
+    return tell(
+      "you have been demoted by a more junior admin, which is not yet final",
+      "you can undo it until a more senior admin or the trustees confirm it",
+      "Contest",
+      "restores your role, and removes whoever demoted you",
+    );
+  if (concern === "can_still_revoke")
+    return tell(
+      `${voice.has(person)} been demoted or removed by a junior admin, and could still undo that`,
+      "a more senior admin or the trustees must confirm it",
+      "Confirm",
+      "adds your signature to it",
+    );
+  if (concern === "vote_short")
+    return tell(
+      `a trustee who is locked out still has a vote, and could use it on a decision about ${who}`,
+      "the other trustees must finish voting them out",
+      "Vote",
+      "adds your vote",
+    );
+  const [label, does] =
+    typeof remedy === "object" && remedy && "revoke" in remedy
+      ? ["Remove", `shows what removing ${who} would exclude`]
+      : ["Vote", "lets you check it and add your vote"];
+  return {
+    now: withoutKeys(alert.message),
+    next: withoutKeys(alert.hint),
+    offers: offer(dossier, remedy, label, does),
+  };
+}
+
+/** A charter that awaits votes. */
+export function proposed(dossier: Dossier, step: NextStep, remedy?: Intention | null): Situation {
+  const voice = new Voice(dossier);
+  const charter = step.charter!;
+  return {
+    now: sentence(voice.proposal(charter)),
+    next: sentence(`${voice.step(step)}; until then, the trustees stay as they are`),
+    offers: offer(dossier, remedy, "Vote", "lets you check it and add your vote"),
+  };
+}
+
+/** A removal that is not final. */
+function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep): Situation {
+  const voice = new Voice(dossier);
+  const who = voice.name(person);
+  const now = sentence(`${voice.is(person)} locked out, but could still undo that`);
+  if (step.kind === "move") {
+    const does = "copies the documents, comments and members to one where they have no say";
+    const offers = [{ label: "Move to a new dossier", does, take: () => move(dossier) }];
+    const next = "Too many of the same trustees are gone for any vote to make it final here.";
+    return { now, next, offers: dossier.isAdmin.value ? offers : [] };
+  }
+  const isSenior = step.seniors.some((senior) => voice.isYou(senior));
+  const [label, does] =
+    step.kind === "repair"
+      ? ["Repair", "adds your vote to redo the last change of trustees, so that it holds"]
+      : step.kind === "vote" && !isSenior
+        ? ["Vote", `lets you check and add your vote to keep ${who} out`]
+        : ["Confirm", `adds your signature to the removal of ${who}`];
+  const next = `To make it final, ${voice.step(step)}.`;
+  return { now, next, offers: offer(dossier, remedy, label, does) };
+}
+
+function offer(
+  dossier: Dossier,
+  remedy: Intention | null | undefined,
+  label: string,
+  does: string,
+): Offer[] {
+  return remedy ? [{ label, does, take: () => takeStep(dossier, remedy, label) }] : [];
+}

@@ -1,0 +1,123 @@
+// What is true of removals and trustees, and whose step is next, in words that need no glossary.
+
+import { withoutKeys } from "../parts/Name";
+import type { Dossier } from "../peer/dossier";
+import { unhandled } from "../peer/routes";
+import type { Charter, Person, Standing, NextStep } from "../peer/types";
+import { listOf, nameOf } from "../words";
+
+export const WHAT_A_CHARTER_IS =
+  "A charter is the signed list of the trustees, who have the last word on who is removed. " +
+  "A new one takes over once enough of the present trustees have voted for it.";
+
+const NAMES_LISTED = 7;
+
+/** Puts people into words for one reader, who is "you". */
+export class Voice {
+  constructor(private readonly dossier: Dossier) {}
+
+  isYou({ key }: Person): boolean {
+    return key === this.dossier.me;
+  }
+
+  name(person: Person): string {
+    // The marks keep a name that reads from right to left from reordering the sentence.
+    const name = nameOf(person);
+    return this.isYou(person) ? "you" : /^[ -\u024f]*$/.test(name) ? name : `\u2068${name}\u2069`;
+  }
+
+  /** As in "you, Ben and Cat". */
+  names(people: Person[], joint: "and" | "or" = "and"): string {
+    const ordered = people.toSorted((one, other) => +this.isYou(other) - +this.isYou(one));
+    const names = ordered.slice(0, NAMES_LISTED).map((person) => this.name(person));
+    const rest = people.length - names.length;
+    return listOf(rest ? [...names, `${rest} more`] : names, joint);
+  }
+
+  /** As in "Ann is" and "you are". */
+  is(person: Person): string {
+    return `${this.name(person)} ${this.isYou(person) ? "are" : "is"}`;
+  }
+
+  has(person: Person): string {
+    return `${this.name(person)} ${this.isYou(person) ? "have" : "has"}`;
+  }
+
+  /** What a charter would do, as in "make Ben and Cat the trustees, leaving out Ann". */
+  terms({ trustees, leaves_out, drops }: Charter): string {
+    const office = trustees.length === 1 ? "the only trustee" : "the trustees";
+    const without = leaves_out.length ? `, leaving out ${this.names(leaves_out)}` : "";
+    const dropping = drops.length ? `, and to drop ${withoutKeys(listOf(drops))}` : "";
+    return `make ${this.names(trustees)} ${office}${without}${dropping}`;
+  }
+
+  /** Who has proposed which trustees, as a clause. */
+  proposal(charter: Charter): string {
+    return `${this.has(charter.author)} proposed to ${this.terms(charter)}`;
+  }
+
+  /** As in "the trustees are Ann, Ben and Cat, and any 2 of them decide". */
+  trustees({ trustees, quorum }: { trustees: Person[]; quorum: number }): string {
+    if (trustees.length === 1) return `${this.is(trustees[0])} the only trustee`;
+    const everyone = trustees.length === 2 ? "both" : "all";
+    const rule = quorum === trustees.length ? `${everyone} must agree` : `any ${quorum} can decide`;
+    return `the trustees are ${this.names(trustees)}, and ${rule}`;
+  }
+
+  /** Who must do what next, as a clause. */
+  step({ kind, awaited, needed, voted, seniors }: NextStep): string {
+    const enough =
+      needed === awaited.length
+        ? this.names(awaited)
+        : needed === 1
+          ? this.names(awaited, "or")
+          : `any ${needed} of ${this.names(awaited)}`;
+    switch (kind) {
+      case "vote":
+      case "repair":
+        if (seniors.length) return `${this.names(seniors, "or")} must confirm it`;
+        if (awaited.length < needed) return "too few trustees are left to finish the vote";
+        return `${enough} must vote${kind === "repair" ? " for the repair" : ""}${voted.length ? " too" : ""}`;
+      case "sync":
+        return `${enough} must go online once more, so that their Tideline hears the result`;
+      case "confirm":
+        return `${this.names(awaited, "or")} must confirm having seen the result of the vote`;
+      case "move":
+        return "an admin should move the work to a new dossier, as no vote can make it final here";
+      default:
+        return unhandled(kind);
+    }
+  }
+
+  presentTrustees(): string {
+    const { people, quorum } = this.dossier.people.value;
+    const trustees = people.filter(({ is_trustee }) => is_trustee).map(({ person }) => person);
+    return this.trustees({ trustees, quorum });
+  }
+
+  /** What someone is in this dossier, as a clause. */
+  standing(key: string): string {
+    const person = this.dossier.person(key);
+    const profile = this.dossier.people.value.people.find((it) => it.person.key === key);
+    if (!profile) return `${this.is(person)} not in this dossier`;
+    const { standing, is_trustee } = profile;
+    if (standing === "final") return `${this.is(person)} removed for good`;
+    if (standing === "contestable")
+      return `${this.is(person)} locked out, but could still undo that`;
+    return `${this.is(person)} ${asNoun(standing)}${is_trustee ? " and a trustee" : ""}`;
+  }
+}
+
+export function isOut(standing?: Standing | null): standing is "final" | "contestable" {
+  return standing === "final" || standing === "contestable";
+}
+
+export function asNoun(role: "admin" | "editor" | "reader"): string {
+  return `${role === "reader" ? "a" : "an"} ${role}`;
+}
+
+/** Makes a sentence of a clause. A name at its start keeps its own case. */
+export function sentence(clause: string): string {
+  const isName = !/^(you|your|the|any|an|too|nobody)\b/.test(clause);
+  return `${isName ? clause : clause[0].toUpperCase() + clause.slice(1)}.`;
+}
