@@ -1,4 +1,4 @@
-//! What is copied to a new dossier: the documents and comments as they read now, with no history.
+//! What is copied to a new dossier: its name and hubs, and the documents and comments as they read now.
 //!
 //! A signature is good for one dossier only, so all of it becomes the work of whoever moves it. Each
 //! remark therefore begins with the name of the person who made it.

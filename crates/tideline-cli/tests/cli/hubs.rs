@@ -64,6 +64,19 @@ fn two_homes_share_a_dossier_through_its_hub_and_again_once_that_has_restarted()
 }
 
 #[test]
+fn a_move_is_followed_through_the_hub_which_the_new_dossier_lists_too() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (ann, dee) = two_homes(&sandbox, &[&hub])?;
+    let old = ann.field("status d", "dossier")?;
+    let new = ann.field("move d", "dossier")?;
+    dee.run(&format!("sync {old} --with {}", ann.key))?;
+    assert_eq!(dee.field("follow d", "dossier")?, new);
+    assert_eq!(dee.json(&format!("hubs {new}"))?, json!({ "hubs": [hub.address()] }));
+    passes_an_edit(&dee, &ann)
+}
+
+#[test]
 fn when_the_hub_in_use_falls_silent_the_other_takes_over() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [first, second] = ["first", "second"].map(|name| HubProcess::start(&sandbox, name));
