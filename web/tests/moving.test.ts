@@ -49,16 +49,16 @@ test("after a second lost key the work is moved, and a member follows with one c
   await ann.disconnect();
   await office.insert(dee, 0, "Written on the train. ");
 
-  await expectSituation(anns, /Cat \(old key\).*any vote to make it final here/);
+  await expectSituation(anns, /Cat \(old key\).*No vote can now make the removal final/);
   await anns.locator(".situation").getByRole("button").first().click();
-  await expectGist(anns, [/not for good/, /1 document and 2 comments/, /one click/]);
+  await expectGist(anns, [/could still get back/, /1 document and 2 comments/, /one click/]);
   await agree(anns, "Move");
   await expect(sheet(anns)).toHaveText("Text. ☂ The mayor signed.");
 
   const dees = await office.open(dee);
   await office.sync(dee, ann);
   const banner = dees.getByRole("region", { name: "This dossier has moved" });
-  await expect(banner).toContainText(/Ann has moved this work.*4 words by Dee missed the move/);
+  await expect(banner).toContainText(/Ann has moved this work.*4 words by Dee did not get copied/);
   await expect(truth(dees)).toHaveText("Paused, because the work has moved");
   expect(await dee.ask("dossiers")).toHaveLength(1);
   await photograph(dees);

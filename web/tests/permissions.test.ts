@@ -116,7 +116,7 @@ test("a duel goes to the senior, until the trustees confirm otherwise", async ({
     await office.open(cat),
   ];
   await manage(bens, "Ann", "Remove as of a moment…");
-  await expect(dialog(bens)).toContainText("Ann can undo the removal");
+  await expect(dialog(bens)).toContainText("Ann could get back in");
   await ann.disconnect();
   await agree(bens, "Remove");
   await manage(anns, "Ben", "Remove as of a moment…");
@@ -210,7 +210,7 @@ test("a removal that would no longer do what was shown is not signed", async ({ 
   });
   await press(page, "Remove");
   await expect(dialog(page).getByRole("alert")).toContainText("no longer do what you were shown");
-  await expect(dialog(page)).toContainText("Dee can undo the removal");
+  await expect(dialog(page)).toContainText("Dee could get back in");
   expect((await office.ask(ben, "members")).removed).toEqual({});
 });
 

@@ -19,25 +19,25 @@ test("the founder is voted out in one step each, and it is not called final earl
   await ann.kill();
   const [bens, cats] = [await office.open(ben), await office.open(cat)];
   await visit(bens, "People");
-  await expect(trustees(bens)).toContainText("The signed list of them is called the charter");
+  await expect(trustees(bens)).toContainText("The signed list of trustees is called the charter");
   await photograph(bens);
   await manage(bens, "Ann", "Vote out…");
   await expectGist(bens, [
     "Ann is an admin and a trustee.",
-    /^This casts your vote to make you and Cat the trustees, leaving out Ann.* locks Ann out at once/,
-    "Cat must vote too; until then, Ann can undo the removal and remove you instead.",
+    /^This locks Ann out at once, and casts your vote to take Ann off the list of trustees/,
+    "Cat must vote, as you have; until then, Ann could get back in and remove you instead.",
   ]);
   await agree(bens, "Vote them out");
-  await expectSituation(bens, "To make it final, Cat must vote too. There is nothing for you");
+  await expectSituation(bens, "Cat must vote, as you have. You need do nothing.");
   await office.sync(cat, ben);
   await ben.disconnect();
 
   await visit(cats, "1 to review");
-  await expectSituation(cats, "To make it final, you must vote too.");
+  await expectSituation(cats, "you must vote, as Ben has.");
   await press(cats, "Vote…");
   await expectGist(cats, [/^Ben has proposed/, /deciding vote/, /^Ben must go online/]);
   await agree(cats, "Vote");
-  await expectSituation(cats, "To make it final, Ben must go online");
+  await expectSituation(cats, "final, Ben must go online");
   await expect(people(cats)).toContainText("Removed, not yet final");
 
   await office.sync(cat, ben);
@@ -67,7 +67,7 @@ test("a founder who contests in mid-vote is voted out all the same", async ({ of
   await expect(cats.getByRole("list", { name: "Permission history" })).toContainText(
     /Ben proposed.*together Awaits votes/,
   );
-  await expectSituation(cats, "struck back");
+  await expectSituation(cats, "Ben voted to remove Ann, who has removed Ben.");
   await press(cats, "Side with Ben…");
   await expectGist(cats, [/^Ben has proposed/, /lets Ben back in as an admin/, /Ben/]);
   await agree(cats, "Side with Ben");
@@ -83,12 +83,12 @@ test("a trustee's lost key is replaced in one step each", async ({ office }) => 
   await manage(anns, "Cat", "Replace a lost key…");
   await anns.getByLabel("Their new key").fill(fresh.key);
   await expect(dialog(anns).locator(".fingerprint")).toHaveText(fingerprint);
-  await expectGist(anns, ["Cat is an admin and a trustee.", /new key/, /^Ben must vote too/]);
+  await expectGist(anns, ["Cat is an admin and a trustee.", /new key/, /^Ben must vote/]);
   await press(anns, "Replace the key");
   await expect(dialog(anns)).toContainText("Send this to Cat");
 
   await visit(bens, "1 to review");
-  await expectSituation(bens, "you must vote too");
+  await expectSituation(bens, "you must vote");
   await press(bens, "Vote…");
   await expect(dialog(bens).locator(".fingerprint")).toHaveText(fingerprint);
   await expectGist(bens, [/^Ann has proposed/, /deciding vote/, /^Ann must go online/]);
@@ -109,13 +109,13 @@ test("the trustees are changed by a proposal and a vote", async ({ office }) => 
   await anns.getByRole("checkbox", { name: "Dee" }).check();
   await expectGist(anns, [
     "The trustees are you, Ben and Cat, and any 2 can decide.",
-    /to make you, (Ben and Dee|Dee and Ben) the trustees, leaving out Cat/,
-    /^(Ben or Cat|Cat or Ben) must vote too; until then, the trustees stay as they are/,
+    "This casts your vote to make Dee a trustee in place of Cat.",
+    /^(Ben or Cat|Cat or Ben) must vote, as you have; until then, the trustees stay as they are/,
   ]);
   await agree(anns, "Propose");
 
   await visit(bens, "1 to review");
-  await expectSituation(bens, "You or Cat must vote too");
+  await expectSituation(bens, "You or Cat must vote");
   await takeStep(bens, "Vote");
   await expect(people(anns).getByRole("listitem").filter({ hasText: "Trustee" })).toHaveText([
     /Ann/,
@@ -174,7 +174,7 @@ test("an earlier decision is dropped only by each voter's separate choice", asyn
   await press(anns, "Change the trustees…");
   await dialog(anns).getByText("Also drop an earlier decision").click();
   await anns.getByLabel("Drop the removal of Dee").check();
-  await expectGist(anns, [/^The trustees are/, /drop the removal of Dee/, /must vote too/]);
+  await expectGist(anns, [/^The trustees are/, /drop the removal of Dee/, /must vote/]);
   await agree(anns, "Propose");
 
   await visit(cats, "1 to review");
@@ -202,7 +202,7 @@ test("the line is repaired in one step each", async ({ office }) => {
     const page = await office.open(laptop);
     await visit(page, "People");
     await expect(people(page)).toContainText("Removed, not yet final");
-    await expectSituation(page, "for the repair");
+    await expectSituation(page, /final, .* for a repair/);
     await press(page, "Repair…");
     await expectGist(page, [/former trustee/, /^This casts/, /\w/]);
     await agree(page, "Repair");
@@ -228,15 +228,15 @@ test("an admin who cannot make a removal final is told who can, and offered noth
   await expectGist(cats, [
     "Ben is an admin.",
     /^This locks Ben out at once/,
-    "Ann must confirm it; until then, Ben can undo the removal and remove you instead.",
+    "Ann must confirm it; until then, Ben could get back in and remove you instead.",
   ]);
   await agree(cats, "Remove");
 
   await visit(dees, "1 to review");
-  await expectSituation(dees, "To make it final, Ann must confirm it.");
+  await expectSituation(dees, "final, Ann must confirm it.");
   await expect(situations(dees).getByRole("button")).toHaveCount(0);
   await visit(anns, "1 to review");
-  await expectSituation(anns, "To make it final, you must confirm it.");
+  await expectSituation(anns, "final, you must confirm it.");
   await press(anns, "Confirm…");
   await expectGist(anns, [/^Ben is locked out/, /makes the removal of Ben final/, /^Nobody else/]);
   await agree(anns, "Confirm");

@@ -47,7 +47,7 @@ export function Card({
   return (
     <div class={`note situation ${offers.length ? "warning" : ""}`}>
       <p>
-        <strong>{now}</strong> {next} {buttons || "There is nothing for you to press."}
+        <strong>{now}</strong> {next} {buttons}
       </p>
       <Offers offers={offers} />
       {toChildArray(children).length > 0 && <Details>{children}</Details>}

@@ -48,9 +48,15 @@ function sign(dossier: Dossier, act: Intention, shown: string): Promise<unknown>
   return unhandled(act);
 }
 
+const TITLES: Record<string, string> = {
+  Vote: "Vote as a trustee",
+  Confirm: "Confirm the removal",
+  Repair: "Repair a change of trustees",
+};
+
 /** Opens the dialog for a step that the peer has offered. */
 export function takeStep(dossier: Dossier, act: Intention, label: string) {
-  openDialog(label, <Act dossier={dossier} act={act} action={label} />);
+  openDialog(TITLES[label] ?? label, <Act dossier={dossier} act={act} action={label} />);
 }
 
 /** The preview follows the dossier, and the peer signs nothing but what it showed. */
@@ -89,8 +95,8 @@ export function Act(props: ActProps) {
       {act && (
         <Gist
           now={whatIsSo(voice, act, foreseen)}
-          ahead={foreseen && whatItDoes(voice, foreseen)}
-          after={foreseen && whatIsLeft(voice, foreseen)}
+          ahead={foreseen && whatItDoes(voice, act, foreseen)}
+          after={foreseen && whatIsLeft(voice, act, foreseen)}
         />
       )}
       <Failure message={preview.isStale ? "" : withoutKeys(preview.failure ?? "")} />

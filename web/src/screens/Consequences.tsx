@@ -33,8 +33,8 @@ export function Consequences({ voice, foreseen }: Props) {
       ))}
       {undone.length > 0 && (
         <p class="note warning">
-          The removal of {voice.names(undone)} will stop being final, because too many of the same
-          trustees will be gone. Moving to a new dossier avoids that.
+          The removal of {voice.names(undone)} will stop being final, because most of the trustees
+          of their time will be gone. Only moving to a new dossier can then keep them out.
         </p>
       )}
       {foreseen.cautions.map((caution) => (

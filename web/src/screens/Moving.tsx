@@ -54,7 +54,7 @@ function Move({ dossier }: Within) {
       <Gist
         now={
           unsettled.length
-            ? sentence(`${voice.is(unsettled[0])} locked out of this dossier, but not for good`)
+            ? sentence(`${voice.names(unsettled)} could still get back into this dossier`)
             : "Everyone works in this dossier, with its present trustees."
         }
         ahead={
@@ -108,7 +108,7 @@ export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
       </p>
       {left_behind.map((work) => (
         <p>
-          <Fate work={work} fate="missed the move" />
+          <Fate work={work} fate="did not get copied to the new dossier" />
         </p>
       ))}
       <div class="buttons start">

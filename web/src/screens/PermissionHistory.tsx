@@ -167,7 +167,8 @@ function Caption({ deed, isInDuel }: { deed: Deed; isInDuel: boolean }) {
     ),
     name: (
       <>
-        named <code>{who && shownKey(who)}</code> “<bdi>{deed.name}</bdi>”
+        named {deed.former_name ? <code>{who && shownKey(who)}</code> : "a member"} “
+        <bdi>{deed.name}</bdi>”
         {deed.former_name && (
           <>
             , in place of “<bdi>{deed.former_name}</bdi>”

@@ -67,6 +67,7 @@ export function RemoveSince({ dossier, person }: Within & { person: Person }) {
 
 export function RemoveEverywhere({ dossier, person }: Within & { person: Person }) {
   const [who, voice] = [person.key, new Voice(dossier)];
+  const act = { revoke: { who } };
   const [attempts, setAttempts] = useState(0);
   const { value, failure, isStale } = useAnswer(
     () => post("preview-dismissal", { who }),
@@ -103,7 +104,7 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
           {consequences ? (
             <>
               <p>
-                {whatItDoes(voice, consequences)} {whatIsLeft(voice, consequences)}
+                {whatItDoes(voice, act, consequences)} {whatIsLeft(voice, act, consequences)}
               </p>
               <Consequences voice={voice} foreseen={consequences} />
             </>

@@ -29,9 +29,9 @@ export function Trustees({ dossier }: Within) {
     <section aria-label="Trustees">
       <h2>Trustees</h2>
       <p>
-        <strong>{sentence(voice.trustees(value.in_force))}</strong> They have the last word on who
-        is removed, even over the most senior admin. The signed list of them is called the charter,
-        and it changes only when they vote for a new one.
+        <strong>{sentence(voice.trustees(value.in_force))}</strong> Trustees have the last word on
+        who is removed, even over the most senior admin. The signed list of trustees is called the
+        charter, and it changes only by their vote.
       </p>
       {value.in_force.weakness && <p class="soft">{value.in_force.weakness}</p>}
       {value.proposals

@@ -21,10 +21,10 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
   if (concern === "contestable" && step) return unsettled(dossier, alert, step);
   if (concern === "dispute")
     return tell(
-      `${who} voted to remove someone, who struck back and removed ${who}`,
-      "you and the other trustees decide which of the two stays",
+      withoutKeys(alert.message).replace(/\.$/, ""),
+      `which of them stays is now up to you, as the vote of ${who} still counts`,
       `Side with ${who}`,
-      `adds your vote to that of ${who}`,
+      `adds your vote, to bring ${who} back and remove the other`,
     );
   if (concern === "overtaken")
     return tell(
@@ -78,7 +78,9 @@ export function proposed(dossier: Dossier, step: NextStep, remedy?: Intention | 
   const charter = step.charter!;
   return {
     now: sentence(voice.proposal(charter)),
-    next: sentence(`${voice.step(step)}; until then, the trustees stay as they are`),
+    next:
+      sentence(`${voice.step(step)}; until then, the trustees stay as they are`) +
+      reassurance(voice, step, remedy),
     offers: offer(dossier, remedy, "Vote", "lets you check it and add your vote"),
   };
 }
@@ -87,11 +89,12 @@ export function proposed(dossier: Dossier, step: NextStep, remedy?: Intention | 
 function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep): Situation {
   const voice = new Voice(dossier);
   const who = voice.name(person);
-  const now = sentence(`${voice.is(person)} locked out, but could still undo that`);
+  const now = sentence(`${voice.is(person)} locked out, but could still get back in`);
   if (step.kind === "move") {
     const does = "copies the documents, comments and members to one where they have no say";
     const offers = [{ label: "Move to a new dossier", does, take: () => move(dossier) }];
-    const next = "Too many of the same trustees are gone for any vote to make it final here.";
+    const next =
+      "No vote can now make the removal final, because most of the trustees of their time are gone.";
     return { now, next, offers: dossier.isAdmin.value ? offers : [] };
   }
   const isSenior = step.seniors.some((senior) => voice.isYou(senior));
@@ -101,8 +104,12 @@ function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep):
       : step.kind === "vote" && !isSenior
         ? ["Vote", `lets you check and add your vote to keep ${who} out`]
         : ["Confirm", `adds your signature to the removal of ${who}`];
-  const next = `To make it final, ${voice.step(step)}.`;
+  const next = `To make the removal final, ${voice.step(step)}.${reassurance(voice, step, remedy)}`;
   return { now, next, offers: offer(dossier, remedy, label, does) };
+}
+
+function reassurance(voice: Voice, { awaited }: NextStep, remedy?: Intention | null): string {
+  return remedy || awaited.some((person) => voice.isYou(person)) ? "" : " You need do nothing.";
 }
 
 function offer(

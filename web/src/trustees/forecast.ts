@@ -8,7 +8,8 @@ import { asNoun, isOut, sentence, type Voice } from "./sentences";
 const CHANGES_NAMED = 3;
 
 export function whatIsSo(voice: Voice, act: Intention, foreseen?: Consequences): string {
-  if (act === "contest") return "Another admin has acted against you, but that is not yet final.";
+  if (act === "contest")
+    return `You have been ${voice.isRemoved ? "removed" : "demoted"}, but that is not yet final.`;
   if ("propose" in act) return sentence(voice.presentTrustees());
   if ("repair" in act) return "A former trustee could still undo an earlier change of trustees.";
   if ("vote" in act) {
@@ -20,33 +21,54 @@ export function whatIsSo(voice: Voice, act: Intention, foreseen?: Consequences):
   return sentence(voice.standing(who));
 }
 
-export function whatItDoes(voice: Voice, foreseen: Consequences): string {
-  const changes = changed(foreseen).map((change) => effect(voice, change));
-  const unnamed = changes.splice(CHANGES_NAMED).length;
-  if (unnamed) changes.push(`changes the standing of ${count(unnamed, "other")}`);
-  const clauses = [...vote(voice, foreseen), ...changes];
+export function whatItDoes(voice: Voice, act: Intention, foreseen: Consequences): string {
+  const clauses = isReplacement(act) ? replacement(foreseen) : doings(voice, foreseen);
   if (!clauses.length) return "This changes nobody’s role.";
-  const keeps = foreseen.revoked.length
-    ? "; any work of theirs that has not reached you is excluded"
-    : "";
-  return `This ${listOf(clauses)}${keeps}.`;
+  const loss = foreseen.revoked.length ? "; their work counts only if it has reached you" : "";
+  const last = clauses.pop();
+  return `This ${clauses.length ? `${clauses.join(", ")}, and ` : ""}${last}${loss}.`;
 }
 
-export function whatIsLeft(voice: Voice, foreseen: Consequences): string {
+export function whatIsLeft(voice: Voice, act: Intention, foreseen: Consequences): string {
   const { step, people, after_votes } = foreseen;
   if (!step) return "Nobody else needs to do anything.";
-  const [unsettled] = people.filter(({ after }) => after === "contestable");
   if (step.kind === "move") return sentence(voice.step(step));
-  if (unsettled) {
-    const who = voice.name(unsettled.person);
+  const unsettled = people.filter((it) => it.after === "contestable" && it.before !== "final");
+  if (unsettled.length) {
+    const who = isReplacement(act)
+      ? "whoever has the old key"
+      : voice.names(unsettled.map(({ person }) => person));
     const threat = step.kind === "vote" ? " and remove you instead" : "";
-    return sentence(`${voice.step(step)}; until then, ${who} can undo the removal${threat}`);
+    return sentence(`${voice.step(step)}; until then, ${who} could get back in${threat}`);
   }
   const later = after_votes ? changed(after_votes).slice(0, CHANGES_NAMED) : [];
   const outcome = later.length
     ? `, which then ${listOf(later.map((change) => effect(voice, change)))}`
     : "; until then, the trustees stay as they are";
   return sentence(voice.step(step) + outcome);
+}
+
+function isReplacement(act: Intention): boolean {
+  return act !== "contest" && "replace_key" in act;
+}
+
+/** The two keys have one name, so they are told apart as the old and the new. */
+function replacement({ charter }: Consequences): string[] {
+  const swap = ["gives their role and name to the new key", "locks the old key out"];
+  return charter ? [...swap, "casts your vote to make the new key a trustee in its place"] : swap;
+}
+
+function doings(voice: Voice, foreseen: Consequences): string[] {
+  const changes = changed(foreseen).map((change) => effect(voice, change));
+  const unnamed = changes.splice(CHANGES_NAMED).length;
+  if (unnamed) changes.push(`affects ${count(unnamed, "other")}`);
+  const ballot = vote(voice, foreseen);
+  // A deciding vote causes the changes. Any other vote comes on top of them.
+  return isDeciding(foreseen) ? [...ballot, ...changes] : [...changes, ...ballot];
+}
+
+function isDeciding({ charter, step }: Consequences): boolean {
+  return !step || step.charter?.id !== charter?.id;
 }
 
 /** Those whose removal is final now, and would cease to be. */
@@ -61,8 +83,9 @@ function changed({ people }: Effects): Change[] {
 
 function vote(voice: Voice, foreseen: Consequences): string[] {
   const { charter, people, step } = foreseen;
-  const isDeciding = !step || step.charter?.id !== charter?.id;
-  const yours = `casts ${isDeciding ? "the deciding" : "your"} vote`;
+  const hasVote = step?.voted.some((voter) => voice.isYou(voter));
+  const own = hasVote ? "casts your vote" : "asks the trustees";
+  const yours = isDeciding(foreseen) ? "casts the deciding vote" : own;
   if (charter) return [`${yours} to ${voice.terms(charter)}`];
   const [unsettled] = people.filter(({ before, after }) => before === after && isOut(after));
   return unsettled ? [`adds your backing to the removal of ${voice.name(unsettled.person)}`] : [];

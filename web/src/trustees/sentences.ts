@@ -8,13 +8,18 @@ import { listOf, nameOf } from "../words";
 
 export const WHAT_A_CHARTER_IS =
   "A charter is the signed list of the trustees, who have the last word on who is removed. " +
-  "A new one takes over once enough of the present trustees have voted for it.";
+  "A new one takes over once enough of the present trustees have voted for it, and a vote cannot be taken back.";
 
 const NAMES_LISTED = 7;
 
 /** Puts people into words for one reader, who is "you". */
 export class Voice {
   constructor(private readonly dossier: Dossier) {}
+
+  /** Whether the reader has been removed. */
+  get isRemoved(): boolean {
+    return this.dossier.isRemoved.value;
+  }
 
   isYou({ key }: Person): boolean {
     return key === this.dossier.me;
@@ -43,12 +48,22 @@ export class Voice {
     return `${this.name(person)} ${this.isYou(person) ? "have" : "has"}`;
   }
 
-  /** What a charter would do, as in "make Ben and Cat the trustees, leaving out Ann". */
-  terms({ trustees, leaves_out, drops }: Charter): string {
-    const office = trustees.length === 1 ? "the only trustee" : "the trustees";
-    const without = leaves_out.length ? `, leaving out ${this.names(leaves_out)}` : "";
+  /** What a charter would change, as in "make Dee a trustee in place of Cat". */
+  terms({ trustees, quorum, drops }: Charter): string {
+    const lacking = (people: Person[], others: Person[]) =>
+      people.filter(({ key }) => others.every((other) => other.key !== key));
+    const [joining, leaving] = [lacking(trustees, this.sitting), lacking(this.sitting, trustees)];
+    const appoint = `make ${this.names(joining)} ${joining.length > 1 ? "trustees" : "a trustee"}`;
+    const changes = [
+      joining.length && leaving.length && `${appoint} in place of ${this.names(leaving)}`,
+      joining.length && appoint,
+      leaving.length && `take ${this.names(leaving)} off the list of trustees`,
+    ];
+    const isMajority = quorum === Math.floor(trustees.length / 2) + 1;
+    const change = changes.find(Boolean) || "keep the present trustees";
+    const rule = isMajority ? "" : `, with ${quorum} of ${trustees.length} needed to decide`;
     const dropping = drops.length ? `, and to drop ${withoutKeys(listOf(drops))}` : "";
-    return `make ${this.names(trustees)} ${office}${without}${dropping}`;
+    return change + rule + dropping;
   }
 
   /** Who has proposed which trustees, as a clause. */
@@ -72,14 +87,16 @@ export class Voice {
         : needed === 1
           ? this.names(awaited, "or")
           : `any ${needed} of ${this.names(awaited)}`;
+    const haveVoted = voted.length === 1 ? this.has(voted[0]) : `${this.names(voted)} have`;
+    const soFar = voted.length ? `, as ${haveVoted}` : "";
     switch (kind) {
       case "vote":
       case "repair":
         if (seniors.length) return `${this.names(seniors, "or")} must confirm it`;
         if (awaited.length < needed) return "too few trustees are left to finish the vote";
-        return `${enough} must vote${kind === "repair" ? " for the repair" : ""}${voted.length ? " too" : ""}`;
+        return `${enough} must vote${kind === "repair" ? " for a repair" : ""}${soFar}`;
       case "sync":
-        return `${enough} must go online once more, so that their Tideline hears the result`;
+        return `${enough} must go online once more to receive the result of the vote`;
       case "confirm":
         return `${this.names(awaited, "or")} must confirm having seen the result of the vote`;
       case "move":
@@ -89,10 +106,14 @@ export class Voice {
     }
   }
 
+  /** The same, of the charter in force. */
   presentTrustees(): string {
-    const { people, quorum } = this.dossier.people.value;
-    const trustees = people.filter(({ is_trustee }) => is_trustee).map(({ person }) => person);
-    return this.trustees({ trustees, quorum });
+    return this.trustees({ trustees: this.sitting, quorum: this.dossier.people.value.quorum });
+  }
+
+  private get sitting(): Person[] {
+    const { people } = this.dossier.people.value;
+    return people.filter(({ is_trustee }) => is_trustee).map(({ person }) => person);
   }
 
   /** What someone is in this dossier, as a clause. */
@@ -103,7 +124,7 @@ export class Voice {
     const { standing, is_trustee } = profile;
     if (standing === "final") return `${this.is(person)} removed for good`;
     if (standing === "contestable")
-      return `${this.is(person)} locked out, but could still undo that`;
+      return `${this.is(person)} locked out, but could still get back in`;
     return `${this.is(person)} ${asNoun(standing)}${is_trustee ? " and a trustee" : ""}`;
   }
 }

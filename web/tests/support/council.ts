@@ -1,7 +1,7 @@
 // The trustees' screens, for tests that follow each step that they are shown.
 
 import { expect, type Page } from "@playwright/test";
-import { agree, dialog, type Office, press } from "./office";
+import { agree, dialog, type Office, press, test } from "./office";
 
 export const people = (page: Page) => page.getByRole("list", { name: "People" });
 export const trustees = (page: Page) => page.getByRole("region", { name: "Trustees" });
@@ -44,6 +44,8 @@ export async function photograph(page: Page) {
   const folder = process.env.PICTURES;
   if (!folder) return;
   for (const notice of await page.locator(".notice").all())
-    await notice.evaluate((it: HTMLElement) => (it.hidden = true));
-  await page.screenshot({ path: `${folder}/${process.pid}-${100 + ++pictures}.png` });
+    await notice.evaluate((it: HTMLElement) => (it.style.visibility = "hidden"));
+  await page.screenshot({
+    path: `${folder}/${test.info().title.slice(0, 24)} ${++pictures + 100}.png`,
+  });
 }

@@ -42,7 +42,7 @@ fn lost_quorum(plan: &Plan) -> Option<String> {
         let members = roster.trustees().iter().filter(|&&trustee| roster.role(trustee).is_some());
         members.count() >= roster.quorum() as usize
     };
-    let caution = "Too few trustees would still be members to carry any motion, even one to \
+    let caution = "Too few trustees would still be members to decide anything, even to \
         replace the others.";
     (has_quorum(plan.before.roster()) && !has_quorum(plan.after.roster())).then(|| caution.into())
 }
@@ -52,7 +52,7 @@ fn lapsing_motions(plan: &Plan, outcome: &Roster) -> Option<String> {
     let lapses = |&it: &_| view.roster().is_carried(it) && !outcome.is_carried(it);
     let lapsing = motions_in_words(&view, &Vec::from_iter(view.ledger().entries().filter(lapses)));
     (!lapsing.is_empty())
-        .then(|| format!("The trustees' backing would lapse for {}.", list(&lapsing, "and")))
+        .then(|| format!("The trustees would no longer stand by {}.", list(&lapsing, "and")))
 }
 
 /// Whoever writes a charter has chosen its trustees. A voter must make sure of them.
@@ -71,8 +71,12 @@ fn new_trustees(plan: &Plan) -> Option<String> {
 fn outsiders_charter(plan: &Plan) -> Option<String> {
     let (view, author) = (plan.before.now(), charter_author(plan)?);
     let is_outsider = author != plan.me() && view.roster().role(author).is_none();
-    is_outsider
-        .then(|| format!("This charter is by {}, who is not a member.", Person::of(&view, author)))
+    is_outsider.then(|| {
+        format!(
+            "This was proposed by {}, who is not a member at present.",
+            Person::of(&view, author)
+        )
+    })
 }
 
 fn unfinished_repair(plan: &Plan) -> Option<String> {

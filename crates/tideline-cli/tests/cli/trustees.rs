@@ -156,7 +156,7 @@ fn trustees_take_back_a_removal_that_a_charter_upholds() -> Result<()> {
     assert_eq!(removal(&ben, &ann)?, "final");
     for trustee in [&ben, &cat] {
         let preview = trustee.run(&format!("repair d --undo {revocation} --yes"))?;
-        assert!(preview.contains("backing would lapse for the removal of Ann"), "{preview}");
+        assert!(preview.contains("no longer stand by the removal of Ann"), "{preview}");
         share(&[&ben, &cat])?;
     }
     assert_eq!(removal(&ben, &ann)?, "contestable");
