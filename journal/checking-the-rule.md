@@ -89,7 +89,7 @@ and a half of C++ to every fresh `make test`.
 
 Version 2's second claim excused so much that it said little: a lapse, a new trusteeship and a nudge were all "what others do".
 Version 3 promises that honest others do none of those, so the check now has to know how they vote. Each operation gets the line of its own
-past, which needs no sweeps, and honest endorsements must keep [the rule's conditions](../docs/RULE.md#the-third-promise-precisely) in that view.
+past, which needs no sweeps, and honest endorsements must keep [the rule's conditions](../docs/RULE.md#the-last-two-promises-precisely) in that view.
 Who is hostile is for the solver to choose, within limits. The second claim became two, *lasting* and *deletion*.
 
 **Waivers had only been tried at random.** They are not links, so a grant can waive a revocation that the listing by rank puts after it.

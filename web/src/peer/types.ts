@@ -4029,7 +4029,10 @@ export interface operations {
     };
     members: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description `true` asks for the applied roster, which goes with the log and the digest. */
+                applied?: boolean;
+            };
             header?: never;
             path: {
                 dossier: string;

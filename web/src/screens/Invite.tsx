@@ -106,10 +106,10 @@ function Invitation({ dossier }: Within) {
 }
 
 /** Settles a grant or removal of which only word has come. */
-export function giveRoleAfresh(dossier: Dossier, person: Person, role: Role = "editor") {
+export function giveRoleAfresh(dossier: Dossier, person: Person) {
   openDialog(
     `Give ${nameOf(person)} a role afresh`,
-    <ChangeRole dossier={dossier} person={person} role={role} />,
+    <ChangeRole dossier={dossier} person={person} role="editor" />,
   );
 }
 

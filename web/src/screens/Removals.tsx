@@ -14,10 +14,10 @@ import { Act, refresh } from "./Act";
 import { Consequences } from "./Consequences";
 import type { Within } from "./Shell";
 
-export function remove(dossier: Dossier, person: Person, since?: string | null) {
+export function remove(dossier: Dossier, person: Person) {
   openDialog(
     `Remove ${nameOf(person)}`,
-    <Act dossier={dossier} act={{ revoke: { who: person.key, since } }} action="Remove" />,
+    <Act dossier={dossier} act={{ revoke: { who: person.key } }} action="Remove" />,
   );
 }
 

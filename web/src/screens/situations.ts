@@ -4,6 +4,7 @@ import type { Offer, Situation } from "../parts/Gist";
 import { withoutKeys } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Alert, Intention, NextStep } from "../peer/types";
+import { giveRoleAfresh } from "./Invite";
 import { move } from "./Moving";
 import { takeStep } from "./Act";
 import { sentence, Voice } from "../trustees/sentences";
@@ -61,6 +62,7 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
       "Vote",
       "adds your vote",
     );
+  if (concern === "suspended" || concern === "served_on_notice") return halfArrived(dossier, alert);
   const [label, does] =
     typeof remedy === "object" && remedy && "revoke" in remedy
       ? ["Remove", `shows what removing ${who} would exclude`]
@@ -106,6 +108,22 @@ function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep):
         : ["Confirm", `adds your signature to the removal of ${who}`];
   const next = `To make the removal final, ${voice.step(step)}.${reassurance(voice, step, remedy)}`;
   return { now, next, offers: offer(dossier, remedy, label, does) };
+}
+
+/** A change of someone's role, of which only word has come. */
+function halfArrived(dossier: Dossier, { person, message, remedy }: Alert): Situation {
+  const who = new Voice(dossier).name(person);
+  const isDemotion = typeof remedy === "object" && !!remedy && "grant" in remedy;
+  const lower = isDemotion
+    ? offer(dossier, remedy, "Demote afresh", `gives ${who} the lower role`)
+    : offer(dossier, remedy, "Remove", `removes ${who}`);
+  const take = () => giveRoleAfresh(dossier, person);
+  const raise = { label: "Let them in", does: `lets you choose a role for ${who}`, take };
+  return {
+    now: withoutKeys(message),
+    next: "It will settle when the rest arrives, and if that takes long an admin can settle it afresh.",
+    offers: dossier.isAdmin.value ? [...lower, raise] : lower,
+  };
 }
 
 function reassurance(voice: Voice, { awaited }: NextStep, remedy?: Intention | null): string {
