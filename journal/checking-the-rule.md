@@ -99,7 +99,11 @@ if it is left out. They broke nothing else.
 
 | Claim | Operations, keys | Seconds, on one core of a busy machine |
 |---|---|---|
-RESULTS
+| Lasting | 11, 5; **13, 5**; 12, 6 | 179; 1,083; 1,004 |
+| Deletion | 11, 5; **12, 6** | 345; 1,039 |
+| Unruly | **16, 6** | 208 |
+
+None has a breach, and every lemma was proved. The sizes in bold are those of `make check-rule`.
 
 The circuit gives every vector its outcome, waivers and firmness included. Each of these is a test, and is replayed on the naive model:
 

@@ -25,17 +25,17 @@ test("the founder is voted out in one step each, and it is not called final earl
   await expectGist(bens, [
     "Ann is an admin and a trustee.",
     /^This locks Ann out at once, and casts your vote to take Ann off the list of trustees/,
-    "Cat must vote, as you have; until then, Ann could get back in and remove you instead.",
+    "To make the removal final, Cat must vote too; until then, Ann could get back in and remove you instead.",
   ]);
   await agree(bens, "Vote them out");
-  await expectSituation(bens, "Cat must vote, as you have. You need do nothing.");
+  await expectSituation(bens, "Cat must vote too. You need do nothing.");
   await office.sync(cat, ben);
   await ben.disconnect();
 
   await visit(cats, "1 to review");
   await expectSituation(cats, "you must vote, as Ben has.");
   await press(cats, "Vote…");
-  await expectGist(cats, [/^Ben has proposed/, /deciding vote/, /^Ben must go online/]);
+  await expectGist(cats, [/^Ben has proposed/, /deciding vote/, /Ben must go online/]);
   await agree(cats, "Vote");
   await expectSituation(cats, "final, Ben must go online");
   await expect(people(cats)).toContainText("Removed, not yet final");
@@ -83,7 +83,7 @@ test("a trustee's lost key is replaced in one step each", async ({ office }) => 
   await manage(anns, "Cat", "Replace a lost key…");
   await anns.getByLabel("Their new key").fill(fresh.key);
   await expect(dialog(anns).locator(".fingerprint")).toHaveText(fingerprint);
-  await expectGist(anns, ["Cat is an admin and a trustee.", /new key/, /^Ben must vote/]);
+  await expectGist(anns, ["Cat is an admin and a trustee.", /new key/, /Ben must vote too/]);
   await press(anns, "Replace the key");
   await expect(dialog(anns)).toContainText("Send this to Cat");
 
@@ -91,7 +91,7 @@ test("a trustee's lost key is replaced in one step each", async ({ office }) => 
   await expectSituation(bens, "you must vote");
   await press(bens, "Vote…");
   await expect(dialog(bens).locator(".fingerprint")).toHaveText(fingerprint);
-  await expectGist(bens, [/^Ann has proposed/, /deciding vote/, /^Ann must go online/]);
+  await expectGist(bens, [/^Ann has proposed/, /deciding vote/, /Ann must go online/]);
   await agree(bens, "Vote");
   await expect(people(bens)).toContainText(/Cat \(old key\).*Removed, final/s);
   const charter = await office.ask(ben, "trustees");
@@ -110,12 +110,12 @@ test("the trustees are changed by a proposal and a vote", async ({ office }) => 
   await expectGist(anns, [
     "The trustees are you, Ben and Cat, and any 2 can decide.",
     "This casts your vote to make Dee a trustee in place of Cat.",
-    /^(Ben or Cat|Cat or Ben) must vote, as you have; until then, the trustees stay as they are/,
+    /^(Ben or Cat|Cat or Ben) must vote too; until then, the trustees stay as they are/,
   ]);
   await agree(anns, "Propose");
 
   await visit(bens, "1 to review");
-  await expectSituation(bens, "You or Cat must vote");
+  await expectSituation(bens, "a vote from you or Cat");
   await takeStep(bens, "Vote");
   await expect(people(anns).getByRole("listitem").filter({ hasText: "Trustee" })).toHaveText([
     /Ann/,
@@ -173,16 +173,24 @@ test("an earlier decision is dropped only by each voter's separate choice", asyn
   await visit(anns, "People");
   await press(anns, "Change the trustees…");
   await dialog(anns).getByText("Also drop an earlier decision").click();
-  await anns.getByLabel("Drop the removal of Dee").check();
-  await expectGist(anns, [/^The trustees are/, /drop the removal of Dee/, /must vote/]);
+  await anns.getByLabel("Drop the trustees’ support for the removal of Dee").check();
+  await expectGist(anns, [
+    /^The trustees are/,
+    /drop their support for the removal of Dee/,
+    /must vote/,
+  ]);
   await agree(anns, "Propose");
 
   await visit(cats, "1 to review");
-  await expectSituation(cats, "drop the removal of Dee");
+  await expectSituation(cats, "drop their support for the removal of Dee");
   await press(cats, "Vote…");
-  await expectGist(cats, [/drop the removal of Dee/, /deciding vote/, /^Nobody else/]);
+  await expectGist(cats, [
+    /drop their support for the removal of Dee/,
+    /deciding vote/,
+    /^Nobody else/,
+  ]);
   await expect(dialog(cats).getByRole("button", { name: "Vote" })).toBeDisabled();
-  await cats.getByLabel("Drop the removal of Dee").check();
+  await cats.getByLabel("Drop the trustees’ support for the removal of Dee").check();
   await agree(cats, "Vote");
   const { in_force } = await office.ask(cat, "charters");
   expect(in_force).toMatchObject({ upholds: [], drops: ["the removal of Dee"] });
@@ -228,7 +236,7 @@ test("an admin who cannot make a removal final is told who can, and offered noth
   await expectGist(cats, [
     "Ben is an admin.",
     /^This locks Ben out at once/,
-    "Ann must confirm it; until then, Ben could get back in and remove you instead.",
+    "To make the removal final, Ann must confirm it; until then, Ben could get back in and remove you instead.",
   ]);
   await agree(cats, "Remove");
 

@@ -14,7 +14,7 @@ import { unhandled } from "../peer/routes";
 import type { Consequences as Foreseen, IdentityCheck, Intention } from "../peer/types";
 import { whatIsLeft, whatIsSo, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
-import { Consequences } from "./Consequences";
+import { Particulars, Warnings } from "./Consequences";
 import { DropChoices, useDrops } from "./Drops";
 import type { Within } from "./Shell";
 import { UnseenWork } from "./UnseenWork";
@@ -103,6 +103,7 @@ export function Act(props: ActProps) {
       {act && !foreseen && !preview.failure && (
         <p class="note soft">Working out what this would change…</p>
       )}
+      {foreseen && <Warnings voice={voice} foreseen={foreseen} />}
       {toCheck.map((subject) => (
         <Identity {...subject} />
       ))}
@@ -112,7 +113,7 @@ export function Act(props: ActProps) {
       )}
       <DropChoices drops={drops} droppable={foreseen?.droppable ?? []} offersAll={offersDrops} />
       {!!foreseen?.revoked.length && <UnseenWork dossier={dossier} />}
-      {foreseen && <Consequences voice={voice} foreseen={foreseen} />}
+      {foreseen && <Particulars voice={voice} foreseen={foreseen} />}
     </Form>
   );
 }

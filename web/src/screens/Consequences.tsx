@@ -21,7 +21,7 @@ interface Props {
 }
 
 /** Work that would be lost, and whatever is out of the ordinary, is never put behind "Details". */
-export function Consequences({ voice, foreseen }: Props) {
+export function Warnings({ voice, foreseen }: Props) {
   const excluded = [...foreseen.excluded, ...(foreseen.after_votes?.excluded ?? [])];
   const undone = reopened(foreseen).map(({ person }) => person);
   return (
@@ -42,17 +42,14 @@ export function Consequences({ voice, foreseen }: Props) {
           <Sentence text={caution} />
         </p>
       ))}
-      <Details>
-        <Particulars voice={voice} foreseen={foreseen} />
-      </Details>
     </>
   );
 }
 
-function Particulars({ voice, foreseen }: Props) {
+export function Particulars({ voice, foreseen }: Props) {
   const { charter, after_votes, excluded, revoked, notes } = foreseen;
   return (
-    <>
+    <Details>
       <h3>Straight away</h3>
       <ul class="consequences">
         <Changes {...foreseen} />
@@ -79,7 +76,7 @@ function Particulars({ voice, foreseen }: Props) {
           <Sentence text={note} />
         </p>
       ))}
-    </>
+    </Details>
   );
 }
 

@@ -107,7 +107,7 @@ function Box({ drops, decision: { op, words } }: { drops: Drops; decision: Dropp
         checked={isDropped}
         onChange={() => drops.choose(op, isDropped ? undefined : "drop")}
       />
-      <Sentence text={`Drop ${words}`} />
+      <Sentence text={`Drop the trustees’ support for ${words}`} />
     </label>
   );
 }

@@ -48,8 +48,8 @@ export function NewDossier({ me }: { me: Person }) {
       <h3>Trustees</h3>
       <p class="soft">
         If admins fall out, or an admin’s laptop is stolen, a majority of the trustees has the last
-        word, even over you. After more losses than they can survive, the work must move to a new
-        dossier. They become admins too, and you will find their invitation under People.
+        word, even over you. They all become admins, and you will find their invitation under
+        People. If too many of them are lost, the work must move to a new dossier.
       </p>
       <fieldset>
         <legend>How many</legend>

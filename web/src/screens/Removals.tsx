@@ -11,7 +11,7 @@ import { whatIsLeft, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
 import { claimedTime, count, nameOf } from "../words";
 import { Act, refresh } from "./Act";
-import { Consequences } from "./Consequences";
+import { Particulars, Warnings } from "./Consequences";
 import type { Within } from "./Shell";
 
 export function remove(dossier: Dossier, person: Person) {
@@ -106,7 +106,8 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
               <p>
                 {whatItDoes(voice, act, consequences)} {whatIsLeft(voice, act, consequences)}
               </p>
-              <Consequences voice={voice} foreseen={consequences} />
+              <Warnings voice={voice} foreseen={consequences} />
+              <Particulars voice={voice} foreseen={consequences} />
             </>
           ) : (
             <p class="note warning">They will stay: {problem?.cause}.</p>

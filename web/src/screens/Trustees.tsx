@@ -23,6 +23,7 @@ export function Trustees({ dossier }: Within) {
   if (!value) return null;
   const voice = new Voice(dossier);
   const change = () => openDialog("Change the trustees", <ChangeTrustees dossier={dossier} />);
+  const lockedOut = people.value.people.filter((it) => it.is_trustee && isOut(it.standing));
   const isAtTheTop = ({ id }: Charter) =>
     status.value?.alerts.some(({ step }) => step?.charter?.id === id);
   return (
@@ -33,6 +34,13 @@ export function Trustees({ dossier }: Within) {
         who is removed, even over the most senior admin. The signed list of trustees is called the
         charter, and it changes only by their vote.
       </p>
+      {lockedOut.map(({ person }) => (
+        <p>
+          {sentence(
+            `${voice.is(person)} locked out, but will have a vote until taken off that list`,
+          )}
+        </p>
+      ))}
       {value.in_force.weakness && <p class="soft">{value.in_force.weakness}</p>}
       {value.proposals
         .filter(({ charter }) => !isAtTheTop(charter))

@@ -23,14 +23,14 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
   if (concern === "dispute")
     return tell(
       withoutKeys(alert.message).replace(/\.$/, ""),
-      `which of them stays is now up to you, as the vote of ${who} still counts`,
+      `you decide which of them stays, as the vote of ${who} still counts`,
       `Side with ${who}`,
       `adds your vote, to bring ${who} back and remove the other`,
     );
   if (concern === "overtaken")
     return tell(
       "your change of trustees was not made, because another change was made first",
-      "it is up to you whether to ask for it again",
+      "you decide whether to ask for it again",
       "Propose again",
       "puts your change to the vote, on top of the one that was made",
     );
@@ -80,9 +80,7 @@ export function proposed(dossier: Dossier, step: NextStep, remedy?: Intention | 
   const charter = step.charter!;
   return {
     now: sentence(voice.proposal(charter)),
-    next:
-      sentence(`${voice.step(step)}; until then, the trustees stay as they are`) +
-      reassurance(voice, step, remedy),
+    next: `Nothing changes unless it also gets a vote from ${voice.enough(step)}.${reassurance(voice, step, remedy)}`,
     offers: offer(dossier, remedy, "Vote", "lets you check it and add your vote"),
   };
 }

@@ -39,7 +39,9 @@ export function whatIsLeft(voice: Voice, act: Intention, foreseen: Consequences)
       ? "whoever has the old key"
       : voice.names(unsettled.map(({ person }) => person));
     const threat = step.kind === "vote" ? " and remove you instead" : "";
-    return sentence(`${voice.step(step)}; until then, ${who} could get back in${threat}`);
+    return sentence(
+      `To make the removal final, ${voice.step(step)}; until then, ${who} could get back in${threat}`,
+    );
   }
   const later = after_votes ? changed(after_votes).slice(0, CHANGES_NAMED) : [];
   const outcome = later.length

@@ -62,7 +62,9 @@ export class Voice {
     const isMajority = quorum === Math.floor(trustees.length / 2) + 1;
     const change = changes.find(Boolean) || "keep the present trustees";
     const rule = isMajority ? "" : `, with ${quorum} of ${trustees.length} needed to decide`;
-    const dropping = drops.length ? `, and to drop ${withoutKeys(listOf(drops))}` : "";
+    const dropping = drops.length
+      ? `, and to drop their support for ${withoutKeys(listOf(drops))}`
+      : "";
     return change + rule + dropping;
   }
 
@@ -79,16 +81,19 @@ export class Voice {
     return `the trustees are ${this.names(trustees)}, and ${rule}`;
   }
 
+  /** Enough of those who are awaited, as in "you or Cat". */
+  enough({ awaited, needed }: NextStep): string {
+    if (needed >= awaited.length) return this.names(awaited);
+    return needed === 1 ? this.names(awaited, "or") : `any ${needed} of ${this.names(awaited)}`;
+  }
+
   /** Who must do what next, as a clause. */
-  step({ kind, awaited, needed, voted, seniors }: NextStep): string {
-    const enough =
-      needed === awaited.length
-        ? this.names(awaited)
-        : needed === 1
-          ? this.names(awaited, "or")
-          : `any ${needed} of ${this.names(awaited)}`;
-    const haveVoted = voted.length === 1 ? this.has(voted[0]) : `${this.names(voted)} have`;
-    const soFar = voted.length ? `, as ${haveVoted}` : "";
+  step(step: NextStep): string {
+    const { kind, awaited, needed, voted, seniors } = step;
+    const enough = this.enough(step);
+    const others = voted.filter((voter) => !this.isYou(voter));
+    const haveVoted = others.length === 1 ? this.has(others[0]) : `${this.names(others)} have`;
+    const soFar = others.length ? `, as ${haveVoted}` : voted.length ? " too" : "";
     switch (kind) {
       case "vote":
       case "repair":

@@ -148,7 +148,7 @@ export async function tour(
   await press(page, "Vote…");
   await within("vote-out");
   await office.ask(ann, "confirm", { who: ben.key });
-  await expect(page.locator(".situation").first()).toContainText("must vote, as you have");
+  await expect(page.locator(".situation").first()).toContainText("must vote too");
   await stop("proposal", page);
 
   await visit(page, "Sync");
