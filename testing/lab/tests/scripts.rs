@@ -390,3 +390,19 @@ fn a_lab_that_is_killed_leaves_no_peer_and_no_file() -> Result<()> {
     }
     anyhow::bail!("something was left behind")
 }
+
+#[test]
+fn a_weighing_fails_the_script_only_beyond_its_limits() -> Result<()> {
+    for (most_disk_mib, most_memory_mib, is_within) in
+        [(64, 512, true), (0, 512, false), (64, 0, false)]
+    {
+        let report = Report::of_steps(&[
+            sync(),
+            check("synced", &json!({})),
+            json!({"do": "weigh", "peers": ["p0"], "label": "weighed",
+                "most_disk_mib": most_disk_mib, "most_memory_mib": most_memory_mib}),
+        ])?;
+        assert_eq!(report.succeeded, is_within, "{}", report.transcript);
+    }
+    Ok(())
+}

@@ -71,7 +71,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut run = Run::new(&script, &sandbox)?;
     run.play()?;
     arguments.keep.iter().try_for_each(|directory| run.keep_homes(directory))?;
-    ensure!(run.failures == 0, "{} of the script's checks and steps failed", run.failures);
+    ensure!(
+        run.failures == 0,
+        "{} of the script's checks, weighings and steps failed",
+        run.failures
+    );
     Ok(())
 }
 
@@ -195,9 +199,14 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn weigh(&self, Weigh { peers, label, count }: &Weigh) -> Result<()> {
+    fn weigh(&mut self, weigh: &Weigh) -> Result<()> {
+        let Weigh { peers, label, count, most_disk_mib, most_memory_mib } = weigh;
         let Tally { delivered_items, delivered_bytes, hang_ups, .. } = self.attack_tally();
         let growth = self.era.scales.largest_growth(peers);
+        if !growth.is_within(*most_disk_mib, *most_memory_mib) {
+            eprintln!("line {}: the growth is beyond its limit", self.line().number);
+            self.failures += 1;
+        }
         print_line(&Weighing { label, count, growth, delivered_items, delivered_bytes, hang_ups })
     }
 

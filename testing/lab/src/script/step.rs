@@ -240,6 +240,8 @@ pub struct Weigh {
     pub peers: Names,
     pub label: String,
     pub count: Option<serde_json::Number>,
+    pub most_disk_mib: Option<u64>,
+    pub most_memory_mib: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

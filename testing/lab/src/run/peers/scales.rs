@@ -23,6 +23,13 @@ pub struct Weight {
 }
 
 impl Weight {
+    /// Whether neither amount is more than its limit, if it has one.
+    pub fn is_within(self, disk_mib: Option<u64>, memory_mib: Option<u64>) -> bool {
+        let fits =
+            |bytes: u64, mib: Option<u64>| mib.is_none_or(|mib| bytes.div_ceil(1 << 20) <= mib);
+        fits(self.disk_bytes, disk_mib) && fits(self.memory_bytes, memory_mib)
+    }
+
     fn max(self, other: Self) -> Self {
         Self {
             disk_bytes: self.disk_bytes.max(other.disk_bytes),
