@@ -63,6 +63,8 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/dossiers/{dossier}/sync", "is the other end of serving"),
     ("/api/dossiers/{dossier}/refresh", "is the other end of serving"),
     ("/api/dossiers/{dossier}/bundle", "is how the history is taken in"),
+    ("/api/dossiers/{dossier}/follow", "is the other end of serving"),
+    ("/api/dossiers/{dossier}/move", "would take the dossier's name from the requests after it"),
     ("/api/verify", "does part of what verifying a dossier does"),
 ];
 
@@ -86,6 +88,9 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("name", json!({"who": colleague, "name": "Cy"})),
         ("preview", json!({"revoke": {"who": attacker}})),
         ("preview-dismissal", json!({"who": colleague})),
+        ("hubs", json!({})),
+        ("preview-move", json!({})),
+        ("call-off-move", json!({})),
         ("choose", json!({"collision": "", "wording": 0})),
         ("unfinished", json!({"who": attacker})),
         ("dismiss", json!({})),

@@ -71,10 +71,15 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// Whether the stage runs on the dossier's thread, so that the user's next save waits for it.
+    pub fn holds_up_saves(&self) -> bool {
+        self.stage.ends_with(victim::BLOCKING)
+    }
+
     /// Whether the stage runs on the dossier's thread, and has no need to take longer for a larger
     /// dossier.
     pub fn must_be_brief(&self) -> bool {
-        self.stage.ends_with(victim::BLOCKING) && !routes::is_large_save(&self.stage)
+        self.holds_up_saves() && !routes::is_large_save(&self.stage)
     }
 }
 

@@ -12,10 +12,21 @@ const STEEPEST_EXPONENT: f64 = 1.2;
 const MOST_STEPS_PER_BYTE: f64 = 20.0;
 /// What copying a dossier or signing an edit may take, however large the dossier is.
 const MOST_STEPS_HOLDING_UP_SAVES: u64 = 40_000;
+/// The same for a save that may be as large as the attack, or change all its verdicts, at this scale.
+const MOST_STEPS_IN_A_LARGE_SAVE: u64 = 2_000_000;
+/// How fast the steps of such a save may grow beyond this scale.
+const MOST_STEPS_PER_BYTE_IN_A_LARGE_SAVE: f64 = 2.0;
 
 fn complaint(finding: &Finding) -> Option<String> {
-    let Finding { stage, steps, .. } = finding;
-    let is_too_long = finding.must_be_brief() && *steps > MOST_STEPS_HOLDING_UP_SAVES;
+    let Finding { stage, steps, steps_per_byte, .. } = finding;
+    let is_too_long = match finding.must_be_brief() {
+        true => *steps > MOST_STEPS_HOLDING_UP_SAVES,
+        false => {
+            finding.holds_up_saves()
+                && (*steps > MOST_STEPS_IN_A_LARGE_SAVE
+                    || *steps_per_byte > MOST_STEPS_PER_BYTE_IN_A_LARGE_SAVE)
+        }
+    };
     complaint_about_growth(finding).or(is_too_long.then(|| format!("{stage} takes {steps} steps")))
 }
 
