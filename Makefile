@@ -20,10 +20,11 @@ lint: web/node_modules
 test-damage:
 	cargo test -p tideline-store --locked -- --ignored
 
-# The attacks of docs/DEFECTS.md on real peers, with the one that is too long for `make test`.
+# The attacks of docs/DEFECTS.md on real peers, with those that are too long for `make test`. They need
+# libfaketime and 12 GB of memory.
 .PHONY: test-attacks
 test-attacks:
-	cargo test -p tideline-cli --locked --test cli -- --include-ignored hostile:: never_stopped::
+	cargo test -p tideline-cli --locked --test cli -- --include-ignored --test-threads 2 hostile:: never_stopped::
 
 # Has a SAT solver check the rule's guarantee on every history up to these sizes, where `make test`
 # stops at eight operations. Each line takes one core for up to half an hour.
@@ -38,12 +39,13 @@ check-rule:
 mutants:
 	testing/core-tests/mutants.sh testing/core-tests/mutants.txt crates/tideline-core/src -p tideline-core-tests --test check
 	testing/core-tests/mutants.sh testing/sim/mutants.txt crates -p tideline-sim --test stories
+	testing/core-tests/mutants.sh testing/sim/delays.txt crates/tideline-sync/src -p tideline-sync --test sync
 
 # Puts each scheme of admission that lost in place of the real one. What it costs is in target/mutants.
 .PHONY: schemes
 schemes:
 	testing/core-tests/mutants.sh alternatives/admission/schemes.txt crates/tideline-sync/src -p tideline-sync --test sync -- \
-		--nocapture one_room million_keystrokes different_flood different_large_forks an_import_offered
+		--nocapture one_quota million_keystrokes different_flood different_junk different_forks an_import_offered
 
 # The simulator at length, where `make test` tries a few hundred seeds.
 SIM_SEEDS ?= 0..100000

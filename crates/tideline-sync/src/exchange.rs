@@ -234,7 +234,8 @@ impl<D: Disk> Replica<D> {
             }
             Message::Declined { spare, why, .. } => {
                 let is_own = matches!(why, Decline::Quota { author, .. } if author == self.owner());
-                self.quotas.is_own_work_waiting |= is_own && spare.is_none();
+                self.quotas.is_own_work_waiting |=
+                    is_own && spare.is_none() && self.access(peer) == Access::Member;
                 self.with_session(peer, now, |it, local| it.on_declined(local, spare, why));
             }
             Message::Presence(bytes) if self.access(peer) == Access::Member => {

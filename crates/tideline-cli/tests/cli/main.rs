@@ -152,6 +152,13 @@ fn connect(guest: &mut Laptop, host: &mut Laptop) -> Result<()> {
     guest.run(&format!("sync d --with {}", host.address()?)).map(drop)
 }
 
+/// Replaces a folder by a copy of another, as a backup or its restoration does.
+fn copy_folder(from: &std::path::Path, to: &std::path::Path) -> Result<()> {
+    _ = std::fs::remove_dir_all(to);
+    ensure!(std::process::Command::new("cp").arg("-a").args([from, to]).status()?.success());
+    Ok(())
+}
+
 /// Imports a document of so many bytes, and returns what the command said.
 fn import(sandbox: &Sandbox, laptop: &Laptop, name: &str, bytes: usize) -> Result<String> {
     let folder = sandbox.path().join(name);

@@ -2,9 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
-    path::Path,
-    process::Command,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -13,13 +10,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, founder, import, refusal};
-
-pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    _ = fs::remove_dir_all(to);
-    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
-    Ok(())
-}
+use crate::{colleague, copy_folder, founder, import, refusal};
 
 fn concerns(laptop: &Laptop) -> Result<String> {
     Ok(laptop.json("status d")?["alerts"].to_string())

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, quotas::copy_folder, refusal, terminal::answering};
+use crate::{colleague, copy_folder, refusal, terminal::answering};
 
 /// The trustees of a dossier `d`, most senior first, who each hold it. A majority is the quorum.
 pub fn trustees<'a, const N: usize>(

@@ -120,9 +120,9 @@ fn a_members_forks_stop_at_their_quota_and_the_others_see_that() -> Result<()> {
 }
 
 #[test]
-fn a_million_keystrokes_of_ones_own_are_not_slowed() -> Result<()> {
+fn two_million_keystrokes_of_ones_own_are_not_slowed() -> Result<()> {
     let mut office = besieged()?;
-    office.type_keys("mal", 'm', 1_000_000)?;
+    office.type_keys("mal", 'm', 2_000_000)?;
     let took = office.sync("mal", "ann")?;
     assert!(office.agree(&["ann", "mal"]) && took.is_some_and(|took| took < 1000), "{took:?}");
     Ok(())

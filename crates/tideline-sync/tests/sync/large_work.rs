@@ -4,9 +4,9 @@ use anyhow::Result;
 use tideline_attacks::Attack;
 use tideline_core::{Log, Role};
 use tideline_sim::{Link, fleet::Fleet};
-use tideline_sync::Opening;
+use tideline_sync::{Access, Opening};
 
-use crate::office::{Office, key};
+use crate::office::{Office, ROUND_TRIP, key};
 
 const MIB: u64 = 1 << 20;
 
@@ -47,6 +47,26 @@ fn different_large_forks_shown_to_every_peer_at_once_are_passed_on_within_ten_se
         taken / MIB
     );
     assert!(office.agree(&names) && (8 * MIB..=108 * MIB).contains(&taken), "{taken}");
+    Ok(())
+}
+
+#[test]
+fn different_junk_for_every_peer_at_once_delays_a_revocation_by_under_ten_seconds() -> Result<()> {
+    let (mut office, names) = connected(7)?;
+    let names = borrowed(&names);
+    // Each is offered 18 MB, so that together they hold more than anyone takes first hand.
+    let attack = Attack::Equivocate { depth: 40, chars: 50_000 };
+    office.attack("mal", &office.copy("ann"), &names, attack, 1)?;
+    office.fleet.run(3000)?;
+    office.remove("ann", "mal")?;
+    office.write("ann", "Heard. ")?;
+    let is_enforced = |fleet: &Fleet| {
+        let access = |name: &&str| fleet.laptops()[&key(name)].replica.access(key("mal"));
+        names.iter().map(access).all(|access| access == Access::Outsider)
+    };
+    assert!(office.fleet.run_until(3 * ROUND_TRIP, is_enforced)?.is_some());
+    office.fleet.run(10_000)?;
+    assert!(office.agree(&names) && office.weight("ann") > 128 * MIB, "{}", office.weight("ann"));
     Ok(())
 }
 

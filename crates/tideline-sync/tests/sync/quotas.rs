@@ -57,7 +57,7 @@ fn work_beyond_the_quota_goes_by_itself_and_its_author_is_warned_until_it_has() 
 }
 
 #[test]
-fn a_forced_sync_a_relay_and_a_first_copy_all_take_more_than_the_authors_quota() -> Result<()> {
+fn a_forced_sync_and_a_first_copy_both_take_more_than_the_authors_quota() -> Result<()> {
     let mut office = beyond_the_quota()?;
     office.fleet.laptop(key("ann"))?.replica.set_forced(key("dee"), true);
     office.start("bob", Home::default());
@@ -130,6 +130,17 @@ fn forty_peers_that_were_each_shown_different_forks_converge_unaided() -> Result
     office.connect(names[0], "dee")?;
     assert!(office.converge(&[names[0], "dee"], 10_000)?.is_some());
     assert!(forks(&office, "dee", "mal") > 40 * 100);
+    Ok(())
+}
+
+#[test]
+fn a_revocation_after_an_import_is_applied_within_a_second() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    office.connect("ann", "bob")?;
+    office.fleet.run(1000)?;
+    office.write("ann", &prose(10))?;
+    office.remove("ann", "mal")?;
+    assert!(office.converge(&["ann", "bob"], 1000)?.is_some());
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! One person's junk holds up nobody else's work.
 
-use std::thread;
+use std::{thread, time::Duration};
 
 use anyhow::Result;
 use tideline_api::{Contact, Contacts};
@@ -10,14 +10,15 @@ use tideline_lab::hostile_client::{Answer, HostileClient};
 use tideline_sync::limits;
 
 use super::intruder::{Intruder, is_beyond_quota};
-use crate::{await_agreement, colleague, connect, count, founder};
+use crate::{agree_within, await_agreement, colleague, connect, count, founder};
 
-/// Has Ann remove Mal and edit, and checks that both reach every colleague unasked.
+/// Has Ann remove Mal and edit, and checks that both reach every colleague unasked,
+/// within the promised ten seconds.
 fn assert_that_ann_is_still_heard(ann: &Laptop, mal: &Laptop, colleagues: &[Laptop]) -> Result<()> {
     ann.run(&format!("revoke d {} --yes", mal.key))?;
     ann.run("edit d notes --at 0 --insert 'Heard. '")?;
     for colleague in colleagues {
-        await_agreement(colleague, ann)?;
+        agree_within(colleague, ann, Duration::from_secs(10))?;
         assert!(colleague.run("cat d notes")?.contains("Heard. "));
         assert_eq!(colleague.json("members d")?["removed"][&mal.key], "final");
     }
@@ -80,8 +81,9 @@ fn an_editor_who_writes_to_each_peer_in_turn_has_one_quota_among_them_all() -> R
     let (me, anchor) = (intruder.key(), intruder.start);
     let (mut last, mut answers) = (intruder.begin_typing(me, 1)?, Vec::new());
     let paste = Edit::Insert { anchor, text: "x".repeat(PASTE_BYTES) };
-    for name in ["Bob", "Cy", "Dee"] {
-        let mut peer = colleague(&sandbox, &ann, name, "editor")?;
+    // All three are members from the start, since what a newcomer's first copy brings is not charged.
+    for peer in ["Bob", "Cy", "Dee"].map(|name| colleague(&sandbox, &ann, name, "editor")) {
+        let mut peer = peer?;
         connect(&mut peer, &mut ann)?;
         for _ in 0..PASTES_FOR_A_PEER {
             last = intruder.write(|draft| Ok(draft.edit(Links::following(me, last), &paste)?))?;

@@ -1,10 +1,12 @@
 //! The attacks of `docs/DEFECTS.md`, made over QUIC on running peers.
 //!
-//! Only the promised ten seconds are timed. These tests check what a peer takes, keeps, tells and holds in memory. How
-//! its processor time grows with the same shapes of history is for `testing/cost-fuzzer` to check.
+//! These tests check what a peer takes, keeps, tells and holds in memory, and time only the promised
+//! ten seconds. The tests of `tideline-sync` hold the same attacks to their deadlines on a virtual
+//! clock, and `testing/cost-fuzzer` checks how processor time grows with the same shapes of history.
 
 mod cost;
 mod delays;
+mod floods;
 mod former_admins;
 mod intruder;
 mod lost_notices;

@@ -1,0 +1,118 @@
+//! What one key can cost a peer, at the full size of its quotas. `make test-attacks` runs these, and
+//! each takes several gigabytes of memory.
+
+use anyhow::{Context, Result};
+use tideline_core::{Edit, Links, Op, Signer};
+use tideline_harness::{Laptop, Sandbox, size_of_files};
+use tideline_lab::hostile_client::Answer;
+use tideline_store::Home;
+use tideline_sync::limits::{FIRST_HAND_BYTES, RELAYED_BYTES};
+
+use super::intruder::{Intruder, is_beyond_quota};
+use crate::{await_agreement, colleague, connect, founder, refusal};
+
+const PASTE_BYTES: usize = 250_000;
+/// So many pastes have a size of 126 MiB, which is just within what one peer takes first hand.
+const PASTES_IN_A_QUOTA: usize = 235;
+
+/// Adds so many pastes of one letter after `last`.
+fn paste(intruder: &mut Intruder, mut last: Op, letter: &str, pastes: usize) -> Result<()> {
+    let author = intruder.dossier.graph().author(last);
+    let paste = Edit::Insert { anchor: intruder.start, text: letter.repeat(PASTE_BYTES) };
+    for _ in 0..pastes {
+        last = intruder.write(|draft| Ok(draft.edit(Links::following(author, last), &paste)?))?;
+    }
+    Ok(())
+}
+
+/// Ann and a colleague for each further letter, each of whom Mal has shown a whole quota of that letter.
+fn flooded_apart<'a>(sandbox: &'a Sandbox, letters: &[&str]) -> Result<Vec<Laptop<'a>>> {
+    let ann = founder(sandbox)?;
+    let mal = colleague(sandbox, &ann, "Mal", "editor")?;
+    let others =
+        letters[1..].iter().map(|it| colleague(sandbox, &ann, &format!("Peer{it}"), "editor"));
+    let mut peers = others.collect::<Result<Vec<_>>>()?;
+    peers.insert(0, ann);
+    for (peer, letter) in peers.iter_mut().zip(letters) {
+        let mut intruder = Intruder::on(sandbox, &mal)?;
+        let first = intruder.begin_typing(intruder.key(), 1)?;
+        paste(&mut intruder, first, letter, PASTES_IN_A_QUOTA)?;
+        peer.up()?;
+        assert_eq!(intruder.send(peer)?, Answer::Read);
+        peer.run(&format!("edit d other --at 0 --insert '<{letter}>'"))?;
+        peer.down()?;
+    }
+    Ok(peers)
+}
+
+/// The command that `laptop`'s status gives as its user's step.
+fn offered_step(laptop: &Laptop) -> Result<String> {
+    let status = laptop.run("status d")?;
+    let step = status.lines().find_map(|line| line.trim().strip_prefix("your step: tideline "));
+    step.map(|step| format!("{step} --yes")).with_context(|| format!("no step in {status}"))
+}
+
+#[test]
+#[ignore = "it moves 500 MiB; `make test-attacks` runs it"]
+fn four_peers_that_were_each_flooded_with_a_whole_quota_converge_unaided() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut peers = flooded_apart(&sandbox, &["a", "b", "c", "d"])?;
+    let (ann, others) = peers.split_first_mut().context("no peers")?;
+    others.iter_mut().try_for_each(|peer| connect(peer, ann))?;
+    others.iter().try_for_each(|peer| await_agreement(peer, ann))?;
+    assert!((3 * FIRST_HAND_BYTES / 4..RELAYED_BYTES).contains(&size_of_files(ann.home())));
+    Ok(())
+}
+
+#[test]
+#[ignore = "it moves 630 MiB; `make test-attacks` runs it"]
+fn five_such_peers_say_that_they_are_apart_and_the_admins_one_step_ends_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut peers = flooded_apart(&sandbox, &["a", "b", "c", "d", "e"])?;
+    let (ann, others) = peers.split_first_mut().context("no peers")?;
+    ann.up()?;
+    others[..3].iter().try_for_each(|peer| peer.sync("d", ann).map(drop))?;
+    let complaint = refusal(&others[3], &format!("sync d --with {}", ann.address()?))?;
+    assert!(complaint.contains("quota"), "{complaint}");
+    assert!(size_of_files(ann.home()) < RELAYED_BYTES);
+
+    ann.run(&offered_step(ann)?)?;
+    for _ in 0..2 {
+        others.iter().try_for_each(|peer| peer.sync("d", ann).map(drop))?;
+    }
+    others.iter().try_for_each(|peer| await_agreement(peer, ann))?;
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    assert_eq!(ann.json("list d")?.as_array().map(Vec::len), Some(6));
+    Ok(())
+}
+
+#[test]
+#[ignore = "it moves 540 MiB; `make test-attacks` runs it"]
+fn a_former_editors_key_with_a_members_stops_at_the_quota_and_the_member_is_named() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let old = colleague(&sandbox, &ann, "Old", "editor")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "reader")?;
+    ann.run("revoke d Old --yes")?;
+    ann.up()?;
+    let mut intruder = Intruder::on(&sandbox, &mal)?;
+    let old_key = Signer::from_seed(Home::open(old.home())?.seed()?);
+    intruder.other_signers = vec![old_key.clone()];
+    let first = intruder.begin_typing(old_key.key(), 1)?;
+    paste(&mut intruder, first, "x", 1000)?;
+    let packs = intruder.take_packs();
+    let mut client = intruder.client(&ann)?;
+    let mut sent = 0;
+    while sent < packs.len() && client.offer(&packs[sent])? == Answer::Read {
+        sent += 1;
+    }
+    assert!((900..960).contains(&sent), "{sent} pastes were taken");
+    assert!(is_beyond_quota(client.offer(&packs[sent])?));
+
+    let alerts = ann.json("status d")?["alerts"].to_string();
+    assert!(alerts.contains("Old (") && alerts.contains("Mal ("), "{alerts}");
+    ann.run(&offered_step(&ann)?)?;
+    assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");
+    assert_eq!(ann.json("status d")?["alerts"].to_string(), "[]");
+    Ok(())
+}
