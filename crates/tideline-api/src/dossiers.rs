@@ -13,7 +13,8 @@ use tideline_store::Durability;
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Problem, Role, Service, fingerprint::fingerprint, lookup, service::random_bytes,
+    Answer, ChangeHubs, Problem, Role, Service, fingerprint::fingerprint, lookup,
+    service::random_bytes,
 };
 
 const NAME_RECORD: &str = "name";
@@ -76,6 +77,9 @@ pub struct NewDossier {
     pub trustees: Vec<String>,
     /// How many trustees carry a motion. By default, a majority.
     pub quorum: Option<u32>,
+    /// The addresses of the hubs to list.
+    #[serde(default)]
+    pub hubs: Vec<String>,
 }
 
 /// A dossier that is now here.
@@ -123,9 +127,11 @@ pub(crate) async fn create(
     lookup::new_name(&request.name)?;
     let me = service.peer.key();
     let founding = request.founding(me)?;
-    let mut names = vec![Setting::Title(request.name)];
-    names.extend(service.own_name()?.map(|name| Setting::PersonName(me, name)));
-    let dossier = service.peer.create(founding, names).await?.to_string();
+    let hubs = ChangeHubs { add: request.hubs, remove: Vec::new() }.applied_to(&[])?;
+    let mut settings = vec![Setting::Title(request.name)];
+    settings.extend(service.own_name()?.map(|name| Setting::PersonName(me, name)));
+    settings.extend(hubs.into_iter().map(|hub| Setting::Hub(hub, true)));
+    let dossier = service.peer.create(founding, settings).await?.to_string();
     Ok(Json(Created { dossier }))
 }
 

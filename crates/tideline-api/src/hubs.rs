@@ -69,7 +69,8 @@ pub(crate) async fn change_hubs(
 }
 
 impl ChangeHubs {
-    fn applied_to(&self, listed: &[String]) -> Result<Vec<String>, Problem> {
+    /// The list as it would be after this change.
+    pub(crate) fn applied_to(&self, listed: &[String]) -> Result<Vec<String>, Problem> {
         let mut hubs = listed.to_vec();
         for typed in &self.remove {
             if !listed.iter().any(|hub| is_meant_by(hub, typed)) {

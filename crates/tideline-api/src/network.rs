@@ -15,11 +15,13 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
-use tideline_node::{Error, Network, Ticket};
+use tideline_net::DialError;
+use tideline_node::{BadTicket, Error, Network, Ticket};
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Created, Damage, Kind, Problem, Service, lookup, permissions::quotas, status::Detail,
+    Answer, Created, Damage, Kind, Problem, Service, lookup, permissions::quotas,
+    problem::SAME_VERSION, status::Detail,
 };
 
 /// All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs.
@@ -178,6 +180,7 @@ impl Service {
             Err(Error::Dial(_)) if ticket.addresses().is_empty() && !ticket.has_hub() => {
                 Err(leads_nowhere(ticket))
             }
+            Err(Error::Dial(DialError::NoAnswer)) => Err(nobody_answered(ticket)),
             joined => Ok(Created { dossier: joined?.to_string() }),
         }
     }
@@ -211,9 +214,24 @@ pub(crate) async fn join(
     State(service): State<Service>,
     Json(invitation): Json<Invitation>,
 ) -> Answer<Created> {
-    let hint = "copy the whole of it, or ask a member to run `tideline ticket`";
-    let ticket: Ticket = invitation.ticket.parse().map_err(|it| Kind::Invalid.because(it, hint))?;
+    let ticket = invitation.ticket.parse::<Ticket>().map_err(|error| {
+        let hint = match error {
+            BadTicket::Garbled => "copy the whole of it, or ask a member to run `tideline ticket`",
+            BadTicket::OtherVersion => SAME_VERSION,
+        };
+        Kind::Invalid.because(error, hint)
+    })?;
     service.join(&ticket).await.map(Json)
+}
+
+fn nobody_answered(ticket: &Ticket) -> Problem {
+    let hint = if ticket.has_hub() {
+        "the hub answered, but they are not at it: ask them to start `tideline up`, and try again"
+    } else {
+        "check that their `tideline up` is running. If it is, a router is in the way: an admin must \
+         list a hub with `tideline hubs`, and send what `tideline ticket` then prints"
+    };
+    Kind::Unreachable.because("no member on the ticket answered", hint)
 }
 
 fn leads_nowhere(ticket: &Ticket) -> Problem {

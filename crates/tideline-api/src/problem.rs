@@ -9,9 +9,13 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{ActError, Malformed, Refusal, Unprovable};
-use tideline_net::BindError;
+use tideline_net::{BindError, DialError};
 use tideline_node::{Decline, Obstacle};
 use utoipa::ToSchema;
+
+/// What to do about a peer, or a ticket, of another version.
+pub(crate) const SAME_VERSION: &str =
+    "both of you must run the same version, so whoever has the older must update";
 
 /// Why a request failed. One that fails signs nothing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -228,10 +232,20 @@ impl From<tideline_node::Error> for Problem {
             }
             Error::Bind(_) => (Kind::Failed, "check the addresses given to `tideline up`"),
             Error::Offline | Error::ShuttingDown => (Kind::Unreachable, "start `tideline up`"),
+            Error::Dial(DialError::OtherVersion) => (Kind::Conflict, SAME_VERSION),
             Error::Dial(_) => (
                 Kind::Unreachable,
                 "check that their `tideline up` is running, with that key and at that address; \
-                 `tideline ticket` there gives a fresh ticket",
+                 if you are behind different routers, an admin must list a hub with `tideline hubs`",
+            ),
+            Error::HubUnreachable { .. } => (
+                Kind::Unreachable,
+                "check that you are online, and ask whoever runs the hub whether it is up and its \
+                 port is open",
+            ),
+            Error::Elsewhere => (
+                Kind::Unreachable,
+                "give the address at which they are now, or just their key to take whichever answers",
             ),
             Error::NotShared => (
                 Kind::Forbidden,

@@ -350,6 +350,9 @@ pub struct New {
     /// How many trustees carry a motion [default: a majority]
     #[arg(long, value_name = "N")]
     pub quorum: Option<u32>,
+    /// A hub through which the members reach each other; `tideline hubs` can list one later
+    #[arg(long = "hub", value_name = "HUB")]
+    pub hubs: Vec<String>,
 }
 
 #[derive(Args)]

@@ -10,9 +10,10 @@ use iroh::{
     EndpointAddr, PublicKey, RelayMode, SecretKey, TransportAddr,
     endpoint::{
         BindOpts, Builder, ConnectError, ConnectOptions, ConnectingError, ConnectionError,
-        NetReportConfig, presets,
+        NetReportConfig, TransportErrorCode, presets,
     },
 };
+use rustls::AlertDescription;
 use tokio::{
     sync::{Mutex, broadcast, mpsc},
     task::JoinSet,
@@ -179,39 +180,47 @@ impl Endpoint {
     /// Connects to the holder of `key`, in one round trip. It tries all of `addresses` at once, and
     /// the hubs at which the peer is or comes to be present.
     pub async fn dial(&self, key: Key, addresses: &[SocketAddr]) -> Result<Connection, DialError> {
-        let outcome = within_dial_timeout(self.dial_everywhere(key, addresses)).await;
-        if outcome.is_err() && self.is_present(&key) {
-            // A hub is slow to notice that a laptop's lid has been closed.
-            self.shared.hubs.call(key);
-        }
-        outcome
+        self.dial_naming(key, addresses, &[]).await
     }
 
     /// As [`Endpoint::dial`], but only an endpoint that knows itself to be at one of `addresses`
-    /// answers. One that is reached through a forwarded port knows that only if it advertises it.
+    /// answers, by whatever route. One that is reached through a forwarded port knows that only if it
+    /// advertises it.
     pub async fn dial_exactly(
         &self,
         key: Key,
         addresses: &[SocketAddr],
     ) -> Result<Connection, DialError> {
-        within_dial_timeout(self.shake_hands(key, self.direct_routes(addresses), addresses)).await
+        self.dial_naming(key, addresses, addresses).await
     }
 
-    async fn dial_everywhere(
+    async fn dial_naming(
         &self,
         key: Key,
         addresses: &[SocketAddr],
+        named: &[SocketAddr],
     ) -> Result<Connection, DialError> {
         let (hubs, direct) = (&self.shared.hubs, self.direct_routes(addresses));
-        if hubs.seeks(&key) && !hubs.is_present(&key) {
-            hubs.call(key);
-            // Whatever answers at an old address, the peer itself may yet come to a hub.
-            tokio::select! {
-                Ok(connection) = self.shake_hands(key, direct.clone(), &[]) => return Ok(connection),
-                () = self.arrival_of(key) => {}
+        let dial = async {
+            if hubs.seeks(&key) && !hubs.is_present(&key) {
+                hubs.call(key);
+                // Whoever else is at an old address, the peer itself may yet come to a hub.
+                let directly = async {
+                    let outcome = self.shake_hands(key, direct.clone(), named).await;
+                    Some(outcome).filter(|it| !matches!(it, Err(DialError::Failed(_))))
+                };
+                tokio::select! {
+                    Some(outcome) = directly => return outcome,
+                    () = self.arrival_of(key) => {}
+                }
             }
-        }
-        self.shake_hands(key, [direct, hubs.routes_to(key)].concat(), &[]).await
+            self.shake_hands(key, [direct, hubs.routes_to(key)].concat(), named).await
+        };
+        timeout(limits::DIAL_TIMEOUT, dial).await.unwrap_or_else(|_| {
+            // A hub is slow to notice that a laptop's lid has been closed.
+            hubs.call(key);
+            Err(DialError::NoAnswer)
+        })
     }
 
     async fn arrival_of(&self, key: Key) {
@@ -264,6 +273,7 @@ impl Endpoint {
             };
             match attempt.await {
                 Err(error) if is_silence(&error) => {}
+                Err(error) if is_other_version(&error) => return Err(DialError::OtherVersion),
                 Err(error) => return Err(DialError::Failed(error.into())),
                 Ok(quic) => {
                     let connection = Connection::new(quic, Arc::default());
@@ -281,12 +291,6 @@ impl Endpoint {
         };
         addresses.iter().map(route_to).collect()
     }
-}
-
-async fn within_dial_timeout(
-    dial: impl Future<Output = Result<Connection, DialError>>,
-) -> Result<Connection, DialError> {
-    timeout(limits::DIAL_TIMEOUT, dial).await.unwrap_or(Err(DialError::NoAnswer))
 }
 
 /// An endpoint with no socket yet, which knows of no server.
@@ -344,7 +348,21 @@ async fn bind_roaming(
     Ok((quic, bound.unwrap_or(listen)))
 }
 
+fn connection_error(error: &ConnectError) -> Option<&ConnectionError> {
+    match error {
+        ConnectError::Connecting {
+            source: ConnectingError::ConnectionError { source, .. },
+            ..
+        } => Some(source),
+        _ => None,
+    }
+}
+
 fn is_silence(error: &ConnectError) -> bool {
-    let ConnectError::Connecting { source, .. } = error else { return false };
-    matches!(source, ConnectingError::ConnectionError { source: ConnectionError::TimedOut, .. })
+    matches!(connection_error(error), Some(ConnectionError::TimedOut))
+}
+
+fn is_other_version(error: &ConnectError) -> bool {
+    let no_protocol = TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into());
+    matches!(connection_error(error), Some(ConnectionError::ConnectionClosed(close)) if close.error_code == no_protocol)
 }

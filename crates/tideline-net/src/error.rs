@@ -39,6 +39,9 @@ pub enum DialError {
     /// Nothing answered in time.
     #[error("the peer did not answer")]
     NoAnswer,
+    /// What answered speaks no protocol that this version does. That is said before any key is proven.
+    #[error("the peer runs a different version of Tideline")]
+    OtherVersion,
     /// There was no address to try, or whoever answered refused or held another key.
     #[error("could not connect to the peer")]
     Failed(#[source] Cause),

@@ -27,6 +27,19 @@ pub enum Error {
     /// The other peer could not be reached.
     #[error(transparent)]
     Dial(#[from] tideline_net::DialError),
+    /// None of the hubs through which the other peer might be reached could be. This is the first.
+    #[error("the hub at {place} could not be reached: {reason}")]
+    HubUnreachable {
+        /// Where it is.
+        place: String,
+        /// What the last attempt met with.
+        reason: String,
+    },
+    /// The other peer's key answered, but not from the address that was asked for.
+    #[error(
+        "that key answered only from another address: they have moved, or a copy of their home is running there"
+    )]
+    Elsewhere,
     /// The other peer lacks the dossier or does not know this one. It does not say which.
     #[error("the peer does not share this dossier with you")]
     NotShared,

@@ -388,12 +388,14 @@ async fn a_dial_that_has_no_answer_turns_to_an_address_that_is_learned_meanwhile
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_sync_to_an_address_that_is_out_of_date_goes_ahead_where_the_peer_answers() {
+async fn a_sync_to_an_address_that_is_out_of_date_says_so_and_the_key_alone_still_finds_the_peer() {
     let (_homes, id, laptops) = newsroom(2, false).await;
     let [ann, dee] = &laptops[..] else { unreachable!() };
     dee.append(id, " found").await;
     let silent = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    ann.peer.sync(id, dee.peer.key(), &[silent.local_addr().unwrap()], |_| {}).await.unwrap();
+    let outcome = ann.peer.sync(id, dee.peer.key(), &[silent.local_addr().unwrap()], |_| {}).await;
+    assert!(matches!(outcome, Err(tideline_node::Error::Elsewhere)), "{outcome:?}");
+    ann.peer.sync(id, dee.peer.key(), &[], |_| {}).await.unwrap();
     assert_eq!(ann.text(id).await, "start found");
 }
 

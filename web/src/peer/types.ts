@@ -2064,6 +2064,8 @@ export interface components {
         NewDossier: {
             /** @description The keys of further founding admins, from senior to junior. */
             admins?: string[];
+            /** @description The addresses of the hubs to list. */
+            hubs?: string[];
             /** @description Its name. */
             name: string;
             /**

@@ -45,8 +45,8 @@ impl Context {
         })
     }
 
-    pub async fn create(&self, New { name, admins, trustees, quorum }: New) -> Outcome {
-        let request = NewDossier { name, admins, trustees, quorum };
+    pub async fn create(&self, New { name, admins, trustees, quorum, hubs }: New) -> Outcome {
+        let request = NewDossier { name, admins, trustees, quorum, hubs };
         let created: Created = self.client.post("/api/dossiers", &request).await?;
         let charters: Charters = self.client.get(&within(&created.dossier, "charters")).await?;
         let Charter { deciders, weakness, trustees, quorum, .. } = charters.in_force;

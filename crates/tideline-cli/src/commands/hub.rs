@@ -71,14 +71,15 @@ async fn start(home: &Home, options: &Hub) -> Result<Server, Problem> {
     Err(explain(&failure))
 }
 
-/// A hub that cannot have its last port again fails, rather than change its address unnoticed.
+/// A hub that cannot have its last port again fails, rather than change its address unnoticed, unless
+/// it was told that any port will do.
 fn sockets_to_try(options: &Hub, kept_port: Option<u16>) -> Vec<SocketAddr> {
     let ips: Vec<IpAddr> = match options.listen {
         Some(listen) => vec![listen.ip()],
         None => vec![Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()],
     };
     let ports = match (options.listen.map(|listen| listen.port()), options.advertise.first()) {
-        (Some(0), _) => vec![kept_port.unwrap_or(0)],
+        (Some(0), _) => kept_port.into_iter().chain([0]).collect(),
         (Some(port), _) => vec![port],
         (None, Some(advertised)) => vec![advertised.port()],
         (None, None) => kept_port.map_or(USUAL_PORTS.into(), |port| vec![port]),

@@ -8,7 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use iroh_relay::server::{CertConfig, RelayConfig, Server, ServerConfig, TlsConfig};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use serde_json::json;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
@@ -149,6 +151,59 @@ fn a_members_own_relay_is_used_by_others_only_once_that_member_is_an_admin() -> 
     assert_eq!(dees.metric("connections_total")?, 1);
     ann.run(&format!("grant d {} --role admin", dee.key))?;
     await_clients(&dees, 2)
+}
+
+/// Starts a plain iroh relay, and returns it with the certificate of its own authority.
+async fn relay_with_a_private_authority() -> Result<(Server, String)> {
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let (authority, key) =
+        (CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?, KeyPair::generate()?);
+    let certificate = CertificateParams::new(["127.0.0.1".into()])?.signed_by(&key, &authority)?;
+    let server_config =
+        rustls::ServerConfig::builder_with_provider(iroh_relay::tls::default_provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate.into()], key.into())?;
+    let (mut config, mut relay) = (ServerConfig::default(), RelayConfig::new(([127, 0, 0, 1], 0)));
+    relay.tls = Some(TlsConfig::new(([127, 0, 0, 1], 0), CertConfig::Manual { server_config }));
+    config.relay = Some(relay);
+    Ok((Server::spawn(config).await?, authority.pem()))
+}
+
+#[test]
+fn a_plain_relay_serves_those_who_trust_its_private_authority() -> Result<()> {
+    let (sandbox, runtime) = (Sandbox::new()?, tokio::runtime::Runtime::new()?);
+    let (relay, authority) = runtime.block_on(relay_with_a_private_authority())?;
+    let trusted = sandbox.path().join("authority.pem");
+    std::fs::write(&trusted, authority)?;
+    let url = format!("https://{}", relay.https_addr().context("no TLS")?);
+    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let flags = ["--advertise", "127.0.0.1:9", "--relay", &url];
+    ann.up_with(|command| command.args(flags).env("SSL_CERT_FILE", &trusted))?;
+    let join =
+        format!("join {}", ann.field(&format!("grant d {} --role editor", dee.key), "ticket")?);
+
+    let complaint = refusal(&dee, &join)?;
+    assert!(complaint.contains(&url) && complaint.contains("certificate"), "{complaint}");
+    assert!(dee.command(&join)?.env("SSL_CERT_FILE", &trusted).output()?.status.success());
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    Ok(())
+}
+
+#[test]
+fn a_sync_with_an_address_goes_through_the_hub_only_to_a_peer_that_is_at_that_address() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (ann, dee) = two_homes(&sandbox, &[&hub])?;
+    dee.run(&format!("sync d --with {}", ann.key))?;
+    dee.run(&format!("sync d --with {}@127.0.0.1:9", ann.key))?;
+    assert!(
+        refusal(&dee, &format!("sync d --with {}@127.0.0.1:8", ann.key))?
+            .contains("another address")
+    );
+    Ok(())
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Opening a WebSocket to a hub, on which this peer proves its key and the hub proves its own.
 
 use std::{
-    collections::BTreeSet,
     future::ready,
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -12,21 +11,17 @@ use iroh::{
     RelayUrl, SecretKey,
     dns::{BoxIter, DnsError, DnsResolver, Resolver, TxtRecordData},
 };
-use iroh_relay::{
-    client::{Client, ClientBuilder},
-    tls::default_provider,
-};
-use tokio::{sync::watch, time::timeout};
+use iroh_relay::client::{Client, ClientBuilder};
+use tokio::time::timeout;
 
-use super::{Hub, address::Kind, proxy, trust};
+use super::{Hub, address::Kind, proxy};
 use crate::{Cause, limits};
 
 impl Hub {
     /// Connects as the holder of `secret`, with nothing but the relay's protocol on top. Peers leave
     /// this to their [`Endpoint`](crate::Endpoint); it is public for those who test or load a hub.
     pub async fn connect(&self, secret: &SecretKey) -> Result<Client, Cause> {
-        let (_, only_this) = watch::channel(BTreeSet::from([self.clone()]));
-        let mut tls = trust::trusting(only_this).client_config(default_provider())?;
+        let mut tls = self.tls()?;
         let url = self.url()?;
         let proxy = proxy::from_environment(&url)?;
         let mut builder = ClientBuilder::new(url, secret.clone(), system_resolver());

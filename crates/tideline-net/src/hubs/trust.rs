@@ -10,7 +10,7 @@ use std::{
 
 use iroh_relay::tls::{CaTlsConfig, default_provider};
 use rustls::{
-    CertificateError, DigitallySignedStruct, Error, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature},
     pki_types::{CertificateDer, ServerName, UnixTime, alg_id},
@@ -34,6 +34,14 @@ pub(crate) fn trusting(hubs: watch::Receiver<BTreeSet<Hub>>) -> CaTlsConfig {
         let algorithms = provider.signature_verification_algorithms;
         Ok(Arc::new(Verifier { hubs: hubs.clone(), algorithms }))
     }))
+}
+
+impl Hub {
+    /// The TLS settings that accept this hub and nothing else.
+    pub fn tls(&self) -> io::Result<ClientConfig> {
+        let (_, only_this) = watch::channel(BTreeSet::from([self.clone()]));
+        trusting(only_this).client_config(default_provider())
+    }
 }
 
 /// The system's store is slow to read, so that waits until a plain relay is used.

@@ -49,10 +49,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Whether some addresses are given, and it is known to lead to none of them.
+    /// Whether some addresses are given, and it is not seen to lead to any of them. One that goes
+    /// through a hub could lead anywhere.
     pub fn leads_elsewhere(&self, addresses: &[SocketAddr]) -> bool {
         let address = self.connection.remote_address();
-        !addresses.is_empty() && address.is_some_and(|address| !addresses.contains(&address))
+        !addresses.is_empty() && address.is_none_or(|address| !addresses.contains(&address))
     }
 }
 

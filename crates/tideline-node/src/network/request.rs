@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use tideline_core::{Key, OpId};
-use tideline_net::DialError;
+use tideline_net::{DialError, HubState};
 use tideline_sync::{Opening, Outcome, Progress};
 use tokio::{
     sync::Notify,
@@ -140,7 +140,27 @@ impl Peer {
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
-        Err(failure.unwrap_or(Error::NotShared))
+        match failure.unwrap_or(Error::NotShared) {
+            silence @ Error::Dial(DialError::NoAnswer) => {
+                Err(self.hub_trouble(ticket).unwrap_or(silence))
+            }
+            failure => Err(failure),
+        }
+    }
+
+    /// Why a ticket's hubs were of no use, if it has some and none of them could be reached.
+    fn hub_trouble(&self, ticket: &Ticket) -> Option<Error> {
+        let states =
+            self.hubs().into_iter().filter(|(hub, _)| ticket.all_hubs().any(|it| it == hub));
+        let trouble = states.map(|(hub, state)| {
+            let reason = match state {
+                HubState::Connected => return None,
+                HubState::Connecting => "it did not answer".into(),
+                HubState::Unreachable(reason) => reason,
+            };
+            Some(Error::HubUnreachable { place: hub.place(), reason })
+        });
+        trouble.collect::<Option<Vec<_>>>()?.into_iter().next()
     }
 
     /// Syncs briefly with the members who are connected, or being dialled and not known to be away,
@@ -256,16 +276,23 @@ impl Peer {
                 Ending::Other => Error::Interrupted,
             }),
         };
+        // A copy of the peer's home may have called meanwhile, and taken over the stream.
+        if !addresses.is_empty() && !self.stream_leads_along(id, key, &link) {
+            self.redirect(key, addresses);
+            return Err(Error::Interrupted);
+        }
         self.open_shared_streams(&link, key);
         Ok(progress)
     }
 
-    /// A connection to a peer, at one of `addresses` if it answers there. An ordinary dial may be
+    /// A connection to a peer that is at one of `addresses`, if any are given. An ordinary dial may be
     /// answered first by another copy of the peer's home, which is still running somewhere else, or
     /// by another key at an address that the peer has left.
     async fn meet_at(&self, key: Key, addresses: &[SocketAddr]) -> Result<Link, Error> {
         let link = match self.meet(key).await {
-            Err(error @ Error::Dial(DialError::Failed(_))) if !addresses.is_empty() => {
+            Err(error @ Error::Dial(DialError::Failed(_) | DialError::OtherVersion))
+                if !addresses.is_empty() =>
+            {
                 return self.dial_exactly(key, addresses).await.ok_or(error);
             }
             met => met?,
@@ -278,9 +305,13 @@ impl Peer {
         if let Some(link) = self.dial_exactly(key, addresses).await {
             return Ok(link);
         }
-        // The addresses are out of date, and the peer is where it was found.
-        self.state().book.hint(key, found_at.as_slice());
-        self.meet(key).await
+        // A peer behind a forwarded port does not know that it is there, but may still answer first.
+        let link = self.meet(key).await?;
+        if link.leads_elsewhere(addresses) {
+            self.state().book.hint(key, found_at.as_slice());
+            return Err(Error::Elsewhere);
+        }
+        Ok(link)
     }
 
     /// A new connection to a peer at one of `addresses` and nowhere else, if it answers soon.
@@ -308,6 +339,15 @@ impl Peer {
             dialled = dial => dialled.unwrap_or(Err(Error::Interrupted)),
             link = call => Ok(link),
         }
+    }
+
+    /// Whether the present stream to a peer, if there is one, goes to the same place as `link`.
+    fn stream_leads_along(&self, id: OpId, key: Key, link: &Link) -> bool {
+        let state = self.state();
+        let stream = state.dossiers.get(&id).and_then(|slot| slot.streams.get(&key));
+        let mut links = state.contacts.get(&key).into_iter().flat_map(|it| &it.connections);
+        let used = stream.and_then(|stream| links.find(|known| known.since == stream.link));
+        used.is_none_or(|used| used.connection.remote_address() == link.connection.remote_address())
     }
 
     /// Resolves when the present stream to a peer ends, if there is one.

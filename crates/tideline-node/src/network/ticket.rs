@@ -56,10 +56,16 @@ impl Whereabouts {
     }
 }
 
-/// Text that is not a whole ticket.
+/// Why text cannot be used as a ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this is not a ticket, or part of it is missing or mistyped")]
-pub struct BadTicket;
+pub enum BadTicket {
+    /// It is not a whole ticket.
+    #[error("this is not a ticket, or part of it is missing or mistyped")]
+    Garbled,
+    /// It begins as the tickets of another version do.
+    #[error("this ticket was made by a different version of Tideline")]
+    OtherVersion,
+}
 
 impl Ticket {
     /// The most peers that a ticket lists.
@@ -70,9 +76,14 @@ impl Ticket {
         self.peers.iter().flat_map(|peer| &peer.addresses).copied().collect()
     }
 
-    /// Whether it names any hub, the dossier's or a peer's own.
+    /// Every hub that it names, the dossier's or a peer's own.
+    pub fn all_hubs(&self) -> impl Iterator<Item = &Hub> {
+        self.hubs.iter().chain(self.peers.iter().flat_map(|peer| &peer.relay))
+    }
+
+    /// Whether there is any.
     pub fn has_hub(&self) -> bool {
-        !self.hubs.is_empty() || self.peers.iter().any(|peer| peer.relay.is_some())
+        self.all_hubs().next().is_some()
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
@@ -100,14 +111,15 @@ impl FromStr for Ticket {
     type Err = BadTicket;
 
     fn from_str(text: &str) -> Result<Self, BadTicket> {
-        let bytes = text
-            .trim()
-            .strip_prefix(PREFIX)
-            .and_then(|digits| hex::decode(digits).ok())
-            .ok_or(BadTicket)?;
-        let (body, check) = bytes.split_last_chunk::<CHECK_BYTES>().ok_or(BadTicket)?;
+        let Some(digits) = text.trim().strip_prefix(PREFIX) else {
+            let version = text.trim().strip_prefix("tideline").and_then(|rest| rest.chars().next());
+            let is_ticket = version.is_some_and(|version| version.is_ascii_digit());
+            return Err(if is_ticket { BadTicket::OtherVersion } else { BadTicket::Garbled });
+        };
+        let bytes = hex::decode(digits).map_err(|_| BadTicket::Garbled)?;
+        let (body, check) = bytes.split_last_chunk::<CHECK_BYTES>().ok_or(BadTicket::Garbled)?;
         let is_whole = blake3::hash(body).as_bytes().starts_with(check);
-        Self::decode(body).ok().filter(|_| is_whole).ok_or(BadTicket)
+        Self::decode(body).ok().filter(|_| is_whole).ok_or(BadTicket::Garbled)
     }
 }
 
@@ -124,7 +136,7 @@ mod tests {
         let ticket = Ticket { dossier: OpId([1; 32]), peers, hubs };
         let text = ticket.to_string();
         assert_eq!(text.parse(), Ok(ticket));
-        assert_eq!(text.replacen("0101", "0103", 1).parse::<Ticket>(), Err(BadTicket));
-        assert_eq!(text[..text.len() - 2].parse::<Ticket>(), Err(BadTicket));
+        assert_eq!(text.replacen("0101", "0103", 1).parse::<Ticket>(), Err(BadTicket::Garbled));
+        assert_eq!(text[..text.len() - 2].parse::<Ticket>(), Err(BadTicket::Garbled));
     }
 }
