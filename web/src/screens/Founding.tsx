@@ -9,6 +9,7 @@ import { get, post } from "../peer/client";
 import type { Person, Progress } from "../peer/types";
 import { go } from "../route";
 import { count, isKey } from "../words";
+import { HubField } from "./Hubs";
 
 const PROGRESS_PAUSE_MS = 200;
 
@@ -34,7 +35,8 @@ export function NewDossier({ me }: { me: Person }) {
     const trustees = [me.key, ...named.map(({ who }) => who)];
     if (new Set(trustees.map((key) => key.toLowerCase())).size < trustees.length)
       throw new Error("Each trustee needs a key of their own.");
-    const { dossier } = await post("dossiers", { name: fields.name, trustees });
+    const hubs = fields.hub.trim() ? [fields.hub] : [];
+    const { dossier } = await post("dossiers", { name: fields.name, trustees, hubs });
     // The dossier exists now, and a name can be put right later.
     for (const naming of named)
       await post("dossiers/{dossier}/name", naming, { dossier }).catch(console.warn);
@@ -45,6 +47,7 @@ export function NewDossier({ me }: { me: Person }) {
       <Field label="Name of the dossier">
         <input name="name" required dir="auto" />
       </Field>
+      <HubField isRequired={false} />
       <h3>Trustees</h3>
       <p class="soft">
         If admins fall out, or an admin’s laptop is stolen, a majority of the trustees has the last

@@ -10,6 +10,7 @@ import type { Dossier } from "../peer/dossier";
 import type { Person, Role } from "../peer/types";
 import { nameOf, STANDINGS } from "../words";
 import { Act } from "./Act";
+import { NoHubWarning, useHubs } from "./Hubs";
 import { useIdentityCheck } from "./Naming";
 import type { Within } from "./Shell";
 
@@ -91,13 +92,15 @@ export function showInvitation(dossier: Dossier, person: Person) {
 }
 
 function Invitation({ dossier }: Within) {
-  const { value, failure } = useAnswer(() => dossier.get("ticket"), []);
+  const hubs = useHubs(dossier).value?.hubs;
+  const { value, failure } = useAnswer(() => dossier.get("ticket"), [hubs?.join()]);
   return (
     <>
       <p class="soft">
-        They paste it under “Join with an invitation”. It is useless to anyone who is not a member.
-        Keep Tideline running until they have joined.
+        They paste it under “Join with an invitation”. It lets nobody else into the dossier. Keep
+        Tideline running until they have joined.
       </p>
+      {hubs?.length === 0 && <NoHubWarning dossier={dossier} />}
       <Failure message={failure} />
       {value && <Shareable what="invitation" text={value.ticket} />}
       <Done />

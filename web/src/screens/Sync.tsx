@@ -5,6 +5,7 @@ import { Avatar, Name } from "../parts/Name";
 import { post } from "../peer/client";
 import type { Partner, Status } from "../peer/types";
 import { count } from "../words";
+import { Hubs } from "./Hubs";
 import type { Within } from "./Shell";
 
 export function Sync({ dossier }: Within) {
@@ -45,6 +46,7 @@ export function Sync({ dossier }: Within) {
           You connect to a few colleagues at a time, and they pass your work on to the rest.
         </p>
       )}
+      {isReachable && <Hubs dossier={dossier} />}
       <details>
         <summary>A colleague is online, but does not appear</summary>
         <p class="soft">
