@@ -1,8 +1,8 @@
 //! Where callers wait from their first packet until they have shown the password.
 //!
 //! A full lobby does not turn newcomers away, or whoever filled it would lock everyone else out. It
-//! pushes out the oldest caller of the host that holds the most places. Those who have knocked go
-//! last, so that a stranger behind the same router as a member pushes out only himself.
+//! pushes out a caller who has not knocked, if there is one, and among those the oldest from the host
+//! that holds the most places. So a stranger behind the same router as a member pushes out only himself.
 
 use std::{
     collections::HashMap,
@@ -58,11 +58,12 @@ impl Lobby {
     }
 
     fn evict_the_greediest(&mut self) {
-        let mut held_by = HashMap::<Host, usize>::new();
-        self.places.iter().for_each(|place| *held_by.entry(place.host).or_default() += 1);
-        let oldest_last = self.places.iter().enumerate().rev();
-        let greed = |place: &Place| (held_by[&place.host], !place.has_knocked.get());
-        if let Some((index, _)) = oldest_last.max_by_key(|(_, place)| greed(place)) {
+        let classes = Vec::from_iter(self.places.iter().map(|it| (it.has_knocked.get(), it.host)));
+        let mut held_by = HashMap::<_, usize>::new();
+        classes.iter().for_each(|class| *held_by.entry(class).or_default() += 1);
+        let oldest_last = classes.iter().enumerate().rev();
+        let greed = |class: &(bool, Host)| (!class.0, held_by[class]);
+        if let Some((index, _)) = oldest_last.max_by_key(|(_, class)| greed(class)) {
             self.places.remove(index);
         }
     }

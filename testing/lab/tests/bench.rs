@@ -86,3 +86,13 @@ fn the_other_benchmarks_of_real_peers_pass_their_own_checks() -> Result<()> {
     assert!(idle["resident_mb"].is_number());
     Ok(())
 }
+
+#[test]
+fn a_hub_is_loaded_while_strangers_pester_it() -> Result<()> {
+    let result = bench("hub --clients 40 --packets 10 --step-s 0.5 --strangers 1")?;
+    assert!(
+        result["strangers_turned_away"].as_u64() > Some(0)
+            && result["packets_per_second"].is_number()
+    );
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! Benchmarks. Each makes its own history, checks its result, and prints its headline figure last.
 
 mod engine;
+mod hub;
 mod measure;
 mod newsroom;
 mod peers;
@@ -55,6 +56,8 @@ enum Benchmark {
     Import(peers::import::Arguments),
     /// An editor attacks many connected peers, and is removed: what that costs them
     Siege(peers::siege::Arguments),
+    /// One hub on two cores carries ten thousand clients' packets, until it cannot
+    Hub(hub::Arguments),
     /// Draws the results of catch-ups
     Plot(plot::Arguments),
     #[command(hide = true)]
@@ -81,6 +84,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
         Benchmark::Import(arguments) => peers::import::run(arguments),
         Benchmark::Siege(arguments) => peers::siege::run(arguments),
+        Benchmark::Hub(arguments) => hub::run(arguments),
         Benchmark::Plot(arguments) => plot::run(arguments),
         Benchmark::Replay(arguments) => engine::apply::replay(arguments),
     }

@@ -167,7 +167,7 @@ fn await_volumes(pair: &Laptops, volumes: &[Volume], start: Instant) -> Result<D
 }
 
 /// What a process has used, in user space and in the kernel.
-fn processor_time(process_id: u32) -> Result<Duration> {
+pub fn processor_time(process_id: u32) -> Result<Duration> {
     let stat = fs::read_to_string(format!("/proc/{process_id}/stat"))?;
     let (_, after_name) = stat.rsplit_once(')').context("cannot read a process's statistics")?;
     let user_and_system = after_name.split_whitespace().skip(11).take(2);
