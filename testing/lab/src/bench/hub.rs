@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
+use futures_util::{SinkExt, StreamExt, stream};
 use iroh_base::{PublicKey, SecretKey};
 use iroh_relay::{
     client::Client,
@@ -93,13 +93,20 @@ async fn load(arguments: &Arguments, hub: &HubProcess) -> Result<()> {
     for _ in 0..arguments.strangers {
         tasks.spawn(pester(hub.listen_address()));
     }
+    let secret = |nth: usize| SecretKey::from_bytes(blake3::hash(&nth.to_le_bytes()).as_bytes());
+    let secrets = Vec::from_iter((0..arguments.clients).map(secret));
+    let keys = Arc::new(Vec::from_iter(secrets.iter().map(SecretKey::public)));
+    let (address, steps): (Hub, _) = (hub.address().parse()?, watch::Sender::new(None));
+    let connect = |secret: SecretKey| {
+        let address = address.clone();
+        tokio::spawn(async move { address.connect(&secret).await.map_err(|error| anyhow!(error)) })
+    };
     let began = Instant::now();
-    let (keys, clients) = connect_all(hub.address().parse()?, arguments.clients).await?;
-    let connected_ms = milliseconds(began.elapsed());
-    let (steps, keys) = (watch::Sender::new(None), Arc::new(keys));
-    for (nth, client) in clients.into_iter().enumerate() {
-        tasks.spawn(play(client, nth, keys.clone(), steps.subscribe()));
+    let mut clients = stream::iter(secrets).map(connect).buffered(CONNECTING_AT_ONCE).enumerate();
+    while let Some((nth, client)) = clients.next().await {
+        tasks.spawn(play(client??, nth, keys.clone(), steps.subscribe()));
     }
+    let connected_ms = milliseconds(began.elapsed());
 
     let mut carried = 0.0;
     for &rate in &arguments.packets {
@@ -138,21 +145,6 @@ async fn load(arguments: &Arguments, hub: &HubProcess) -> Result<()> {
         "peak_mb": megabytes(memory(hub.id())?.peak_bytes),
         "packets_per_second": carried,
     }
-}
-
-async fn connect_all(hub: Hub, count: usize) -> Result<(Vec<PublicKey>, Vec<Client>)> {
-    let connect = |nth: usize| {
-        let (hub, secret) =
-            (hub.clone(), SecretKey::from_bytes(blake3::hash(&nth.to_le_bytes()).as_bytes()));
-        tokio::spawn(async move {
-            anyhow::Ok((
-                secret.public(),
-                hub.connect(&secret).await.map_err(|error| anyhow!(error))?,
-            ))
-        })
-    };
-    let connections = stream::iter(0..count).map(connect).buffered(CONNECTING_AT_ONCE);
-    connections.map(|outcome| outcome?).try_collect().await
 }
 
 /// Plays the `nth` client through every step.
