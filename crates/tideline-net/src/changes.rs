@@ -1,33 +1,77 @@
 //! News that makes it worth dialling again.
 
-use n0_watcher::Watcher;
-use netwatch::netmon::Monitor;
+use std::time::SystemTime;
 
-use crate::Key;
+use futures_util::{StreamExt, future::OptionFuture};
+use n0_watcher::Watcher;
+use netwatch::{interfaces::State, netmon::Monitor};
+use tokio::time::sleep;
+
+use crate::{Key, limits};
 
 /// Something that changes who can be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// This machine has joined or left a network, or has woken. Earlier failures mean nothing now.
+    /// This machine has joined or left a network, or has woken. Its connections are probably dead,
+    /// and earlier failures mean nothing now.
     Network,
+    /// This machine has gained an address and lost none, as when IPv6 follows IPv4 on one network.
+    /// Its connections still work, and what failed before may work too.
+    NewAddress,
     /// The [state](crate::HubState) of some hub has changed.
     Hubs,
     /// A peer that is sought at a hub has come there, or has come again.
     Arrived(Key),
 }
 
-/// Calls `on_change` whenever the machine's addresses or routes change, or it wakes from sleep.
-pub(crate) async fn watch_network(on_change: impl Fn()) {
-    let monitor = match Monitor::new().await {
-        Ok(monitor) => monitor,
-        Err(error) => return tracing::warn!(%error, "changes of network will be noticed late"),
-    };
-    let mut watcher = monitor.interface_state();
-    let mut last = watcher.get();
-    while let Ok(state) = watcher.updated().await {
-        if state.is_major_change(&last) || state.last_unsuspend > last.last_unsuspend {
-            on_change();
+/// Notes the machine's addresses and routes. The future that is returned calls `on_change` whenever
+/// they change from then on, or the machine wakes from sleep.
+pub(crate) async fn watch_network<F: Fn(Change)>(
+    on_change: F,
+) -> impl Future<Output = ()> + use<F> {
+    let monitor = Monitor::new().await;
+    let monitor = monitor
+        .inspect_err(|error| tracing::warn!(%error, "changes of network will be noticed late"));
+    let start = monitor.ok().map(|monitor| (monitor.interface_state().get(), monitor));
+    async move {
+        let interfaces = OptionFuture::from(
+            start.map(|(first, monitor)| watch_interfaces(monitor, first, &on_change)),
+        );
+        tokio::join!(interfaces, watch_clock(&on_change));
+    }
+}
+
+/// A laptop may wake on a network that looks just like the last. Only the wall clock shows that
+/// it slept, since `Instant` stands still while the lid is closed.
+async fn watch_clock(on_change: impl Fn(Change)) {
+    loop {
+        let before = SystemTime::now();
+        sleep(limits::NETWORK_REVIEW).await;
+        if before.elapsed().is_ok_and(|gap| gap > limits::SLEEP_NOTICED) {
+            on_change(Change::Network);
         }
+    }
+}
+
+async fn watch_interfaces(monitor: Monitor, mut last: State, on_change: impl Fn(Change)) {
+    let mut states = monitor.interface_state().stream();
+    while let Some(state) = states.next().await {
+        difference(&last, &state).into_iter().for_each(&on_change);
         last = state;
+    }
+}
+
+/// An interface that has no address of its own is no news. Each container that starts makes one.
+fn difference(old: &State, new: &State) -> Option<Change> {
+    let way_out = |state: &State| {
+        state.default_route_interface.as_ref().map(|name| state.interfaces.get(name).cloned())
+    };
+    let has_more = |one: &State, other: &State| {
+        one.local_addresses.regular.iter().any(|ip| !other.local_addresses.regular.contains(ip))
+    };
+    if has_more(old, new) || way_out(old) != way_out(new) {
+        Some(Change::Network)
+    } else {
+        has_more(new, old).then_some(Change::NewAddress)
     }
 }

@@ -109,10 +109,13 @@ impl Endpoint {
         }
         if !listen.ip().is_loopback() {
             let (hubs, changes) = (hubs.clone(), changes.clone());
-            tasks.spawn(changes::watch_network(move || {
-                hubs.reconnect();
-                _ = changes.send(Change::Network);
-            }));
+            let on_change = move |change| {
+                if change == Change::Network {
+                    hubs.reconnect();
+                }
+                _ = changes.send(change);
+            };
+            tasks.spawn(changes::watch_network(on_change).await);
         }
         if config.port_mapping && config.roams() {
             tasks.spawn(port_mapping::keep_forwarded(quic.clone(), changes.subscribe()));
@@ -165,11 +168,12 @@ impl Endpoint {
         self.shared.hubs.is_present(key)
     }
 
-    /// Whether a connection has no path but through hubs that have failed. It had better be closed,
-    /// or it will hold up dials to its peer until its silence is noticed.
+    /// Whether the path that a connection uses goes through a hub that has failed. It had better be
+    /// closed, or it will hold up its own streams, and dials to its peer, until its silence is noticed.
     pub fn is_stranded(&self, connection: &Connection) -> bool {
         let paths = connection.quic.paths();
-        !paths.is_empty() && paths.iter().all(|path| self.shared.hubs.is_lost(path.remote_addr()))
+        let in_use = paths.iter().find(|path| path.is_selected()).or_else(|| paths.iter().next());
+        in_use.is_some_and(|path| self.shared.hubs.is_lost(path.remote_addr()))
     }
 
     /// Reports what changes from now on.

@@ -1,6 +1,6 @@
 //! Tideline's transport: encrypted connections dialled by key, carrying streams of frames.
 //!
-//! An [`Endpoint`] is one UDP socket and one Ed25519 key. It dials and accepts [`Connection`]s, on
+//! An [`Endpoint`] is one UDP port and one Ed25519 key. It dials and accepts [`Connection`]s, on
 //! which both keys are proven. A connection carries independent two-way streams, each a
 //! [`FrameSender`] and a [`FrameReceiver`]. Underneath is QUIC, from iroh, which no other crate sees.
 //!

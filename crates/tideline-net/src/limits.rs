@@ -38,6 +38,9 @@ const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
 /// Silence is noticed after at most the sum of these two.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const SILENCE_MS: u32 = 5000;
+/// A path that is silent for this long is given up for another. iroh pings each one every five
+/// seconds. While a spare path answers, nothing else would notice that the one in use is dead.
+const PATH_SILENCE: Duration = Duration::from_secs(7);
 
 /// Leaves time for a second handshake, if the first meets with silence.
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -60,7 +63,7 @@ pub(crate) const CALL_BACK_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) const CALL_REST: Duration = Duration::from_millis(1);
 /// How many packets of discovery may wait to be read.
 pub(crate) const WAITING_CALLS: usize = 256;
-/// How often discovery looks for a change of network, or of colleagues.
+/// How often a peer looks for a sleep, and discovery for a change of network or of colleagues.
 pub(crate) const NETWORK_REVIEW: Duration = Duration::from_millis(200);
 /// A gap of this long between two such looks means that the laptop slept, and may have moved.
 pub(crate) const SLEEP_NOTICED: Duration = Duration::from_secs(5);
@@ -76,9 +79,15 @@ pub(crate) const HUB_RETRY_LONGEST: Duration = Duration::from_secs(1);
 /// A hub is pinged when it has said nothing for this long. It pings every 15 to 20 s itself.
 pub(crate) const HUB_QUIET_IDLE: Duration = Duration::from_secs(25);
 /// The same once packets have been sent through it.
-pub(crate) const HUB_QUIET_BUSY: Duration = Duration::from_secs(1);
-/// A hub that says nothing for this long after a ping is taken for dead.
-pub(crate) const HUB_PING_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const HUB_QUIET_BUSY: Duration = Duration::from_millis(500);
+/// A hub that says nothing for this long after a ping is taken for dead. By then TCP waits longer
+/// before it resends than a new link takes to make.
+pub(crate) fn hub_ping_patience(round_trip: Duration) -> Duration {
+    (6 * round_trip).clamp(Duration::from_secs(2), HUB_CONNECT_TIMEOUT)
+}
+/// How many times each of a hub's addresses is tried in one attempt, a quarter of a second apart.
+/// The kernel repeats an unanswered try only after a second, which is half the time that we have.
+pub(crate) const HUB_TRIES_PER_ADDRESS: usize = 2;
 /// How many batches of packets may wait to be sent to one hub, or to be read from all of them.
 pub(crate) const HUB_QUEUE: usize = 512;
 /// The most packets in such a batch, which must fit the relay's frame of 64 KiB.
@@ -107,6 +116,7 @@ pub(crate) fn transport_config(first_window_bytes: u32) -> QuicTransportConfig {
         .send_window(ADMITTED_WINDOW_BYTES.into())
         .keep_alive_interval(KEEP_ALIVE)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS).into()))
+        .default_path_max_idle_timeout(PATH_SILENCE)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .congestion_controller_factory(Arc::new(congestion::Factory))
         .build()

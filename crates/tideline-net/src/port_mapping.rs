@@ -63,7 +63,7 @@ async fn replace(quic: &iroh::Endpoint, offered: &mut Option<SocketAddr>, new: O
 async fn change_of_network(changes: &mut broadcast::Receiver<Change>) {
     loop {
         match changes.recv().await {
-            Ok(Change::Network) => return,
+            Ok(Change::Network | Change::NewAddress) => return,
             Ok(_) | Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => std::future::pending().await,
         }

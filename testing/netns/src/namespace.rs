@@ -41,7 +41,7 @@ impl Namespace {
     }
 
     /// Runs commands of `ip`, one on each line.
-    pub(crate) fn ip(&self, commands: &str) -> Result<()> {
+    pub fn ip(&self, commands: &str) -> Result<()> {
         self.enter(|| feed(Command::new("ip").args(["-batch", "-"]), commands))
     }
 

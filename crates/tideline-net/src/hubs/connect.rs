@@ -32,7 +32,8 @@ impl Hub {
                 // iroh cannot put an IPv6 address in a URL. Given a name that stands for all the
                 // hub's addresses, it also races them.
                 let url: RelayUrl = format!("https://hub.invalid:{}", sockets[0].port()).parse()?;
-                let resolver = FixedResolver(sockets.iter().map(SocketAddr::ip).collect());
+                let ips = Vec::from_iter(sockets.iter().map(SocketAddr::ip));
+                let resolver = FixedResolver(ips.repeat(limits::HUB_TRIES_PER_ADDRESS));
                 builder = ClientBuilder::new(url, secret.clone(), DnsResolver::custom(resolver));
             }
             builder = builder.auth_token(password.token());

@@ -32,6 +32,10 @@ use crate::{Cause, Change, Key, limits};
 const CALL: &[u8] = b"?";
 const ANSWER: &[u8] = b"!";
 
+/// What pings carry, and the hub repeats.
+const FIRST_PING: [u8; 8] = [1; 8];
+const LATER_PING: [u8; 8] = [0; 8];
+
 /// How things stand between this peer and a hub.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum HubState {
@@ -224,13 +228,16 @@ impl Link {
     /// Reads until the hub closes the connection or falls silent. A hub is pinged after a long quiet,
     /// or after a short one if packets have been sent, so a dead one is noticed when that matters.
     async fn read(&self, mut stream: ClientStream, has_sent: &Notify) -> Result<Infallible, Cause> {
+        // The first ping measures the round trip, so that a slow line is given more time.
+        let (began, mut patience) = (Instant::now(), limits::HUB_CONNECT_TIMEOUT);
+        _ = self.outbox.try_send(ClientToRelayMsg::Ping(FIRST_PING));
         loop {
             let silence = async {
                 if tokio::time::timeout(limits::HUB_QUIET_IDLE, has_sent.notified()).await.is_ok() {
                     tokio::time::sleep(limits::HUB_QUIET_BUSY).await;
                 }
-                _ = self.outbox.try_send(ClientToRelayMsg::Ping([0; 8]));
-                tokio::time::sleep(limits::HUB_PING_PATIENCE).await;
+                _ = self.outbox.try_send(ClientToRelayMsg::Ping(LATER_PING));
+                tokio::time::sleep(patience).await;
             };
             let message = tokio::select! {
                 biased;
@@ -246,6 +253,9 @@ impl Link {
                 }
                 RelayToClientMsg::Ping(data) => {
                     _ = self.outbox.try_send(ClientToRelayMsg::Pong(data))
+                }
+                RelayToClientMsg::Pong(FIRST_PING) => {
+                    patience = limits::hub_ping_patience(began.elapsed());
                 }
                 _ => {}
             }

@@ -139,7 +139,7 @@ async fn discovery_works_on_ipv6_alone() -> Result<()> {
 }
 
 #[tokio::test]
-async fn by_default_an_endpoint_has_one_socket_and_contacts_nobody() -> Result<()> {
+async fn by_default_an_endpoint_has_one_socket_for_each_family_and_contacts_nobody() -> Result<()> {
     if !enter_namespace()? {
         return Ok(());
     }
@@ -151,7 +151,8 @@ async fn by_default_an_endpoint_has_one_socket_and_contacts_nobody() -> Result<(
     carries_a_frame(&to_ben, &to_ana).await?;
     assert!(cy.dial(ana.key(), &[]).await.is_err());
     sleep(Duration::from_secs(3)).await;
-    assert_eq!((open_sockets(), packets_sent_on_the_link()?), (3, 0));
+    let has_ipv6 = std::net::UdpSocket::bind("[::]:0").is_ok();
+    assert_eq!((open_sockets(), packets_sent_on_the_link()?), (3 + usize::from(has_ipv6), 0));
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Endpoints on other networks than loopback: IPv6 alone, and behind a router that forwards ports.
+//! Endpoints on other networks than loopback: IPv6 alone, networks that change, and forwarded ports.
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tideline_net::{Config, Endpoint};
+use tideline_net::{Change, Config, Endpoint};
 use tideline_netns::{Host, Internet, Link, Namespace, RouterKind};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -85,5 +85,23 @@ fn a_peer_that_maps_a_port_can_be_dialled_on_each_network_that_it_joins() -> Res
         assert!(earlier.replace(mapped).is_none_or(|old| !ana.endpoint.addresses().contains(&old)));
         caller.runtime.block_on(caller.endpoint.close());
     }
+    Ok(())
+}
+
+#[test]
+fn gaining_an_address_is_told_apart_from_changing_networks() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let home = internet.router(RouterKind::KeepsPorts, Link::UNLIMITED)?;
+    let mut laptop = Host::new()?;
+    laptop.join(&home)?;
+    let ana = Peer::start(&laptop, 1, false)?;
+    let mut changes = ana.endpoint.changes();
+    let mut next_change = || -> Result<Change> {
+        Ok(ana.runtime.block_on(async { timeout(PATIENCE, changes.recv()).await })??)
+    };
+    laptop.ip("address add 2001:db8:ffff::2/64 dev wlan0")?;
+    assert_eq!(next_change()?, Change::NewAddress);
+    laptop.leave()?;
+    assert_eq!(next_change()?, Change::Network);
     Ok(())
 }

@@ -64,9 +64,9 @@ impl Peer {
                 }
                 // A connection that did not survive would hold up dials for seconds, until its
                 // silence was noticed. Replacing one that did takes a round trip.
-                Ok(Change::Network) => {
+                Ok(change @ (Change::Network | Change::NewAddress)) => {
                     for contact in contacts.values_mut() {
-                        contact.close("the network changed", |_| true);
+                        contact.close("the network changed", |_| change == Change::Network);
                         contact.failures = None;
                     }
                     *network_since = Some(Instant::now());
