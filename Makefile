@@ -26,6 +26,17 @@ test-damage:
 test-attacks:
 	cargo test -p tideline-cli --locked --test cli -- --include-ignored --test-threads 2 hostile:: never_stopped::
 
+# Real peers behind every kind of router, after every kind of absence, where `make test` tries a
+# few. It needs root, and fails if a catch-up takes over ten seconds.
+GET_ONLINE = target/release/tideline-lab bench get-online --history 50000 --trials 3 --timeout-s 10
+.PHONY: test-networks
+test-networks: build
+	$(GET_ONLINE) --network home,random-ports,stacked,hotel,ipv6,proxy --absence wifi,lid,sleep,line,restart,early-start
+	$(GET_ONLINE) --network home,hotel --link hotel --turnover
+	$(GET_ONLINE) --network home --hubs 0 --dialable 1 --online 5
+	$(GET_ONLINE) --network local --hubs 0 --absence wifi,lid,restart,early-start
+	$(GET_ONLINE) --network hotel --hubs 2 --absence hub-dies,hub-returns
+
 # Has a SAT solver check the rule's guarantee on every history up to these sizes, where `make test`
 # stops at eight operations. Each line takes one core for up to half an hour.
 .PHONY: check-rule
@@ -136,7 +147,7 @@ audit: build
 	cargo build --release --locked -p tideline-audit
 	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS)
 
-# Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes about an hour and a half.
+# Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes about two and a half hours.
 PROSE ?= /usr/share/common-licenses/GPL-3
 .PHONY: bench
 bench: build

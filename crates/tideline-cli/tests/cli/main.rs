@@ -8,6 +8,7 @@ mod damage;
 mod dialling;
 mod evidence;
 mod files;
+mod first_contact;
 mod hostile;
 mod hubs;
 mod imports;

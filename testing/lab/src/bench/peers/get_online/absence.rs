@@ -15,6 +15,8 @@ pub enum Absence {
     Wifi,
     /// Its lid is closed, and opened behind another router
     Lid,
+    /// Its lid is closed, and opened in the same place, where it finds its address unchanged
+    Sleep,
     /// Its router's line is down. Nothing on the laptop shows when that is over.
     Line,
     /// Its peer is stopped, and started behind another router
@@ -37,8 +39,15 @@ impl Absence {
     ) -> Result<Option<Instant>> {
         match self {
             // Had its Wi-Fi gone first, a laptop with a closed lid would have seen that.
-            Self::Line | Self::Lid if town.has_line() => town.premises.outer.set_online(false),
-            Self::Wifi | Self::Lid | Self::Line | Self::Restart | Self::EarlyStart => {
+            Self::Line | Self::Lid | Self::Sleep if town.has_line() => {
+                town.premises.outer.set_online(false)
+            }
+            Self::Wifi
+            | Self::Lid
+            | Self::Sleep
+            | Self::Line
+            | Self::Restart
+            | Self::EarlyStart => {
                 town.laptop.place.leave()?;
             }
             Self::HubReturns => town.hubs.iter_mut().for_each(|hub| hub.lose_power()),
@@ -51,7 +60,7 @@ impl Absence {
         let began = Instant::now();
         diverge(town)?;
         match self {
-            Self::Lid => town.laptop.process()?.pause()?,
+            Self::Lid | Self::Sleep => town.laptop.process()?.pause()?,
             Self::Restart => town.laptop.stop()?,
             Self::EarlyStart => {
                 town.laptop.stop().and_then(|()| town.laptop.start(&town.sandbox))?
@@ -73,6 +82,10 @@ impl Absence {
             Self::Lid => {
                 let joined = town.move_laptop()?;
                 town.laptop.process()?.resume().map(|()| joined)
+            }
+            Self::Sleep => {
+                let restored = Self::Line.end(town)?;
+                town.laptop.process()?.resume().map(|()| restored)
             }
             Self::Restart => {
                 let joined = town.move_laptop()?;

@@ -117,6 +117,7 @@ impl Town {
         let mut offline = VecDeque::from_iter(quiet_authors);
         offline.push_front(newsroom.laptops[THERE]);
         ensure!(layout.online <= offline.len(), "there are too few authors for so many online");
+        ensure!(layout.online >= layout.dialable.max(1), "too few are online");
         let colleagues = in_parallel(offline.drain(..layout.online).enumerate(), |(nth, key)| {
             let place = match nth < layout.dialable {
                 true => Place::Public(internet.server(Link::OFFICE)?),
@@ -199,11 +200,15 @@ impl Town {
         }
         let (cards, sandbox, model) = (self.cards(&newsroom.authors), &self.sandbox, &self.laptop);
         let settle = |remote: &Remote| settle(remote, &cards, dossier);
-        in_parallel(&mut self.colleagues, |colleague| {
-            copy_dossier(dossier, &model.home, &colleague.home)?;
-            colleague.start(sandbox)?;
-            colleague.ask(settle)
-        })?;
+        // The dialable come first, as they would have been there when the others joined.
+        let (dialable, others) = self.colleagues.split_at_mut(self.layout.dialable);
+        for group in [dialable, others] {
+            in_parallel(group, |colleague| {
+                copy_dossier(dossier, &model.home, &colleague.home)?;
+                colleague.start(sandbox)?;
+                colleague.ask(settle)
+            })?;
+        }
         self.laptop.start(sandbox)?;
         self.laptop.ask(settle)
     }

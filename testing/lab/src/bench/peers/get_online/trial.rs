@@ -148,7 +148,8 @@ impl Goal {
     fn check_everybody(&self, town: &Town) -> Result<()> {
         town.laptop.ask(|remote| self.check(remote))?;
         let check_later = |remote: &Remote| {
-            remote.awaits(self.dossier, &self.awaited[THERE], SPREADING)?;
+            let has_it = remote.awaits(self.dossier, &self.awaited[THERE], SPREADING)?;
+            ensure!(has_it, "the laptop's work never reached {}", remote.name);
             self.check(remote)
         };
         in_parallel(&town.colleagues, |colleague| colleague.ask(check_later)).map(drop)
