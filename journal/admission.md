@@ -3,87 +3,71 @@
 **The problem.** A peer must bound what one attacker can make it store, and honest members must still end identical. Those
 pull against each other: whatever one honest peer accepts and builds on, every other must take, however full it is.
 
-**The choice.** Each author has a total of **room**, which every peer works out from its graph. What a member relays for someone
-else is always taken. Much new work at once is taken by only two connected peers at a time, in **turns**. None of it has a say in what
-counts. [The protocol](../docs/PROTOCOL.md#admission) has the rules, and [the threat model](../docs/THREAT_MODEL.md) what they come to.
+**The choice.** Each account has two token buckets, its **quotas**: 128 MiB a day from its author, and 512 MiB a day in all. They slow
+an author and never stop one, and have no say in what counts. [The protocol](../docs/PROTOCOL.md#admission) has the rules, and
+[the threat model](../docs/THREAT_MODEL.md) what they come to.
 
-## How we knew that the first design was wrong
+## Two designs that lost, and how we knew
 
-It charged each *sender* by a rate, and cut off an author who had forked too much (commit `63699e9`). It passed every test that we had
-written. A hostile reader of the source then showed that it failed in both directions.
+Each passed every test that we had written, and was then broken from both sides by someone who had not written it.
 
-| It hurt honest people | It did not stop an attacker |
+| Design | It hurt honest people | It did not stop an attacker |
+|---|---|---|
+| A small rate for each *sender* (`63699e9`) | A 10 MB import delayed the revocation behind it by 267 s. An admin who restored a backup was refused for good. | Rates began afresh at each restart, and different forks for each peer came to eleven times the bound. |
+| **Room**, a total for life of 48 MiB for each author, with free relays and **turns** (`e437d16`) | An editor's ninth daily import was cut short, and said "Saved". Restoring 6 MB of her own used 52 MiB. Our own lab had to read scripts ahead and give room. | Relays had no bound, so a member with a former editor's key brought 150 MB in 5 s. |
+
+From the first we concluded that a rate was the wrong kind of limit. That was the wrong lesson: the rate was too small, was charged to
+the wrong person, and was not saved. The second chased a bound of 64 MiB for an attacker, when one honest author needs more than that.
+
+## Room and turns against quotas
+
+`HISTORY=200000 alternatives/admission/compare.sh` ran both alternately on real peers and an office link. These are single runs, on a
+machine with four times as much work as cores, so the sizes are sound and the times are rough. Each pair is room and turns, then quotas.
+
+| Honest work reaches a colleague | Room and turns | Quotas | Ratio |
+|---|---|---|---|
+| A 20 MB import | 5.7 s | 2.8 s | 0.48 |
+| A million keystrokes | 6.4 s | 2.8 s | 0.45 |
+
+| An editor attacks eight connected peers for 20 s | Disk, MiB | An honest edit arrives, p99 | All agree after the removal |
+|---|---|---|---|
+| Small forks | 2.2, 2.2 | 73 ms, 71 ms | 0.5 s, 0.4 s |
+| Large forks | 9.9, 11.4 | 125 ms, 107 ms | 1.1 s, 0.9 s |
+| A different 20 MB for each peer | 29, **147** | 2.9 s, **23 s** | 5.7 s, **30 s** |
+| A different million keystrokes for each | 51, **276** | 1.6 s, **20 s** | 1.1 s, **9.2 s** |
+
+The seven checks of `scripts/full/crowd.jsonl`, on 39 peers, took 0.3 to 1.9 s before and 0.2 to 1.8 s now.
+
+**The last two rows are the price of giving up turns, and they miss the ten seconds.** Every peer takes its own flood before it hears of the
+others', and must then pass it on. We have not found how much of the wait is the busy machine, and how much is an honest edit that is
+anchored in junk or queued behind it. We chose quotas all the same: turns took 600 lines, slowed every honest return, and cannot help
+where peers are apart or work comes by mailbox, while this attack needs a sitting editor and ends with their removal.
+
+## Choices within the quotas
+
+| Choice | What else was tried or worked out |
 |---|---|
-| An admin's 10 MB import delayed the revocation behind it by 267 s | A rate has no end: plain writing grew for ever |
-| Half a million keystrokes took 33 s to be accepted | Different forks for each peer came to eleven times the bound |
-| An admin who restored a backup looked like a flood, and was refused for good | Rates began afresh at each restart, and work that the estimates left out froze a peer for 49 s |
-
-The mistake was one of kind. A rate makes large honest work slow and leaves patient hostile work unbounded. A total does the opposite.
-
-## The schemes that were built
-
-The losers are small changes to the real one, in `alternatives/admission/schemes.txt`, and `make schemes` runs them. These figures are from
-the real replica on a virtual clock and an 80 ms, 100 Mbit/s link, so they leave out the processor.
-
-| Scheme | Kept of 77 MiB, written to one peer after another | Kept of 108 MiB, shown to 12 connected peers at once | Three isolated peers, each flooded, then meet | A 20 MB import reaches everyone |
-|---|---|---|---|---|
-| No limits | **77** | **103** | **stopped after nine minutes** | 0.18 s |
-| Room along each branch, as a rule of form | 47 | **103** | **423 MB, and no agreement** | 0.18 s |
-| Totals for each author, whoever sends | 47 | 19, but **the peers disagree** | **never agree** | 5.4 s |
-| Totals and free relays, with no turns | 47 | **103** | 2.1 s | 0.18 s |
-| **Ours**: the same, with turns | 47 | 30 | 2.1 s | 5.4 s |
-
-- *Why not a rule of form.* It is the tidiest, since every peer decides alike. But it can only look at an operation's own past, and a
-  fork has a small one.
-- *Why relays are free.* Ann's total for Mal is full of forks that Bob never saw, and Bob types after other forks. If Ann charges Mal for
-  those, she can never take Bob's edit.
-- *Why turns.* We first thought that totals were enough. Six real peers then grew by 96 MiB, as each took a different plain log before it heard
-  from the others. With turns they grew by 24 to 26. The price is the last column: an import is paced, so that relays can keep up with it.
-
-## Wrong turns
-
-- **Who gets a turn.** We tried on paper a baton that the author passes on, reservations that peers add up, and serial numbers by the clock. The
-  author can fork a baton, and a lapsed reservation either holds room for ever or can be spent twice. "The two lowest keys among live claims"
-  needs no agreement and no memory.
-- **A fixed trickle** of 4 MiB cost the main job 180 ms, since an ordinary catch-up had to wait for a turn. A test of round trips caught it. The
-  trickle is now a share of the room that is left.
-- **Estimating work.** Each attack found a step that the estimate had left out. The host now measures the processor time of each frame, and
-  only time that brought nothing new is charged.
-- **Limiting admins.** An admin can give themselves room, so a limit on their plain writing would stop only an honest one.
-- **Counting forks as plain work.** They cost more than their size, and every sync has steps that are linear in branches. So they count three
-  times, and each has a price, of which the first 128 are cheap, for the sake of restored backups.
-
-Reviewers then found many holes in turns, and honest people whom they left waiting. [Those have a page of their own](hostile-reviews.md).
-
-## On real peers
-
-Two million operations and an office link, three runs each, on a machine that ran nothing else (`tideline-lab bench import` and `bench siege`).
-
-| | Measured |
-|---|---|
-| A 20 MB import, or a million keystrokes, is accepted | 5.63 to 5.64 s, and 5.98 s |
-| A revocation during the import is enforced | 47 to 51 ms |
-| Four peers under each attack: a save, p99 | 6 to 41 ms, but 58 once under large forks and 85 once under demands |
-| The same: an honest edit arrives, p99 | At most 231 ms, but 812 once under demands |
-| After removal with `--since` and a restart, against peace | Load 0.7 to 1.35 times, memory at most 1.15, catch-up about 1.0 |
-| After an ordinary removal, with 20 MB of pastes that still count | **Load 3.3 to 3.9 times, memory 2.9, catch-up 2.2** |
-| 48 peers and 48 copies of the attacker, on 32 cores | Disk 27 to 29 MiB. **Saves 162 to 220 ms, arrival 1.3 to 3.7 s**, and one run was stopped at 150 s. |
-| The main job, against the first design | Median 187 to 188 ms against 183 to 187; p99 202 to 209 against 194 to 201 |
-
-The siege first weighed disks only at its end, after junk had been set aside, and so flattered us. It now weighs them under attack as well, and
-fails if the attack did not arrive. In one run on three peers, a million keystrokes for each took 37.5 MiB, of which 1.8 was left at the end.
+| Two buckets | With one, whoever sends, peers that were each shown a full bucket can take nothing from each other until it refills. |
+| Two prices for a fork: 1 MiB first hand, 8 KiB relayed | With none, a bucket holds two million one-key forks, and every sync has steps that are linear in branches. With the high price in both, five peers that were each shown 128 tiny forks, some 30 kB, could not converge. |
+| A removal gives its subject fresh buckets | A revocation follows the work that it keeps. A peer whose bucket the flood had emptied could not apply the very step that ends the flood. The price is that a colluder can relay 512 MiB more on that day. |
+| The wall clock, counting only its steps forward | The host's timers stop while a laptop is off, so an editor who works an hour a day would get an hour's refill. |
+| A refusal says how long to wait | Trying every 30 s would send a pack of up to 4 MiB each time, for hours. |
+| On a nearly full disk, an account may not hold more than is left | A fixed reserve would stop everyone's keystrokes and revocations too. A limit on the day's use lets a patient attacker through. |
+| A first copy drains nothing | A newcomer would otherwise refuse the live edits of whoever had written most. |
 
 ## What it costs
 
-Free relays are a gift to anyone with two keys, and peers that are kept apart each add a room. We found no way round either that keeps honest
-work. An honest editor who writes more than a room waits for an admin, and is warned from three quarters on.
+- An attacker can make a peer hold far more than before, until an admin acts. The alert comes at 64 MiB, with the removal that ends it.
+- Without turns, an author uploads a large import to every partner who asks before a colleague has it, where turns held that to two.
+- Peers that are shown more than 512 MiB in all stay apart, and say so. Five isolated peers are enough.
+- A pack with more than 128 of its sender's own forks never fits first hand. It takes a third member, or `sync --force`.
 
-## Tests that were eased
+## Checks
 
-Each was checked by someone who had not changed it. [The reviews](hostile-reviews.md) have later ones.
+`testing/sim/delays.txt` puts back eight defects, and `make mutants` fails unless the tests on the virtual clock notice each. Our scripts'
+`weigh` steps now have limits, of at least twice what was measured. `make test-attacks` runs the quotas at full size.
 
-| The change | Verdict |
-|---|---|
-| A catch-up beside a flood is timed after the flood has been passed on | The first meeting was then not tested at all. It is again, with a bound of its own. |
-| Ann starts out knowing that the others hold her dossier | True to life, but it hid the cost of a wrong guess, which now has a test of its own |
-| A live edit is given a round trip before the next, to arrive exactly once | Upheld, beside a test with no pause, in which it arrives at most twice |
+Two tests of catching up once ran at 3 bytes a millisecond, and run at 60 and 20 since packs are padded to pay for their work.
+At 3 both still fail. A returning laptop is sent 40,000 duplicates, because its patience is a fixed second and the pack takes longer:
+with a patience of 100 s that test passes. The first copy fails even then, since its 63 kB take 21 s and it allows 9.5. Patience that
+follows the bytes as they arrive has yet to be built.
