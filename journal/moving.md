@@ -16,6 +16,8 @@ two lost laptops in the life of a dossier. The alert said "move the work to a ne
 
 A comment whose text has since been deleted has nothing to hang on, so the copy inserts one character and deletes it.
 
+With 300 members and 2 MB of text in 100 documents, `move` took 0.3 s and `follow` 0.4 s: once each, on loopback, in a debug build.
+
 ## Who may point the members elsewhere
 
 A move is also a coup. The mover is the most senior admin of the new dossier and picks its trustees, and a thief who has
@@ -37,7 +39,7 @@ Laptops are offline for days, so the usual case is work written *before* the mov
 cannot tell that from copied work, except on the mover's own peer, and an ordinary edit has only its anchors in its past.
 We thought of putting a count for each author in the setting, which a fork makes ambiguous. Instead the pointer's `after`
 names the last copied edit of every branch, which needed nothing new in the format. What counts and is not in its past was
-left behind, on every peer alike, and the old dossier lists it by author. The editor also pauses typing there.
+left behind, on every peer alike, and the old dossier lists it by author. The editor pauses typing there, and `edit` warns.
 
 ## What remains
 

@@ -40,7 +40,7 @@ test("after a second lost key the work is moved, and a member follows with one c
   await manage(anns, "Ben", "Replace a lost key…");
   await anns.getByLabel("Their new key").fill(ben2.key);
   await expect(dialog(anns)).toContainText("The removal of Cat (old key) will stop being final");
-  await photograph(anns);
+  await expectGist(anns, [/^Ben is an admin/, /new key/, /even then whoever has the old key/]);
   await press(anns, "Replace the key");
   await press(anns, "Done");
   await office.sync(cat2, ann);

@@ -135,6 +135,6 @@ test("voting a trustee out", async ({ office }) => {
   const [ann] = await newsroom(office);
   const page = await office.open(ann);
   await manage(page, "Ben Larsen", "Vote out…");
-  await expect(page.getByRole("dialog")).toContainText("cannot undo it");
+  await expect(page.getByRole("dialog")).toContainText("must vote too");
   await take(page, "vote-out");
 });

@@ -27,6 +27,10 @@ test("the founder is voted out in one step each, and it is not called final earl
     /^This locks Ann out at once, and casts your vote to take Ann off the list of trustees/,
     "To make the removal final, Cat must vote too; until then, Ann could get back in and remove you instead.",
   ]);
+  await dialog(bens).getByText("Details").click();
+  await expect(dialog(bens).getByText("A charter is the signed list")).toBeVisible();
+  await dialog(bens).getByRole("button", { name: "Cancel" }).scrollIntoViewIfNeeded();
+  await photograph(bens);
   await agree(bens, "Vote them out");
   await expectSituation(bens, "Cat must vote too. You need do nothing.");
   await office.sync(cat, ben);
@@ -212,7 +216,11 @@ test("the line is repaired in one step each", async ({ office }) => {
     await expect(people(page)).toContainText("Removed, not yet final");
     await expectSituation(page, /final, .* for a repair/);
     await press(page, "Repair…");
-    await expectGist(page, [/former trustee/, /^This casts/, /\w/]);
+    await expectGist(page, [
+      /former trustee/,
+      /^This casts/,
+      laptop === ann ? /^Ben must vote/ : /^Ann must go online/,
+    ]);
     await agree(page, "Repair");
     await office.sync(ben, ann);
   }

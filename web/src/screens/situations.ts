@@ -95,7 +95,11 @@ function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep):
     const offers = [{ label: "Move to a new dossier", does, take: () => move(dossier) }];
     const next =
       "No vote can now make the removal final, because most of the trustees of their time are gone.";
-    return { now, next, offers: dossier.isAdmin.value ? offers : [] };
+    return {
+      now,
+      next,
+      offers: dossier.isAdmin.value && !dossier.status.value?.moved ? offers : [],
+    };
   }
   const isSenior = step.seniors.some((senior) => voice.isYou(senior));
   const [label, does] =

@@ -38,11 +38,14 @@ export function whatIsLeft(voice: Voice, act: Intention, foreseen: Consequences)
     const who = isReplacement(act)
       ? "whoever has the old key"
       : voice.names(unsettled.map(({ person }) => person));
+    if (reopened(foreseen).length)
+      return sentence(`${voice.step(step)}, and even then ${who} could get back in`);
     const threat = step.kind === "vote" ? " and remove you instead" : "";
     return sentence(
       `To make the removal final, ${voice.step(step)}; until then, ${who} could get back in${threat}`,
     );
   }
+  if (step.kind === "sync" || step.kind === "confirm") return sentence(voice.step(step));
   const later = after_votes ? changed(after_votes).slice(0, CHANGES_NAMED) : [];
   const outcome = later.length
     ? `, which then ${listOf(later.map((change) => effect(voice, change)))}`

@@ -183,14 +183,7 @@ impl<'a> Plan<'a> {
     pub fn missing_steps(&self) -> Vec<String> {
         let (view, me) = (self.after.now(), self.me());
         let charter = self.charter().map(|charter| view.graph().op_of(charter));
-        let mut people = BTreeSet::from_iter(self.subjects());
-        // A repair is for the sake of former trustees, though it says nothing of them.
-        let followed = self.charter().and_then(|charter| view.ledger().follows(charter));
-        let electorate = followed.into_iter().flat_map(|it| view.ledger().trustees_of(it));
-        let removed = electorate.filter(|&&trustee| view.roster().role(trustee).is_none());
-        people.extend(removed.take(Self::SUBJECTS_LISTED));
-
-        let removals = Vec::from_iter(people.into_iter().map(|who| Finality::of(&view, who)));
+        let removals = self.removals(&view);
         let unexplained = charter.filter(|&charter| !removals.iter().any(|it| it.awaits(charter)));
         let progress = unexplained.and_then(|charter| finality::progress_of(&view, me, charter));
         let steps = removals.iter().flat_map(|it| it.missing_steps(&view, me));
@@ -204,9 +197,18 @@ impl<'a> Plan<'a> {
         if let Some(proposal) = view.proposals().iter().find(|it| Some(it.op) == charter) {
             return Some(NextStep::of_proposal(&view, proposal));
         }
-        self.subjects()
-            .into_iter()
-            .find_map(|who| NextStep::toward(&view, &Finality::of(&view, who)))
+        self.removals(&view).iter().find_map(|removal| NextStep::toward(&view, removal))
+    }
+
+    /// How far from final it would leave the removals that it bears on.
+    fn removals(&self, view: &View) -> Vec<Finality> {
+        let mut people = BTreeSet::from_iter(self.subjects());
+        // A repair is for the sake of former trustees, though it says nothing of them.
+        let followed = self.charter().and_then(|charter| view.ledger().follows(charter));
+        let electorate = followed.into_iter().flat_map(|it| view.ledger().trustees_of(it));
+        let removed = electorate.filter(|&&trustee| view.roster().role(trustee).is_none());
+        people.extend(removed.take(Self::SUBJECTS_LISTED));
+        people.into_iter().map(|who| Finality::of(view, who)).collect()
     }
 
     /// Its operations, the motions that they endorse, and what its charter newly upholds.

@@ -62,7 +62,7 @@ fn work_that_missed_the_move_is_named_whenever_it_was_written() -> Result<()> {
     assert_eq!(ann.json(&format!("status {old}"))?["moved"]["left_behind"], json!([]));
 
     ben.receive(&old, &ann)?;
-    ben.run("edit d notes --at 7 --insert ' and later'")?;
+    assert!(ben.run("edit d notes --at 7 --insert ' and later'")?.contains("has moved"));
     ann.receive(&old, &ben)?;
     for laptop in [&ann, &ben] {
         let status = laptop.json(&format!("status {old}"))?;
