@@ -38,7 +38,7 @@ mod status;
 mod terms;
 
 pub use content::{
-    collisions::{Choose, Collision, Collisions, Wording},
+    collisions::{Choose, Collision, Collisions, Unchoose, Wording},
     decoding::Decoded,
     documents::{Character, Document, DocumentText, Edit, Import, Imported},
     excluded::{Excluded, Passage, PassageCount, PassageFilter},

@@ -66,6 +66,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(excluded::count_waiting))
         .routes(routes!(collisions::collisions))
         .routes(routes!(collisions::choose))
+        .routes(routes!(collisions::unchoose))
         .routes(routes!(people::members))
         .routes(routes!(people::people))
         .routes(routes!(names::name))

@@ -11,7 +11,8 @@ use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
 
 use crate::{
-    Problem, entry::EntryCodes, lookup, metrics::Metrics, network::Activity, permissions::quotas,
+    Problem, content::surveys::Surveys, entry::EntryCodes, lookup, metrics::Metrics,
+    network::Activity, permissions::quotas,
 };
 
 /// How many views are worked out at once. Each keeps a version of a dossier in memory, and a limit
@@ -25,6 +26,7 @@ pub struct Service {
     pub(crate) activity: Arc<Activity>,
     pub(crate) metrics: Metrics,
     pub(crate) entry_codes: Arc<EntryCodes>,
+    pub(crate) surveys: Surveys,
     views: Arc<Semaphore>,
     /// Held from planning on a copy until the plan is signed.
     planning: Arc<Mutex<()>>,
@@ -41,6 +43,7 @@ impl Service {
             activity,
             metrics: Metrics::default(),
             entry_codes: Arc::default(),
+            surveys: Surveys::default(),
             views,
             planning,
         }

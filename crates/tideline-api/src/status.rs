@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Alert, Answer, Damage, Moved, Person, Service, Standing, Unfinished,
-    content::{collisions, dismissed::Dismissed, excluded},
+    content::{dismissed::Dismissed, excluded, surveys::Surveys},
     permissions::{alerts::Alerts, quotas},
     service::Desk,
 };
@@ -59,8 +59,9 @@ pub struct Status {
 /// What in the text is waiting for a person.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Review {
-    /// How many collisions nobody has settled.
-    pub collisions: usize,
+    /// How many collisions nobody has settled. In a large dossier that is known only once they have
+    /// been listed, since a status never searches the whole history.
+    pub collisions: Option<usize>,
     /// How many excluded passages are neither restored nor dismissed.
     pub excluded_passages: usize,
 }
@@ -114,7 +115,7 @@ impl Detail {
     }
 }
 
-/// A review reads the whole history, which is too slow for a caller who polls.
+/// A review reads all the excluded work, which is too slow for a caller who polls.
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Reviewing {
@@ -139,7 +140,8 @@ pub(crate) async fn status(
         Ok((desk.dossier().clone(), Circumstances { me, online, report, records, peer }))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
-    service.aside(move || Json(survey(&copy, circumstances, detail, reviewing))).await
+    let surveys = service.surveys.clone();
+    service.aside(move || Json(survey(&copy, &surveys, circumstances, detail, reviewing))).await
 }
 
 /// What a status says beyond the dossier itself.
@@ -153,6 +155,7 @@ struct Circumstances {
 
 fn survey(
     dossier: &Dossier,
+    surveys: &Surveys,
     circumstances: Circumstances,
     detail: Detail,
     reviewing: Reviewing,
@@ -170,7 +173,7 @@ fn survey(
         set_aside: report.set_aside,
         held: report.held,
         review: (reviewing.review == Some(true)).then(|| Review {
-            collisions: collisions::find(dossier).len(),
+            collisions: surveys.places_at_hand(dossier).map(|places| places.len()),
             excluded_passages: excluded::waiting(dossier, &Dismissed::load(&records)),
         }),
         unfinished: Unfinished::all(&view),

@@ -261,11 +261,20 @@ pub enum Request {
         /// The id that `tideline collisions` shows
         collision: String,
         /// The number of the wording to keep
-        #[arg(required_unless_present = "as_it_is")]
+        #[arg(required_unless_present_any = ["as_it_is", "text"])]
         wording: Option<std::num::NonZeroUsize>,
         /// Leave the text as it is
         #[arg(long, conflicts_with = "wording")]
         as_it_is: bool,
+        /// Put this in the sentence's place
+        #[arg(long, conflicts_with_all = ["wording", "as_it_is"])]
+        text: Option<String>,
+    },
+    /// Take back a choice of yours, so that its sentence is a collision again
+    Unchoose {
+        dossier: String,
+        /// The operation that `tideline choose` reported
+        choice: String,
     },
     /// Check every hash and signature afresh, of a dossier or of a bundle's file
     Verify(Verify),

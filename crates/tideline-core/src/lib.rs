@@ -86,15 +86,15 @@ mod text;
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
     Document, Dossier, Draft, Load, NameChange, NextLinks, Notice, Obstacle, Overtaken, Passage,
-    Permissions, Preview, Proposal, Reason, Remark, Restoration, Restore, Splice, Thread, Update,
-    View, Voter, Wording,
+    Permissions, Preview, Proposal, Reason, Recorder, Remark, Restoration, Restore, Reversal,
+    Ruling, Splice, Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Char, Charter, Digest, Edit, Founding, Key, Log, NotHex, Op, OpId, Permission,
-    Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
+    Action, Anchor, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, NotHex, Op, OpId,
+    Permission, Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
 pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, VerifiedPack};
 pub use text::TextChange;

@@ -4,8 +4,14 @@
 pub const INSERT_BYTES: usize = 256 << 10;
 /// The most ranges that one operation deletes. Larger deletions become several operations.
 pub const DELETE_RANGES: usize = 1024;
-/// The most sides of a collision that one operation settles.
-pub const SETTLED_SIDES: usize = 64;
+/// The most colleagues' edits that one record of what was seen names.
+pub const SEEN_LINKS: usize = 64;
+/// A record of what was seen lapses once its author has signed so many more.
+pub const RECORDS_IN_FORCE: u32 = 4096;
+/// The most sides that are compared in one sentence, and so the most links of a mark or a choice.
+pub const SIDES: usize = 64;
+/// How many sentences on either side of one are read, to find where it ended as someone else saw it.
+pub const NEIGHBOURING_SENTENCES: usize = 3;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;
 /// The longest comment or reply.

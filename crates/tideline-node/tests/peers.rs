@@ -222,7 +222,8 @@ async fn a_lost_block_is_fetched_again_and_the_unsent_edit_after_it_survives() {
 
     let dee = Laptop::start(home, false).await;
     assert_eq!(dee.text(id).await, "start");
-    assert_eq!(dee.peer.with(id, |open| open.damage().unwrap().stranded).await.unwrap(), 1);
+    // They are the unsent edit, and the record of what Dee had seen that came before it.
+    assert_eq!(dee.peer.with(id, |open| open.damage().unwrap().stranded).await.unwrap(), 2);
     dee.sync_with(id, &laptops[0]).await.unwrap();
     assert_eq!(dee.text(id).await, "start DAMAGED-IN-STORAGE unsent");
     laptops[0].comes_to_show(id, " unsent").await;

@@ -83,6 +83,8 @@ pub struct Quote {
     pub text: Option<String>,
     /// The salt that comes with its `after`, in hexadecimal.
     pub salt: Option<String>,
+    /// Its whole encoding in hexadecimal, if it is said to be a note that changes no text.
+    pub note: Option<String>,
 }
 
 /// What a user asks to have signed.

@@ -162,9 +162,14 @@ impl Attack {
             }
             Step::Settle(which, count) => {
                 let edits = &self.people[self.signing].edits;
-                let count = count.at(self.scale).min(limits::SETTLED_SIDES);
-                let sides = (0..count).filter_map(|_| picker.among(which, edits)).collect();
-                Edit::Settle { sides, at: picker.char(which, graph)? }
+                let count = count.at(self.scale).min(limits::SIDES);
+                let linked = (0..count).filter_map(|_| picker.among(which, edits)).collect();
+                let at = picker.char(which, graph)?;
+                match edits.len() % 3 {
+                    0 => Edit::Seen { tips: linked, forgotten: Vec::new() },
+                    1 => Edit::Mark { at, sides: linked },
+                    _ => Edit::Choose { at, marks: linked, text: Default::default() },
+                }
             }
             Step::Document(namesake) => Edit::NewDocument { name: self.name(namesake, graph)? },
             Step::Comment(first, last) => Edit::Comment {

@@ -36,7 +36,7 @@ pub(crate) enum Step {
     Erase(Pick),
     /// One deletion, which names all of each of so many insertions.
     Delete(Pick, Amount),
-    /// Settles a collision at a character, naming so many of the signer's edits as its sides.
+    /// Signs a record, a mark or a choice at a character, naming so many of the signer's edits.
     Settle(Pick, Amount),
     /// Makes a document, under a new name or one that was used before.
     Document(Option<Pick>),

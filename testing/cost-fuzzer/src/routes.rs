@@ -17,9 +17,10 @@ pub struct Request {
 }
 
 /// The routes that sign something which may be as large as the attack, or change all its verdicts.
-const LARGE_SAVES: [&str; 11] = [
+const LARGE_SAVES: [&str; 12] = [
     "restore",
     "choose",
+    "unchoose",
     "grant",
     "revoke",
     "confirm",
@@ -93,6 +94,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("call-off-move", json!({})),
         ("choose", json!({"collision": "", "wording": 0})),
         ("unfinished", json!({"who": attacker})),
+        ("unchoose", json!({"choice": ""})),
         ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
         ("contest", json!({})),

@@ -44,7 +44,9 @@ fn every_view_can_be_proven_to_a_real_peer_however_it_was_typed() -> Result<()> 
         world.bulk(&people[..3], &Bulk { seed: 1, paste_share: 0.01, paste_chars: 90, ..bulk })?;
         world.revoke(people[0], people[4])?;
         world.bulk(&people[3..], &Bulk { seed: 2, ..bulk })?;
-        assert_eq!(world.graph().end().0 - before, 3 * 2003 + 1);
+        let added = world.graph().pieces(Op(before)..world.graph().end());
+        let asked_for = added.filter(|piece| !piece.is_note()).map(|piece| piece.count());
+        assert_eq!(asked_for.sum::<u32>(), 3 * 2003 + 1);
         for &who in &people {
             assert_a_real_peer_agrees(&mut world, who)?;
         }
@@ -70,10 +72,15 @@ fn bulk_edits_link_what_honest_peers_do_and_nothing_unseen() -> Result<()> {
     let (mut world, people) = newsroom()?;
     let start = world.graph().end().0;
     world.bulk(&people, &Bulk { ops: 600, run: 2, merge_every: 20, ..Bulk::default() })?;
+    let (mut pooled_at, mut keystrokes) = (Op(start), 0);
     for op in (start..world.graph().end().0).map(Op) {
         let graph = world.graph();
         let (author, piece, id) = (graph.author(op), graph.piece(op), graph.id(op));
-        let mut known = graph.before(Op(op.0 - (op.0 - start) % 20));
+        let mut known = graph.before(pooled_at);
+        if !piece.is_note() {
+            keystrokes += 1;
+            pooled_at = if keystrokes % 20 == 0 { Op(op.0 + 1) } else { pooled_at };
+        }
         if let Some(prev) = graph.prev(op) {
             known.insert(graph, prev);
         }

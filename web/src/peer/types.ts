@@ -174,7 +174,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Settles a collision for everyone. */
+        /** Settles a collision for everyone. Nothing changes outside its sentence. */
         post: operations["choose"];
         delete?: never;
         options?: never;
@@ -905,7 +905,7 @@ export interface paths {
             cookie?: never;
         };
         /**
-         * The end of what someone's excluded edits insert. Unlike the list of excluded work it reads no
+         * Some of what someone's latest excluded edits wrote. Unlike the list of excluded work it reads no
          *     document, and so does not hold up the revocation that is being passed on at that very moment.
          */
         get: operations["last_excluded"];
@@ -999,6 +999,23 @@ export interface paths {
         get: operations["trustees"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/unchoose": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Takes back a choice of one's own, and nothing else. Its sentence is then a collision again. */
+        post: operations["unchoose"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1416,32 +1433,31 @@ export interface components {
             /** @description Those that await votes, the latest first. */
             proposals: components["schemas"]["Proposal"][];
         };
-        /** @description Which wording a collision is to have. */
+        /** @description How a collision is to read. With neither a wording nor a text, it stays as it is. */
         Choose: {
             /** @description The collision's id, or a unique start of it. */
             collision: string;
-            /** @description An index into its wordings. With none, the text stays as it is. */
+            /** @description The id of its document, if it was in that document's own list. */
+            document?: string | null;
+            /** @description A text of one's own. */
+            text?: string | null;
+            /** @description An index into its wordings. */
             wording?: number | null;
         };
-        /**
-         * @description A stretch of text that several people replaced, none having seen the others' changes, and that
-         *     now reads as none of them wrote it.
-         */
+        /** @description A sentence that a merge or an exclusion has left as nobody who changed it ever saw it. */
         Collision: {
-            /** @description The text just after. */
-            after: string;
             /**
              * Format: int32
              * @description Its position in the present text.
              */
             at: number;
-            /** @description The text just before. */
-            before: string;
             /** @description The id of its document. */
             document: string;
             /** @description That document's name. */
             document_name: string;
-            /** @description The same on every peer. It changes if the wordings do, so nobody chooses one unseen. */
+            /** @description Whether someone changed it after seeing an edit that no longer counts. */
+            follows_exclusion: boolean;
+            /** @description The same on every peer. It changes if the text or the wordings do, so nobody chooses unseen. */
             id: string;
             /** @description How it reads now. */
             text: string;
@@ -1506,6 +1522,8 @@ export interface components {
             /** @description Risks that the signer might not expect, in sentences. */
             cautions: string[];
             charter?: components["schemas"]["Charter"] | null;
+            /** @description The sentences that it would at once leave as nobody who changed them ever saw them. */
+            collisions: components["schemas"]["Collisions"];
             /** @description Who has the last word now, in words: "any 2 of Ann, Ben and Cat". */
             deciders_now: string;
             /** @description The motions that the charter could drop by name, and those that the signer must name. */
@@ -1742,6 +1760,11 @@ export interface components {
             excluded: boolean;
             /** @description Why, back to the grant or revocation that is finally responsible. */
             grounds: components["schemas"]["Ground"][];
+            /**
+             * @description In hexadecimal, the canonical encoding of an edit that its author's peer signed unasked, by
+             *     which anyone can check that it changes no text.
+             */
+            note?: string | null;
             /** @description Its id. */
             op: string;
             /** @description In hexadecimal, the salt of an edit that has an `after`. Its id cannot be checked without it. */
@@ -2395,6 +2418,11 @@ export interface components {
             steps: components["schemas"]["Step"][];
             /** @enum {string} */
             type: "edit";
+            /**
+             * Format: int32
+             * @description The version that was on screen when it was typed, if that was before `base`.
+             */
+            typed_on?: number | null;
         } | {
             /** Format: int32 */
             anchor: number;
@@ -2411,8 +2439,11 @@ export interface components {
         };
         /** @description What in the text is waiting for a person. */
         Review: {
-            /** @description How many collisions nobody has settled. */
-            collisions: number;
+            /**
+             * @description How many collisions nobody has settled. In a large dossier that is known only once they have
+             *     been listed, since a status never searches the whole history.
+             */
+            collisions?: number | null;
             /** @description How many excluded passages are neither restored nor dismissed. */
             excluded_passages: number;
         };
@@ -2628,6 +2659,11 @@ export interface components {
             /** @description Its trustees. */
             trustees: string[];
         };
+        /** @description Which choice to take back. */
+        Unchoose: {
+            /** @description The `op` that choosing returned. */
+            choice: string;
+        };
         /** @description An import or a paste of which this peer shows only the start. */
         Unfinished: {
             /** @description Who was making it. */
@@ -2699,13 +2735,11 @@ export interface components {
             address: string;
             key: string;
         };
-        /** @description How one side of a collision wrote it. */
+        /** @description The whole sentence as someone left it. */
         Wording: {
-            /** @description Whose it is. There are several if they wrote the same. */
+            /** @description Who. There are several if they left it the same. */
             authors: components["schemas"]["Person"][];
-            /** @description The first few others who have added to it or deleted from it. */
-            changed_by: components["schemas"]["Person"][];
-            /** @description The text. */
+            /** @description The text, which is empty if they deleted the sentence. */
             text: string;
         };
         /** @description Some of one person's edits. */
@@ -2851,6 +2885,7 @@ export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
 export type Token = components['schemas']['Token'];
 export type Trustees = components['schemas']['Trustees'];
+export type Unchoose = components['schemas']['Unchoose'];
 export type Unfinished = components['schemas']['Unfinished'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
@@ -3242,7 +3277,10 @@ export interface operations {
     };
     collisions: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The id of the one document whose collisions are wanted. */
+                document?: string;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -4879,6 +4917,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Trustees"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    unchoose: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Unchoose"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
                 };
             };
             /** @description Why it failed, and what to try */

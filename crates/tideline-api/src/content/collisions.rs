@@ -1,26 +1,23 @@
-//! Places where people replaced the same text at the same time: reading them, and choosing.
-
-use std::collections::BTreeMap;
+//! Sentences that read as nobody who changed them ever saw them: listing them, and choosing.
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Choice, Dossier};
-use utoipa::ToSchema;
+use tideline_core::{self as core, Choice, Dossier, Reversal, Ruling};
+use utoipa::{IntoParams, ToSchema};
 
-use super::surroundings::surroundings;
-use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk};
+use super::surveys::Place;
+use crate::{Answer, Kind, Person, Problem, Service, Signed, lookup, service::Desk};
 
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
 const LISTED: usize = 200;
 const LISTED_BYTES: usize = 1 << 20;
-const PEOPLE_LISTED: usize = 16;
 
 /// The collisions that are waiting for someone to choose.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Collisions {
     /// How many there are.
     pub total: usize,
@@ -28,11 +25,10 @@ pub struct Collisions {
     pub listed: Vec<Collision>,
 }
 
-/// A stretch of text that several people replaced, none having seen the others' changes, and that
-/// now reads as none of them wrote it.
+/// A sentence that a merge or an exclusion has left as nobody who changed it ever saw it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Collision {
-    /// The same on every peer. It changes if the wordings do, so nobody chooses one unseen.
+    /// The same on every peer. It changes if the text or the wordings do, so nobody chooses unseen.
     pub id: String,
     /// The id of its document.
     pub document: String,
@@ -40,52 +36,70 @@ pub struct Collision {
     pub document_name: String,
     /// Its position in the present text.
     pub at: u32,
-    /// The text just before.
-    pub before: String,
     /// How it reads now.
     pub text: String,
-    /// The text just after.
-    pub after: String,
+    /// Whether someone changed it after seeing an edit that no longer counts.
+    pub follows_exclusion: bool,
     /// What can be chosen in place of `text`.
     pub wordings: Vec<Wording>,
 }
 
-/// How one side of a collision wrote it.
+/// The whole sentence as someone left it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Wording {
-    /// Whose it is. There are several if they wrote the same.
+    /// Who. There are several if they left it the same.
     pub authors: Vec<Person>,
-    /// The first few others who have added to it or deleted from it.
-    pub changed_by: Vec<Person>,
-    /// The text.
+    /// The text, which is empty if they deleted the sentence.
     pub text: String,
 }
 
-/// Which wording a collision is to have.
+/// Which collisions to list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Scope {
+    /// The id of the one document whose collisions are wanted.
+    document: Option<String>,
+}
+
+/// How a collision is to read. With neither a wording nor a text, it stays as it is.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Choose {
     /// The collision's id, or a unique start of it.
     pub collision: String,
-    /// An index into its wordings. With none, the text stays as it is.
+    /// The id of its document, if it was in that document's own list.
+    pub document: Option<String>,
+    /// An index into its wordings.
     pub wording: Option<usize>,
+    /// A text of one's own.
+    pub text: Option<String>,
+}
+
+/// Which choice to take back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Unchoose {
+    /// The `op` that choosing returned.
+    pub choice: String,
 }
 
 /// The collisions in the documents that are not deleted.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/collisions",
-    responses((status = OK, body = Collisions)))]
+    params(("dossier" = String, Path), Scope), responses((status = OK, body = Collisions)))]
 pub(crate) async fn collisions(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(scope): Query<Scope>,
 ) -> Result<Response, Problem> {
-    let list = |dossier: &Dossier| {
-        let all = find(dossier);
-        Ok(Json(Collisions { total: all.len(), listed: listed(dossier, &all) }))
+    let surveys = service.surveys.clone();
+    let list = move |dossier: &Dossier| {
+        let places = within(surveys.places(dossier), scope.document.as_deref());
+        Ok(Json(Collisions::at(dossier, &places)))
     };
     service.view(&dossier, list).await
 }
 
-/// Settles a collision for everyone.
+/// Settles a collision for everyone. Nothing changes outside its sentence.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/choose",
     request_body = Choose, responses((status = OK, body = Signed)))]
 pub(crate) async fn choose(
@@ -93,22 +107,46 @@ pub(crate) async fn choose(
     Path(dossier): Path<String>,
     Json(request): Json<Choose>,
 ) -> Answer<Signed> {
+    let surveys = service.surveys.clone();
+    let plan = move |dossier: &Dossier| request.plan(dossier, surveys.places(dossier));
     let sign = |desk: &mut Desk, choice: Choice| {
-        let first = desk.dossier().graph().end();
-        desk.sign(|author| author.choose(&choice))?;
-        Ok(Json(desk.signed(first)))
+        let op = desk.sign(|author| author.choose(&choice))?;
+        Ok(Json(desk.signed(op)))
     };
-    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
+    service.plan_and_sign(&dossier, plan, sign).await
+}
+
+/// Takes back a choice of one's own, and nothing else. Its sentence is then a collision again.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/unchoose",
+    request_body = Unchoose, responses((status = OK, body = Signed)))]
+pub(crate) async fn unchoose(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Unchoose>,
+) -> Answer<Signed> {
+    let me = service.peer.key();
+    let plan = move |dossier: &Dossier| {
+        let choice = lookup::operation(dossier.graph(), &request.choice)?;
+        dossier.plan_reversal(me, choice).ok_or_else(|| {
+            let cause = "that is not your latest choice for its sentence";
+            Kind::Conflict.because(cause, "edit the sentence instead")
+        })
+    };
+    let sign = |desk: &mut Desk, reversal: Reversal| {
+        let op = desk.sign(|author| author.reverse(&reversal))?;
+        Ok(Json(desk.signed(op)))
+    };
+    service.plan_and_sign(&dossier, plan, sign).await
 }
 
 impl Choose {
-    fn plan(&self, dossier: &Dossier) -> Result<Choice, Problem> {
-        let all = find(dossier);
-        let described = listed(dossier, &all).into_iter().zip(&all);
-        let mut matches = described.filter(|(it, _)| it.id.starts_with(&self.collision));
+    fn plan(&self, dossier: &Dossier, places: Vec<Place>) -> Result<Choice, Problem> {
+        let places = within(places, self.document.as_deref());
+        let mut matches =
+            listed(dossier, &places).filter(|it| it.0.id.starts_with(&self.collision));
         let hint = "`tideline collisions` lists them as they are now";
         let collision = match (matches.next(), matches.next()) {
-            (Some((_, (collision, _))), None) => collision,
+            (Some((_, collision)), None) => collision,
             (Some(_), Some(_)) => {
                 return Err(Kind::Invalid.because("several collisions begin that way", hint));
             }
@@ -118,59 +156,61 @@ impl Choose {
             }
         };
         let missing = || Kind::Invalid.because("that collision has no such wording", hint);
-        let wording = self.wording.map(|index| collision.wordings.get(index).ok_or_else(missing));
-        Ok(dossier.plan_choice(collision, wording.transpose()?)?)
+        let ruling = match (self.wording, &self.text) {
+            (None, None) => Ruling::Merged,
+            (None, Some(text)) => Ruling::Text(text),
+            (Some(at), None) => Ruling::Wording(collision.wordings.get(at).ok_or_else(missing)?),
+            (Some(_), Some(_)) => {
+                return Err(Kind::Invalid.because("both a wording and a text", "give only one"));
+            }
+        };
+        Ok(dossier.plan_choice(&collision, ruling)?)
     }
 }
 
-/// The collisions in the listed documents, each with its document.
-pub(crate) fn find(dossier: &Dossier) -> Vec<(core::Collision, core::Document)> {
-    let documents =
-        BTreeMap::from_iter(dossier.now().documents().into_iter().map(|it| (it.root, it)));
-    let placed =
-        |it: core::Collision| documents.get(&it.root).cloned().map(|document| (it, document));
-    dossier.collisions().into_iter().filter_map(placed).collect()
+impl Collisions {
+    pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
+        Self { total: places.len(), listed: listed(dossier, places).map(|it| it.0).collect() }
+    }
 }
 
-fn listed(dossier: &Dossier, all: &[(core::Collision, core::Document)]) -> Vec<Collision> {
-    let (mut listed, mut bytes) = (Vec::new(), 0);
-    for (collision, document) in all.iter().take(LISTED) {
-        let described = describe(dossier, collision, document);
+fn within(mut places: Vec<Place>, document: Option<&str>) -> Vec<Place> {
+    places.retain(|place| document.is_none_or(|id| place.document.id.to_string() == id));
+    places
+}
+
+fn listed(
+    dossier: &Dossier,
+    places: &[Place],
+) -> impl Iterator<Item = (Collision, core::Collision)> {
+    let mut bytes = 0;
+    places.iter().take(LISTED).map_while(move |place| {
+        let found = (bytes <= LISTED_BYTES).then(|| dossier.collision_at(place.first))??;
+        let described = describe(dossier, place, &found);
         bytes += described.text.len();
         bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
-        listed.push(described);
-        if bytes > LISTED_BYTES {
-            break;
-        }
-    }
-    listed
+        Some((described, found))
+    })
 }
 
-fn describe(
-    dossier: &Dossier,
-    collision: &core::Collision,
-    document: &core::Document,
-) -> Collision {
+fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Collision {
     let (view, graph) = (dossier.now(), dossier.graph());
-    let people = |keys: &[core::Key]| {
-        keys.iter().take(PEOPLE_LISTED).map(|&key| Person::of(&view, key)).collect()
-    };
     let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
-        authors: people(&wording.authors),
-        changed_by: people(&dossier.changers(collision, wording)),
-        text: dossier.text_with(collision, wording),
+        authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
+        text: wording.text.clone(),
     }));
-    let sides = Vec::from_iter(collision.unsettled.iter().map(|&op| graph.id(op).to_string()));
+    let text = dossier.text_at(collision.root, collision.positions.clone());
+    let (insertion, chars) = graph.origin(place.first);
+    let first = (graph.id(insertion).to_string(), place.first - chars.start);
     let texts = Vec::from_iter(wordings.iter().map(|wording| &wording.text));
-    let (before, after) = surroundings(dossier, collision.root, &collision.positions);
+    let identity = serde_json::json!([first, text, texts]).to_string();
     Collision {
-        id: blake3::hash(serde_json::json!([sides, texts]).to_string().as_bytes()).to_string(),
-        document: document.id.to_string(),
-        document_name: document.name.clone(),
+        id: blake3::hash(identity.as_bytes()).to_string(),
+        document: place.document.id.to_string(),
+        document_name: place.document.name.clone(),
         at: collision.positions.start,
-        before,
-        text: dossier.text_at(collision.root, collision.positions.clone()),
-        after,
+        text,
+        follows_exclusion: collision.follows_exclusion,
         wordings,
     }
 }

@@ -155,9 +155,11 @@ pub(crate) async fn edit(
         // A revocation *since* the operation that is returned must take the whole edit, but need
         // not take the making of the document.
         let fills_new_document = matches!(&plan, Revision::Make { text, .. } if !text.is_empty());
-        let op = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
+        let first = Op(desk.dossier().graph().end().0 + u32::from(fills_new_document));
         desk.sign(|author| author.revise(&[plan]))?;
-        Ok(Json(desk.signed(op)))
+        let graph = desk.dossier().graph();
+        let op = graph.pieces(first..graph.end()).find(|it| !it.is_note()).map(|it| it.first());
+        Ok(Json(desk.signed(op.unwrap_or(first))))
     };
     service.with(&dossier, carry_out).await
 }

@@ -251,7 +251,8 @@ fn others(dossier: &Dossier, by: Option<Key>) -> Vec<Op> {
     let (view, graph) = (dossier.now(), dossier.graph());
     let permissions = view.ledger().entries().map(|entry| graph.op_of(entry));
     let edits = authors(dossier).flat_map(|author| view.excluded_edits(author)).filter(|piece| {
-        matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
+        !piece.is_note()
+            && matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
     });
     let all = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
     let wanted = all.filter(|&op| by.is_none_or(|by| by == graph.author(op)));

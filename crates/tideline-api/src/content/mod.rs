@@ -8,4 +8,5 @@ pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;
 mod surroundings;
+pub(crate) mod surveys;
 pub(crate) mod unfinished;

@@ -36,6 +36,10 @@ impl Sent {
         self.version.is_none()
     }
 
+    pub fn is_last(&self, version: u32) -> bool {
+        self.version == Some(version)
+    }
+
     pub fn add(&mut self, steps: &[Step], version: u32) {
         let Some(base) = self.version.replace(version) else { return };
         self.steps.extend(steps.iter().map(|&Step { at, delete, ref insert }| {

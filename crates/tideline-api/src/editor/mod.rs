@@ -20,6 +20,7 @@ mod resume;
 mod search;
 mod session;
 mod stints;
+mod watching;
 
 use std::ops::Range;
 

@@ -45,7 +45,12 @@ pub(super) enum Request {
     },
     /// One keystroke or command. Its steps are in reading order and do not touch, and the position
     /// of each is in the text before any of them.
-    Edit { base: u32, steps: Vec<Step> },
+    Edit {
+        base: u32,
+        steps: Vec<Step>,
+        /// The version that was on screen when it was typed, if that was before `base`.
+        typed_on: Option<u32>,
+    },
     /// What is on screen, and what is selected.
     Look { base: u32, from: u32, to: u32, anchor: u32, head: u32 },
 }

@@ -6,9 +6,10 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, PoisonError, Weak},
+    time::Instant,
 };
 
-use tideline_core::{Char, Document, Dossier, Key, Revision, Role};
+use tideline_core::{Char, Document, Dossier, Key, Op, Revision, Role};
 use tideline_node::Event;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
@@ -21,6 +22,7 @@ use super::{
     presence::Company,
     protocol::{Moment, Reply, Request, Step, steps_between},
     resume,
+    watching::Watching,
 };
 use crate::{Problem, service::Desk};
 
@@ -70,6 +72,7 @@ pub(super) struct Session {
     /// The character before what is on screen, and how many follow.
     window: Option<(Char, usize)>,
     company: Company,
+    watching: Watching,
     /// Whether the comments may have changed since the last [`Scene`].
     has_new_comments: bool,
     /// Whether the editor's text has changed since then, which would put its marks out of place.
@@ -91,6 +94,7 @@ impl Session {
             sent: Sent::default(),
             window: None,
             company: Company::default(),
+            watching: Watching::default(),
             has_new_comments: true,
             has_new_text: false,
             sent_marks: None,
@@ -100,6 +104,11 @@ impl Session {
 
     /// Tells of what others have done, and then carries out the request. No request is a refresh.
     pub fn handle(&mut self, desk: &mut Desk, request: Option<Request>) -> Handled {
+        let is_connected = desk.open.holdings().next().is_some();
+        self.watching.note(Instant::now(), desk.dossier().graph().end(), is_connected);
+        if request.is_none() {
+            self.accept_crossing(desk);
+        }
         self.read_events();
         if !self.news.is_brief() && !matches!(request, Some(Request::Open { .. })) {
             return Handled::Behind(desk.dossier().clone().into(), request);
@@ -109,9 +118,10 @@ impl Session {
                 self.turn = self.writers.take_turn(writer);
                 Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
             }
-            Some(Request::Edit { base, steps }) => {
+            Some(Request::Edit { base, steps, typed_on }) => {
                 let news = self.tell_news(desk.dossier());
-                Handled::Done(news.into_iter().chain(self.edit(desk, base, steps)).collect(), None)
+                let answer = self.edit(desk, base, steps, typed_on.unwrap_or(base));
+                Handled::Done(news.into_iter().chain(answer).collect(), None)
             }
             Some(Request::Look { base, from, to, anchor, head }) => {
                 let news = self.tell_news(desk.dossier());
@@ -171,28 +181,55 @@ impl Session {
         is_worth_sending.then(|| Reply::Marks(self.sent_marks.insert(marks).clone()))
     }
 
-    fn edit(&mut self, desk: &mut Desk, base: u32, steps: Vec<Step>) -> Option<Reply> {
+    fn edit(
+        &mut self,
+        desk: &mut Desk,
+        base: u32,
+        steps: Vec<Step>,
+        typed_on: u32,
+    ) -> Option<Reply> {
         if !self.turn.is_current() {
             return None;
         }
-        Some(match self.sent.carry_edit(base, steps).map(|steps| self.save(desk, &steps)) {
-            Some(Ok(version)) => Reply::Saved { version },
-            Some(Err(problem)) => Reply::Refused { problem },
-            None => Reply::Stale,
+        let Some(steps) = self.sent.carry_edit(base, steps) else { return Some(Reply::Stale) };
+        Some(match self.save(desk, &steps, typed_on) {
+            Ok(version) => Reply::Saved { version },
+            Err(problem) => Reply::Refused { problem },
         })
     }
 
-    fn save(&mut self, desk: &mut Desk, steps: &[Step]) -> Result<Moment, Problem> {
+    fn save(&mut self, desk: &mut Desk, steps: &[Step], typed_on: u32) -> Result<Moment, Problem> {
         desk.require(Role::Editor)?;
         let root = self.document.root;
         let replacement = |step: &Step| {
             desk.dossier().splice(root, step.at, step.delete).map(|it| (it, step.insert.clone()))
         };
-        let replacements = steps.iter().map(replacement).collect::<Result<_, _>>()?;
-        desk.sign(|author| author.revise(&[Revision::Replace { root, replacements }]))?;
+        let replacements = steps.iter().map(replacement).collect::<Result<Vec<_>, _>>()?;
+        let graph = desk.dossier().graph();
+        if let Some((splice, _)) = replacements.last() {
+            self.watching.note_keystroke(Instant::now(), splice.anchor.char);
+        }
+        let watched_since = self.watching.since();
+        let seen = (!self.sent.is_last(typed_on)).then(|| graph.before(Op(typed_on)));
+        desk.sign(|author| {
+            watched_since.iter().for_each(|&op| author.recorder().watched_since(op));
+            seen.iter().for_each(|seen| author.recorder().limit_to(seen));
+            author.revise(&[Revision::Replace { root, replacements }])
+        })?;
         // The only news is the edit itself, which the editor has.
         self.read_events();
         Ok(self.start_afresh(desk.dossier()))
+    }
+
+    /// Signs that the user has seen how their last keystrokes crossed with a colleague's, if they did.
+    fn accept_crossing(&self, desk: &mut Desk) {
+        let paused = self.watching.paused_at(Instant::now()).zip(self.watching.since());
+        let Some((place, since)) = paused else { return };
+        let edits = desk.dossier().plan_pause(self.me, place, since);
+        if !edits.is_empty() && desk.require(Role::Editor).is_ok() {
+            // If this cannot be saved, the sentence stays marked, which is safe.
+            _ = desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)));
+        }
     }
 
     /// The positions are the two ends of the screen, and those of the selection.

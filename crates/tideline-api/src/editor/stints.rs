@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::Serialize;
 use tideline_core::{
-    Dossier, Edit, Key, Log, Op, View,
+    Dossier, Edit, Key, Log, View,
     graph::{Effect, Piece},
 };
 use utoipa::ToSchema;
@@ -47,7 +47,7 @@ pub(super) async fn stints(
     service.view(&dossier, list).await
 }
 
-/// The end of what someone's excluded edits insert. Unlike the list of excluded work it reads no
+/// Some of what someone's latest excluded edits wrote. Unlike the list of excluded work it reads no
 /// document, and so does not hold up the revocation that is being passed on at that very moment.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/stints/{who}/last-excluded",
     responses((status = OK, body = String, content_type = "application/json")))]
@@ -57,41 +57,42 @@ pub(super) async fn last_excluded(
 ) -> Result<Response, Problem> {
     let read = move |dossier: &Dossier| {
         let view = dossier.now();
-        let mut text = String::new();
-        let mut pieces = view.excluded_edits(lookup::key(&who)?);
-        while let Some(piece) = pieces.pop().filter(|_| text.len() < STINT_CHARS / 2) {
-            text.insert_str(0, &work(&view, &piece).0);
-        }
-        Ok(Json(text))
+        let pieces = view.excluded_edits(lookup::key(&who)?);
+        let latest = &pieces[pieces.len().saturating_sub(STINT_CHARS)..];
+        Ok(Json(String::from_iter(view.quote(latest).chars().take(STINT_CHARS))))
     };
     service.view(&dossier, read).await
 }
 
 fn latest(view: &View, who: Key) -> Vec<Stint> {
     let graph = view.graph();
-    let mut stints = Vec::<(Op, String, usize)>::new();
+    let mut stints = Vec::<(Vec<Piece>, String, usize)>::new();
     for &branch in graph.branches_of(who, Log::Edits) {
         let oldest = graph.branch(branch).seqs.end.saturating_sub(DEPTH);
         let first = stints.len();
         for seq in view.counted(branch).flat_map(|seqs| seqs.start.max(oldest)..seqs.end) {
-            let op = graph.branch(branch).op_at(seq);
-            let (inserted, deleted) = work(view, &graph.piece(op));
+            let piece = graph.piece(graph.branch(branch).op_at(seq));
+            if piece.is_note() {
+                continue;
+            }
+            let (inserted, deleted) = work(view, &piece);
             match stints[first..].last_mut() {
-                Some((_, text, total)) if goes_on(text, &inserted) => {
+                Some((pieces, text, total)) if goes_on(text, &inserted) => {
+                    pieces.push(piece);
                     *text += &inserted;
                     *total += deleted;
                 }
-                _ => stints.push((op, inserted, deleted)),
+                _ => stints.push((vec![piece], inserted, deleted)),
             }
         }
     }
-    stints.sort_unstable_by_key(|&(op, ..)| std::cmp::Reverse(op));
+    stints.sort_unstable_by_key(|(pieces, ..)| std::cmp::Reverse(pieces[0].first()));
     let times = ClaimedTimes::in_graph(graph);
-    let describe = |(op, text, deleted)| Stint {
-        op: graph.id(op).to_string(),
-        text,
+    let describe = |(pieces, _, deleted): (Vec<Piece>, _, _)| Stint {
+        op: graph.id(pieces[0].first()).to_string(),
+        text: view.quote(&pieces).chars().take(STINT_CHARS).collect(),
         deleted,
-        claimed_at_s: times.of(op),
+        claimed_at_s: times.of(pieces[0].first()),
     };
     stints.into_iter().take(LISTED).map(describe).collect()
 }

@@ -24,6 +24,9 @@ pub struct Explanation {
     pub text: Option<String>,
     /// In hexadecimal, the salt of an edit that has an `after`. Its id cannot be checked without it.
     pub salt: Option<String>,
+    /// In hexadecimal, the canonical encoding of an edit that its author's peer signed unasked, by
+    /// which anyone can check that it changes no text.
+    pub note: Option<String>,
     /// Whether it is excluded.
     pub excluded: bool,
     /// Why, back to the grant or revocation that is finally responsible.
@@ -67,6 +70,7 @@ pub(crate) fn explain(dossier: &Dossier, view: &View, op: Op) -> Explanation {
         salt: Some(graph.piece(op).salted_after())
             .filter(|after| !after.ops.is_empty() && graph.entry_of(op).is_none())
             .map(|after| hex::encode(after.salt)),
+        note: graph.piece(op).is_note().then(|| graph.encoding(op)).flatten().map(hex::encode),
         excluded: view.is_excluded(op),
         grounds: grounds(view, op),
     }
@@ -129,7 +133,9 @@ fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {
             format!("commented {}", excerpt(text.chars()))
         }
-        Effect::Edit(&Edit::Settle { at, .. }) => {
+        Effect::Edit(Edit::Seen { .. }) => "noted which colleagues' edits they had seen".into(),
+        Effect::Edit(&Edit::Mark { at, .. }) => format!("marked a collision in {}", document(at)),
+        Effect::Edit(&Edit::Choose { at, .. }) => {
             format!("settled a collision in {}", document(at))
         }
         Effect::Edit(Edit::Set { setting, .. }) => setting_summary(&view, setting),

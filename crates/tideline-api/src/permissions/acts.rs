@@ -185,7 +185,8 @@ impl Service {
         intention: Intention,
     ) -> Result<Consequences, Problem> {
         let (copy, peer) = (self.with(dossier, copy_to_plan_on).await?, self.peer.clone());
-        self.aside(move || Consequences::of(&Plan::make(&intention, &copy, peer.signer())?)).await?
+        let foresee = move || Consequences::in_full(&Plan::make(&intention, &copy, peer.signer())?);
+        self.aside(foresee).await?
     }
 
     /// Plans afresh and signs in one job, so that nothing can arrive between the check and the act.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tideline_core::{
-    Key, Log, Preview, View,
-    graph::{BranchId, Effect},
+    Key, Log, Preview, Survey, View,
+    graph::{BranchId, Effect, Graph, Piece},
 };
 use utoipa::ToSchema;
 
@@ -18,7 +18,7 @@ use super::{
     next_step::NextStep,
     plan::Plan,
 };
-use crate::{Person, Problem, Standing, excerpt};
+use crate::{Collisions, Person, Problem, Standing, content::surveys, excerpt};
 
 /// What an act would change, as far as this peer knows.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -40,6 +40,8 @@ pub struct Consequences {
     pub after_votes: Option<Effects>,
     /// Whom it revokes. Any work of theirs that has not reached this peer will be excluded too.
     pub revoked: Vec<LastSeen>,
+    /// The sentences that it would at once leave as nobody who changed them ever saw them.
+    pub collisions: Collisions,
     /// Whose steps would still be missing, in sentences.
     pub missing_steps: Vec<String>,
     /// The first of those steps, as data.
@@ -104,6 +106,24 @@ pub struct LastSeen {
 type Edits = [(BranchId, std::ops::Range<u32>)];
 
 impl Consequences {
+    /// As [`Consequences::of`], with the collisions. Finding those is too slow for a save to wait for.
+    pub(crate) fn in_full(plan: &Plan) -> Result<Self, Problem> {
+        let Preview { excluded, restored, .. } = plan.previews()?.0;
+        let flipped = [excluded, restored].concat();
+        let survey = |dossier| Survey::near(dossier, pieces(plan.before.graph(), &flipped));
+        let mut consequences = Self::of(plan)?;
+        let Some((before, after)) = survey(plan.before).zip(survey(&plan.after)) else {
+            let note = "This changes too much text to check now. Any sentence that it leaves as \
+                        nobody wrote it will be marked.";
+            consequences.notes.push(note.into());
+            return Ok(consequences);
+        };
+        let earlier = BTreeSet::from_iter(before.places());
+        let mut places = surveys::places(&plan.after, &after);
+        places.retain(|place| !earlier.contains(&place.first));
+        Ok(Self { collisions: Collisions::at(&plan.after, &places), ..consequences })
+    }
+
     pub(crate) fn of(plan: &Plan) -> Result<Self, Problem> {
         // The names are those of now, since the act may exclude the ones by which people are known.
         let (view, after, me) = (plan.before.now(), plan.after.now(), plan.me());
@@ -122,6 +142,7 @@ impl Consequences {
         Ok(Self {
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
+            collisions: Collisions::default(),
             missing_steps: plan.missing_steps(),
             step: plan.next_step(),
             notes: notes(plan),
@@ -204,18 +225,21 @@ pub(crate) fn by_author(view: &View, edits: &Edits) -> Vec<Work> {
     authors.into_iter().map(|(author, edits)| work(view, author, &edits)).collect()
 }
 
+fn pieces<'a>(graph: &'a Graph, edits: &Edits) -> impl Iterator<Item = Piece<'a>> {
+    edits.iter().flat_map(|(branch, seqs)| graph.pieces_on(*branch, seqs.clone()))
+}
+
 fn work(view: &View, author: Key, edits: &Edits) -> Work {
-    let graph = view.graph();
-    let pieces = edits.iter().flat_map(|(branch, seqs)| graph.pieces_on(*branch, seqs.clone()));
-    let inserted = pieces.map(|piece| match piece.effect() {
-        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => chars,
-        _ => 0..0,
+    let pieces = Vec::from_iter(pieces(view.graph(), edits));
+    let typed = pieces.iter().flat_map(|piece| match piece.effect() {
+        Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => view.graph().chars(chars),
+        _ => view.graph().chars(0..0),
     });
-    let inserted = String::from_iter(inserted.flat_map(|chars| graph.chars(chars)));
+    let quotation = view.quote(&pieces);
     Work {
         author: Person::of(view, author),
         edits: edits.iter().map(|(_, seqs)| seqs.len()).sum(),
-        words: inserted.split_whitespace().count(),
-        excerpt: (!inserted.is_empty()).then(|| excerpt(inserted.chars())),
+        words: String::from_iter(typed).split_whitespace().count(),
+        excerpt: (!quotation.is_empty()).then(|| excerpt(quotation.chars())),
     }
 }

@@ -1,11 +1,13 @@
-//! Commands for the places where people replaced the same text at the same time.
+//! Commands for sentences that read as nobody who changed them ever saw them.
 
 use std::num::NonZeroUsize;
 
-use tideline_api::{Choose, Collision, Collisions, count, list};
+use tideline_api::{Choose, Collision, Collisions, Unchoose, count, list};
 
 use super::{Context, Outcome};
 use crate::client::within;
+
+const SUMMARIZED: usize = 10;
 
 impl Context {
     pub async fn collisions(&self, dossier: &str) -> Outcome {
@@ -15,7 +17,7 @@ impl Context {
             lines.push(format!("Waiting for a choice: {}.", count(*total, "collision")));
             if *total > 0 {
                 lines.push(
-                    "An editor can settle one with `tideline choose DOSSIER ID NUMBER`.".into(),
+                    "An editor can settle one with `tideline choose DOSSIER ID NUMBER`, `--as-it-is` or `--text`.".into(),
                 );
             }
             lines
@@ -28,27 +30,57 @@ impl Context {
         dossier: &str,
         collision: String,
         number: Option<NonZeroUsize>,
+        text: Option<String>,
     ) -> Outcome {
-        let request = Choose { collision, wording: number.map(|number| number.get() - 1) };
+        let wording = number.map(|number| number.get() - 1);
+        let request = Choose { collision, document: None, wording, text };
         self.sign(&within(dossier, "choose"), &request).await
+    }
+
+    /// Warns someone who is taking the text elsewhere, where no mark will go with it.
+    pub async fn warn_of_collisions(&self, dossier: &str) -> Outcome {
+        let collisions = self.client.get(&within(dossier, "collisions")).await?;
+        let lines = summary(&collisions, "will be exported reading");
+        lines.iter().for_each(|line| self.console.warn(line));
+        Ok(())
+    }
+
+    pub async fn unchoose(&self, dossier: &str, choice: String) -> Outcome {
+        self.sign(&within(dossier, "unchoose"), &Unchoose { choice }).await
     }
 }
 
+/// A few lines that quote the first collisions, if there are any.
+pub fn summary(Collisions { total, listed }: &Collisions, reads: &str) -> Vec<String> {
+    let heading = format!(
+        "{} {reads} as nobody wrote; `tideline collisions` offers the wordings:",
+        count(*total, "sentence")
+    );
+    let place = |it: &Collision| format!("  In {:?}: {}", it.document_name, it.text);
+    (*total > 0)
+        .then_some(heading)
+        .into_iter()
+        .chain(listed.iter().take(SUMMARIZED).map(place))
+        .collect()
+}
+
 fn with_wordings(collision: &Collision) -> Vec<String> {
-    let Collision { id, document_name, at, before, text, after, wordings, .. } = collision;
-    let quoted = |text: &str| {
-        Vec::from_iter(format!("{before}[{text}]{after}").lines().map(|it| format!("  │ {it}")))
-    };
-    let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, the text now reads:")];
+    let Collision { id, document_name, at, text, follows_exclusion, wordings, .. } = collision;
+    let cause = if *follows_exclusion { "an exclusion" } else { "a merge" };
+    let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {cause} has left:")];
     lines.extend(quoted(text));
     for (number, wording) in (1..).zip(wordings) {
-        let changes = match wording.changed_by.as_slice() {
-            [] => String::new(),
-            others => format!(", with changes by {}", list(others, "and")),
-        };
-        lines.push(format!("  {number}. As {} had it{changes}:", list(&wording.authors, "and")));
+        let authors = list(&wording.authors, "and");
+        lines.push(match wording.text.is_empty() {
+            true => format!("  {number}. {authors} had deleted it."),
+            false => format!("  {number}. As {authors} had it:"),
+        });
         lines.extend(quoted(&wording.text));
     }
     lines.push(String::new());
     lines
+}
+
+fn quoted(text: &str) -> impl Iterator<Item = String> {
+    text.lines().map(|line| format!("  │ {line}"))
 }

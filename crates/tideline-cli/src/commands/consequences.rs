@@ -49,6 +49,7 @@ fn immediate_effects(consequences: &Consequences) -> Vec<String> {
     if !excludes_work && !revoked.is_empty() {
         lines.push("No edit that you hold will be excluded.".into());
     }
+    lines.extend(super::collisions::summary(&consequences.collisions, "will read"));
     lines.extend(revoked.iter().map(unseen));
     if let Some(charter) = charter {
         lines.push(match rewrites {

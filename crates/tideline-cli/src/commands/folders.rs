@@ -56,6 +56,7 @@ impl Context {
 
     pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
         self.warn_of_unfinished(dossier).await?;
+        self.warn_of_collisions(dossier).await?;
         let documents: Vec<DocumentText> = self.client.get(&within(dossier, "texts")).await?;
         let paths = files_for(documents.iter().map(|it| &it.document));
         let mut files = Vec::new();

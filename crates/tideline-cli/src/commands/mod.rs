@@ -190,9 +190,10 @@ impl Context {
             Request::Restore(passages) => self.restore(passages).await,
             Request::Dismiss(passages) => self.dismiss_passages(passages).await,
             Request::Collisions { dossier } => self.collisions(&dossier).await,
-            Request::Choose { dossier, collision, wording, .. } => {
-                self.choose(&dossier, collision, wording).await
+            Request::Choose { dossier, collision, wording, text, .. } => {
+                self.choose(&dossier, collision, wording, text).await
             }
+            Request::Unchoose { dossier, choice } => self.unchoose(&dossier, choice).await,
             Request::Verify(verify) => self.verify(verify).await,
             Request::AcceptLoss { dossier, readmit, consent } => {
                 self.accept_loss(&dossier, readmit, consent).await

@@ -53,11 +53,15 @@ fn saved(status: &Status) -> Vec<String> {
 
 fn review(&Review { collisions, excluded_passages }: &Review) -> Vec<String> {
     let waiting = [
-        (collisions, "collision", "to settle; see `tideline collisions`"),
+        (collisions.unwrap_or(0), "collision", "to settle; see `tideline collisions`"),
         (excluded_passages, "excluded passage", "to restore or dismiss; see `tideline excluded`"),
     ];
     let waiting = waiting.into_iter().filter(|&(number, ..)| number > 0);
-    waiting.map(|(number, noun, hint)| format!("Review   {} {hint}", count(number, noun))).collect()
+    let waiting = waiting.map(|(number, noun, hint)| format!("{} {hint}", count(number, noun)));
+    let unknown = collisions
+        .is_none()
+        .then(|| "collisions are not counted yet; see `tideline collisions`".into());
+    waiting.chain(unknown).map(|line| format!("Review   {line}")).collect()
 }
 
 fn peers(status: &Status) -> Vec<String> {

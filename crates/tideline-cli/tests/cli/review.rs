@@ -20,20 +20,56 @@ fn concurrent_replacements_are_reported_alike_and_settled_in_one_step() -> Resul
 
     assert!(ben.run("status d")?.contains("1 collision to settle"));
     let listing = ben.run("collisions d")?;
-    assert!(listing.contains("│ The [pier]") && listing.contains("│ The [quay]"), "{listing}");
+    assert!(listing.contains("│ The pier\n") && listing.contains("│ The quay\n"), "{listing}");
     let collisions = ann.json("collisions d")?;
     assert_eq!(collisions, ben.json("collisions d")?);
 
     let collision = &collisions["listed"][0];
     let id = collision["id"].as_str().context("no id")?;
-    let number = if collision["wordings"][0]["text"] == "quay" { 1 } else { 2 };
+    let number = if collision["wordings"][0]["text"] == "The quay" { 1 } else { 2 };
     refusal(&cat, &format!("choose d {id:.12} {number}"))?;
     refusal(&ann, &format!("choose d {id:.12} 3"))?;
+    let choice = ann.field(&format!("choose d {id:.12} --text 'The dock'"), "op")?;
+    assert_eq!(ann.run("cat d notes")?, "The dock");
+    ann.run(&format!("unchoose d {choice}"))?;
+    let collision = &ann.json("collisions d")?["listed"][0];
+    assert_eq!(collision["text"], collisions["listed"][0]["text"]);
+    let id = collision["id"].as_str().context("no id")?;
     ann.run(&format!("choose d {id:.12} {number}"))?;
     assert!(refusal(&ann, &format!("choose d {id:.12} 1"))?.contains("has been settled"));
     ben.receive("d", &ann)?;
     assert_eq!(ben.run("cat d notes")?, "The quay");
     assert_eq!(ben.json("status d --review")?["review"]["collisions"], 0);
+    Ok(())
+}
+
+#[test]
+fn a_removal_says_which_sentences_it_leaves_as_nobody_wrote_them() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    ann.run("edit d notes --at 8 --insert ' is out. The rent is 400 pounds.'")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let since = dee.field("edit d notes --at 29 --delete 3 --insert 800", "op")?;
+    dee.run("edit d notes --at 29 --delete 1 --insert 9")?;
+    ben.receive("d", &dee)?;
+    ben.run("edit d notes --at 29 --delete 3 --insert 950")?;
+    ann.receive("d", &ben)?;
+    assert_eq!(ann.json("collisions d")?["total"], 0);
+
+    let preview = ann.run(&format!("revoke d Dee --since {since} --yes"))?;
+    let text = ann.run("cat d notes")?;
+    let (_, rent) = text.split_once("out. ").context("two sentences")?;
+    assert!(rent.contains("950") && rent.contains("400"), "{rent}");
+    assert!(preview.contains("1 sentence will read") && preview.contains(rent), "{preview}");
+    assert!(preview.contains("will be excluded: “900”"), "{preview}");
+    ben.receive("d", &ann)?;
+    assert_eq!(ben.json("collisions d")?, ann.json("collisions d")?);
+    assert!(ben.run("collisions d")?.contains("│ The rent is 950 pounds."));
+
+    let warning = String::from_utf8(ben.command("export d out")?.output()?.stderr)?;
+    assert!(warning.contains(rent), "{warning}");
+    assert_eq!(std::fs::read_to_string(sandbox.path().join("out/notes.md"))?, text);
     Ok(())
 }
 
@@ -50,14 +86,14 @@ fn the_count_of_excluded_passages_falls_as_they_are_restored_or_dismissed() -> R
         let status = ann.json("status d --review")?;
         anyhow::Ok(json!([status["excluded"], status["review"]["excluded_passages"]]))
     };
-    assert_eq!(counts()?, json!([3, 2]));
+    assert_eq!(counts()?, json!([4, 2]));
     assert!(ann.run("excluded d")?.contains("│ The [-tide-][+pier+]"));
 
     ann.run(&format!("restore d {replacement}"))?;
     refusal(&ann, &format!("restore d {replacement}"))?;
-    assert_eq!((ann.run("cat d notes")?.as_str(), counts()?), ("The pier", json!([3, 1])));
+    assert_eq!((ann.run("cat d notes")?.as_str(), counts()?), ("The pier", json!([4, 1])));
     ann.run(&format!("dismiss d {remark}"))?;
-    assert_eq!(counts()?, json!([3, 0]));
+    assert_eq!(counts()?, json!([4, 0]));
     ann.run(&format!("restore d {remark}"))?;
     assert_eq!(ann.run("cat d notes")?, "Hm. The pier");
     Ok(())
@@ -103,6 +139,6 @@ fn imports_that_change_different_digits_of_one_figure_collide() -> Result<()> {
     }
     ann.receive("d", &ben)?;
     let listing = ann.run("collisions d")?;
-    assert!(listing.contains("cost [2,400] p") && listing.contains("cost [1,409] p"), "{listing}");
+    assert!(listing.contains("cost 2,400 p") && listing.contains("cost 1,409 p"), "{listing}");
     Ok(())
 }

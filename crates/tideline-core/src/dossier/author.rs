@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{Act, Batch, Deed, Dossier, Draft, NextLinks, next_links::LastSigned};
+use super::{
+    Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice, next_links::LastSigned,
+};
 use crate::{
     After, Anchor, Edit, Key, Links, Log, Op, Refusal, Signer,
     graph::{Cut, Graph},
@@ -23,6 +25,7 @@ pub struct Author<'a> {
     lapsed: Vec<Op>,
     /// What the replica will remember having signed, unless the links were chosen by the caller.
     signed: Option<LastSigned>,
+    recorder: Recorder,
 }
 
 impl Dossier {
@@ -42,8 +45,10 @@ impl Dossier {
     ) -> Author<'a> {
         let lapsed = self.unclaimed_lapsed(signer.key(), links.last_edit);
         let linked = Vec::from_iter(links.after.iter().copied().chain(links.last_edit));
+        let recorder = Recorder::new(links.last_edit, links.seen.clone());
+        let draft = self.draft();
         let mut author =
-            Author { draft: self.draft(), signer, claimed_at_s, links, lapsed, signed: None };
+            Author { draft, signer, claimed_at_s, links, lapsed, signed: None, recorder };
         author.claim_lapsed(linked);
         author
     }
@@ -63,6 +68,22 @@ impl<'a> Author<'a> {
     /// The dossier, which shows nothing of this draft.
     pub(super) fn dossier(&self) -> &Dossier {
         self.draft.dossier
+    }
+
+    /// What plans the records that go with each [replacement](Author::replace).
+    pub fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    /// Signs the records and marks that are due before replacing a stretch with some text.
+    pub(super) fn announce(&mut self, splice: &Splice, text: &str) -> Result<(), Refusal> {
+        let (dossier, drafted) = (&*self.draft.dossier, self.draft.added());
+        let deleted = splice.deleted.iter().flat_map(|chars| [chars.start, chars.end - 1]);
+        let touched = deleted.chain((!text.is_empty()).then_some(splice.anchor.char));
+        // Text that was signed in this draft is not placed yet, and nobody else has changed it.
+        let placed = touched.filter(|&char| !drafted.contains(&dossier.graph.origin(char).0));
+        let edits = self.recorder.before_changing(dossier, placed);
+        edits.iter().try_for_each(|edit| self.edit(edit).map(drop))
     }
 
     /// Signs an edit.

@@ -13,8 +13,8 @@ use super::{
     reindex::Revised,
 };
 use crate::{
-    Key, Log, Role,
-    graph::{BranchId, Effect, Mark, Piece},
+    Key, Log, Op, Role,
+    graph::{BranchId, Effect, Graph, Mark, Piece},
     rule::{Affected, Entry},
     text::Visibility,
 };
@@ -45,6 +45,12 @@ pub(super) struct Verdicts {
 }
 
 impl Verdicts {
+    /// Whether an edit counts.
+    pub fn counts(&self, graph: &Graph, edit: Op) -> bool {
+        let (branch, seq) = graph.position(edit);
+        self.windows[branch.index()].contains(seq)
+    }
+
     pub fn load_of(&self, branch: BranchId) -> Load {
         self.loads.get(branch.index()).copied().unwrap_or_default()
     }
@@ -116,7 +122,7 @@ impl Dossier {
 
     /// Does what no verdict affects, and returns the branches of edits that are new or claim grants.
     fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeMap<BranchId, News> {
-        let Self { graph, verdicts, catalogue, pinned, .. } = self;
+        let Self { graph, verdicts, catalogue, collision_index, pinned, .. } = self;
         verdicts.windows.resize_with(graph.branches().len(), Windows::default);
         verdicts.loads.resize_with(graph.branches().len(), Load::default);
         let added = graph.branches().skip(since.branches).filter(|(_, it)| it.log == Log::Edits);
@@ -126,6 +132,7 @@ impl Dossier {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.size();
             update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
+            collision_index.take_in(graph, &piece, &effect);
             if let Effect::Permission { entry, .. } = effect {
                 let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
                 for op in past.iter().chain([&piece.first()]) {

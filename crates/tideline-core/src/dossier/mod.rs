@@ -36,7 +36,7 @@ use std::{collections::BTreeMap, ops::Range};
 pub use acts::{Act, ActError, Ballot, Dispute, Obstacle, Overtaken, Proposal, Voter};
 pub use author::Author;
 pub use batch::{Batch, Preview, Update};
-pub use collision::{Choice, Collision, Wording};
+pub use collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};
 pub use content::{Document, Remark, Thread};
 pub use decide::Load;
 pub use difference::{Deleters, Difference};
@@ -73,6 +73,7 @@ pub struct Dossier {
     verdicts: decide::Verdicts,
     text: Text,
     catalogue: catalogue::Catalogue,
+    collision_index: collision::Index,
     settings: settings::Settings,
     directory: directory::Directory,
     /// Operations whose signatures must outlive compaction: see [`crate::pack`].
@@ -93,6 +94,7 @@ impl Dossier {
             verdicts: decide::Verdicts::default(),
             text: Text::default(),
             catalogue: catalogue::Catalogue::default(),
+            collision_index: collision::Index::default(),
             settings: settings::Settings::default(),
             directory: directory::Directory::default(),
             pinned: Bits::default(),

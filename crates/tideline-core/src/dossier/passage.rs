@@ -13,6 +13,9 @@ use crate::{
     ranges::{covers, union, word_of},
 };
 
+/// A quotation is made from so many characters, in the order in which they were typed.
+const QUOTED_CHARS: u32 = 4096;
+
 /// What one author's excluded edits would change at one place: text that they wrote, text that they
 /// deleted, or both if they replaced one with the other.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,8 +34,6 @@ pub struct Passage {
     pub inserted: Vec<Char>,
     /// The shown characters that would vanish, in reading order.
     pub deleted: Vec<Char>,
-    /// Characters that the author deleted, and that a counted edit has deleted too.
-    also_deleted: Vec<Char>,
     /// The inserted characters again, cut wherever other shown text comes between them: for each
     /// part, the character before it and its indexes in `inserted`.
     parts: Vec<(Char, Range<usize>)>,
@@ -45,6 +46,25 @@ struct Place {
 }
 
 impl<'a> View<'a> {
+    /// The start of what some edits wrote and did not delete again, as it reads and not as it was typed. An
+    /// ellipsis stands for other text in between.
+    pub fn quote(&self, edits: &[Piece]) -> String {
+        let (insertions, deletions): (Vec<_>, Vec<_>) = edits.iter().partition(|it| inserts(it));
+        let [inserted, deleted] =
+            [insertions, deletions].map(|pieces| union(pieces.into_iter().flat_map(Piece::chars)));
+        let mut room = QUOTED_CHARS;
+        let inserted = inserted.into_iter().map_while(|chars| {
+            let length = room.min(chars.len() as u32);
+            room -= length;
+            (length > 0).then_some(chars.start..chars.start + length)
+        });
+        let texts = self.dossier.places(inserted.collect()).into_iter().map(|place| {
+            let kept = place.chars.into_iter().flatten().filter(|&char| !covers(&deleted, char));
+            self.dossier.spell(&Vec::from_iter(kept))
+        });
+        Vec::from_iter(texts.filter(|text| !text.is_empty())).join(" … ")
+    }
+
     /// The edits of one author that do not count.
     pub fn excluded_edits(&self, author: Key) -> Vec<Piece<'a>> {
         let graph = self.graph();
@@ -110,7 +130,7 @@ impl Dossier {
         would_show: &impl Fn(u32) -> u64,
         deleters: &BTreeMap<Char, Op>,
     ) -> Option<Passage> {
-        let (mut inserted, mut deleted, mut also_deleted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
         let (mut parts, mut ends) = (Vec::new(), None);
         for place in places {
             let start = inserted.len();
@@ -120,8 +140,6 @@ impl Dossier {
                 let chars = |bits| stretches(bits, word * 64).flatten();
                 inserted.extend(chars(changed & !shown));
                 deleted.extend(chars(changed & shown));
-                let unchanged = chars(mask & !changed);
-                also_deleted.extend(unchanged.filter(|&it| self.text.visibility.is_inserted(it)));
                 for stretch in stretches(changed, word * 64) {
                     ends.get_or_insert((stretch.start, 0)).1 = stretch.end - 1;
                 }
@@ -136,15 +154,14 @@ impl Dossier {
             None => *deleters.range(..=first).next_back()?.1,
         };
         let root = self.root_of(first);
-        Some(Passage { author, op, root, first, last, inserted, deleted, also_deleted, parts })
+        Some(Passage { author, op, root, first, last, inserted, deleted, parts })
     }
 
     /// What restores a passage, its deletion together with its insertion. Text is inserted afresh and
     /// the original deleted, so that it is not offered for restoring again, nor shown twice if its
     /// author's removal is ever overturned.
     ///
-    /// What the author deleted is deleted even if it is gone already. If someone else has replaced
-    /// it meanwhile, the two wordings are then a [collision](Dossier::collisions).
+    /// If someone else has changed that sentence meanwhile, the result is a [collision](Dossier::collisions).
     ///
     /// ```
     /// # use tideline_core::{Anchor, Founding, Dossier, Signer};
@@ -173,22 +190,20 @@ impl Dossier {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn plan_restoration(&self, passage: &Passage) -> Restoration {
-        let Passage { inserted, deleted, also_deleted, parts, .. } = passage;
-        let repeated = if inserted.is_empty() { &[] } else { also_deleted.as_slice() };
-        let deleted = self.deletable([deleted, repeated, inserted].concat());
+        let Passage { inserted, deleted, parts, .. } = passage;
+        let deleted = self.deletable(deleted.iter().chain(inserted).copied());
         let insertions = parts.iter().map(|(left, indexes)| {
             let chars = &inserted[indexes.clone()];
             (self.anchor_between(*left, Some(chars[0])), self.spell(chars))
         });
         let deletion = Splice { deleted, anchor: Anchor::after(passage.root) };
-        Restoration { deletion, insertions: insertions.collect() }
+        let marks = self.marks_for_restoring(passage);
+        Restoration { marks, deletion, insertions: insertions.collect() }
     }
 
     /// Which characters of each word would be shown if these edits counted.
     fn shown_with(&self, pieces: &[Piece]) -> impl Fn(u32) -> u64 {
-        let inserts =
-            |piece: &&Piece| matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. });
-        let inserted = union(pieces.iter().filter(inserts).flat_map(Piece::chars));
+        let inserted = union(pieces.iter().filter(|it| inserts(it)).flat_map(Piece::chars));
         let deleted = union(pieces.iter().filter(|it| !inserts(it)).flat_map(Piece::chars));
         move |word| {
             self.text.visibility.word_with(word, word_of(&inserted, word))
@@ -237,6 +252,7 @@ impl Dossier {
 /// A plan from [`Dossier::plan_restoration`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restoration {
+    marks: Vec<Edit>,
     deletion: Splice,
     insertions: Vec<(Anchor, String)>,
 }
@@ -244,12 +260,17 @@ pub struct Restoration {
 impl Author<'_> {
     /// Signs an excluded passage as one's own work.
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
+        restoration.marks.iter().try_for_each(|mark| self.edit(mark).map(drop))?;
         self.replace(&restoration.deletion, "")?;
         restoration
             .insertions
             .iter()
             .try_for_each(|(anchor, text)| self.insert(*anchor, text).map(drop))
     }
+}
+
+fn inserts(piece: &Piece) -> bool {
+    matches!(piece.effect(), Effect::Typed { .. } | Effect::Pasted { .. })
 }
 
 /// For each deleted character, the nearest entry at or before it names a piece that deletes it.

@@ -105,6 +105,7 @@ impl Author<'_> {
                 Revision::Replace { root, replacements } => {
                     note_progress(self, Some(*root))?;
                     for (splice, text) in replacements {
+                        self.announce(splice, text)?;
                         self.insert_any(splice.anchor, text)?;
                     }
                     let deleted = replacements.iter().flat_map(|(splice, _)| &splice.deleted);

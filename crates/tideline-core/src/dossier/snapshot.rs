@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// To be raised whenever the bytes change. Old snapshots are then ignored.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// Folds ids, in order, into a check against accidents. An attacker has no say in local order.
 fn fold(check: u64, id: &[u8; 32]) -> u64 {

@@ -95,8 +95,9 @@ impl Dossier {
 
 impl Author<'_> {
     /// Replaces a stretch of text, and returns the last operation, if there was anything to do. One
-    /// keystroke is one operation.
+    /// keystroke is one operation, but a [record](super::Recorder) of what was seen may come first.
     pub fn replace(&mut self, splice: &Splice, text: &str) -> Result<Option<Op>, Refusal> {
+        self.announce(splice, text)?;
         let mut last = None;
         for ranges in splice.deleted.chunks(limits::DELETE_RANGES) {
             last = Some(self.edit(&Edit::Delete { ranges: ranges.into() })?);

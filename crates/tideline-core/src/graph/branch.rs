@@ -106,6 +106,18 @@ impl Graph {
         at.op_at(seq)
     }
 
+    /// The end of the seqs on a branch that `op` is or reaches by `prev`, or zero for none.
+    pub(crate) fn end_reached(&self, op: Op, branch: BranchId) -> u32 {
+        let (mut id, mut end) = self.position(op);
+        end += 1;
+        while id > branch {
+            let at = self.branch(id);
+            let Some(parent) = at.parent else { return 0 };
+            (id, end) = (if at.jump > branch { at.jump } else { parent }, at.seqs.start);
+        }
+        if id == branch { end } else { 0 }
+    }
+
     /// An operation's `prev`.
     pub fn prev(&self, op: Op) -> Option<Op> {
         let (branch, seq) = self.position(op);

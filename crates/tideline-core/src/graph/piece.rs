@@ -155,6 +155,16 @@ impl<'a> Piece<'a> {
         own.into_iter().chain(listed.iter().cloned())
     }
 
+    /// Whether it is something that a peer signs unasked, and that changes no text: a record, a
+    /// mark, or a choice that settles no mark.
+    pub fn is_note(&self) -> bool {
+        match self.effect() {
+            Effect::Edit(Edit::Seen { .. } | Edit::Mark { .. }) => true,
+            Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
+            _ => false,
+        }
+    }
+
     /// Its first operation as an edit, unless it is a permission operation.
     pub fn edit(&self) -> Option<Edit> {
         Some(match self.graph.piece(self.first()).effect() {

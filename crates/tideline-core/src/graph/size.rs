@@ -11,7 +11,7 @@ use crate::{Edit, Op, rule::Entry};
 
 /// Typing or erasing one character.
 const KEYSTROKE: u64 = 48;
-/// An insertion or deletion of several characters, before those are counted.
+/// An insertion or deletion of several characters, or a record of what was seen, before its parts.
 const TEXT_EDIT: u64 = 128;
 /// A document, comment, reply or setting, before its text is counted. Each is also indexed.
 const CATALOGUE_EDIT: u64 = 256;
@@ -19,7 +19,7 @@ const CATALOGUE_EDIT: u64 = 256;
 const PERMISSION: u64 = 1024;
 /// One range of a deletion.
 const DELETED_RANGE: u64 = 32;
-/// A link in an `after`, a `keep` or a settlement, which a block may have to spell out as a name.
+/// A link in an `after`, a `keep`, a record or a mark, which a block may have to spell out as a name.
 const LINK: u64 = 44;
 /// The salt that comes with the `after` of an edit.
 const SALT: u64 = 32;
@@ -41,7 +41,12 @@ impl Piece<'_> {
                 TEXT_EDIT + ranges.len() as u64 * DELETED_RANGE
             }
             Effect::NewDocument { name, .. } => CATALOGUE_EDIT + text_size(name.len()),
-            Effect::Edit(Edit::Settle { sides, .. }) => CATALOGUE_EDIT + sides.len() as u64 * LINK,
+            Effect::Edit(Edit::Seen { tips, forgotten }) => {
+                TEXT_EDIT + (tips.len() + forgotten.len()) as u64 * LINK
+            }
+            Effect::Edit(Edit::Mark { sides: ops, .. } | Edit::Choose { marks: ops, .. }) => {
+                CATALOGUE_EDIT + ops.len() as u64 * LINK
+            }
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {
                 return self.permission_size(entry, kept_edits);

@@ -80,6 +80,15 @@ impl Graph {
         OpId::of(self.ledger.dossier(), scratch)
     }
 
+    /// The canonical encoding of an edit, of which its id is the hash.
+    pub fn encoding(&self, op: Op) -> Option<Vec<u8>> {
+        let (piece, author, prev) = (self.piece(op), self.author(op), self.prev(op));
+        let links = Links { author, prev, after: piece.salted_after(), claims: piece.claims() };
+        let mut encoding = Vec::new();
+        self.edit_id(&links, &piece.edit()?, &mut encoding);
+        Some(encoding)
+    }
+
     /// The ids of keystrokes that continue the last operation, itself a keystroke of typing. This is
     /// most of the hashing that a peer ever does, and each links only the one before.
     pub(crate) fn typing_ids(
@@ -170,8 +179,10 @@ impl Graph {
                 Effect::Edit(Edit::Reply { .. }) => Ok(()),
                 _ => self.check_comment(*to),
             },
-            Edit::Settle { at, .. } => {
-                require(self.is_text(*at), "a collision can be settled only in text")
+            Edit::Seen { tips, .. } => self.check_edits(tips),
+            Edit::Mark { at, sides: edits } | Edit::Choose { at, marks: edits, .. } => {
+                require(self.is_text(*at), "a mark or a choice must be anchored in text")?;
+                self.check_edits(edits)
             }
             Edit::Set { setting, replaces } => {
                 let is_set = |op| matches!(self.piece(op).effect(), Effect::Edit(Edit::Set { .. }));
@@ -198,6 +209,10 @@ impl Graph {
             }
             Setting::Resolved(comment, _) => self.check_comment(comment),
         }
+    }
+
+    fn check_edits(&self, ops: &[Op]) -> Result<(), Malformed> {
+        require(ops.iter().all(|&op| self.entry_of(op).is_none()), "expected a link to an edit")
     }
 
     fn check_comment(&self, op: Op) -> Result<(), Malformed> {

@@ -122,15 +122,34 @@ pub enum Edit {
         /// The `Set` that the author saw in force.
         replaces: Option<Op>,
     },
-    /// Records that someone has dealt with a [collision](crate::Collision). It changes no text: the
-    /// deletion that carries out their choice comes just before it, and any insertion just after.
-    Settle {
-        /// An operation of each side.
-        sides: Vec<Op>,
-        /// A character at the place.
+    /// Says how much of some colleagues' logs its author has seen, in place of whatever their log
+    /// said of those colleagues before. [Collisions](crate::Collision) are found from these records.
+    Seen {
+        /// The last edits seen, which stand for all that they reach by `prev`.
+        tips: Vec<Op>,
+        /// Colleagues of whose edits none is seen any more, because those have been excluded.
+        forgotten: Vec<Key>,
+    },
+    /// Keeps a sentence a collision, whatever is typed in it, until a choice names this mark.
+    Mark {
+        /// A character of the sentence.
         at: Char,
+        /// The edits whose authors' wordings are offered.
+        sides: Vec<Op>,
+    },
+    /// Settles a collision. It changes no text: the edits that carry it out come just before it.
+    Choose {
+        /// A character of the sentence.
+        at: Char,
+        /// The marks that it settles.
+        marks: Vec<Op>,
+        /// How the sentence was chosen to read.
+        text: Fingerprint,
     },
 }
+
+/// The start of the hash of a sentence.
+pub type Fingerprint = [u8; 8];
 
 /// One way of writing links.
 pub(crate) trait LinkWriter {
@@ -179,10 +198,17 @@ impl Edit {
                 setting.encode(links, out);
                 out.put_option(*replaces, |op, out| links.op(op, out));
             }
-            Self::Settle { sides, at } => {
+            Self::Seen { tips, forgotten } => {
                 out.put_byte(6);
-                out.put_list(sides, |&side, out| links.op(side, out));
+                out.put_list(tips, |&tip, out| links.op(tip, out));
+                out.put_list(forgotten, |key, out| out.put(&key.0));
+            }
+            Self::Mark { at, sides: ops } | Self::Choose { at, marks: ops, .. } => {
+                out.put_byte(7);
                 links.char(*at, out);
+                out.put_list(ops, |&op, out| links.op(op, out));
+                let text = if let Self::Choose { text, .. } = self { Some(text) } else { None };
+                out.put_option(text, |text, out| out.put(text));
             }
         }
     }
@@ -210,10 +236,18 @@ impl Edit {
                 setting: Setting::decode(links, from)?,
                 replaces: from.option(|from| links.op(from))?,
             },
-            6 => Self::Settle {
-                sides: from.list(limits::SETTLED_SIDES, "a choice", |from| links.op(from))?,
-                at: links.char(from)?,
+            6 => Self::Seen {
+                tips: from.list(limits::SEEN_LINKS, "a record", |from| links.op(from))?,
+                forgotten: from.list(limits::SEEN_LINKS, "a record", Key::decode)?,
             },
+            7 => {
+                let at = links.char(from)?;
+                let ops = from.list(limits::SIDES, "a mark", |from| links.op(from))?;
+                match from.option(Reader::array)? {
+                    Some(text) => Self::Choose { at, marks: ops, text },
+                    None => Self::Mark { at, sides: ops },
+                }
+            }
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
     }
@@ -237,7 +271,11 @@ impl Edit {
             | Self::Set { setting: Setting::PersonName(_, text), .. }
             | Self::Set { setting: Setting::Hub(text, _), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
-            Self::Delete { .. } | Self::Set { .. } | Self::Settle { .. } => None,
+            Self::Delete { .. }
+            | Self::Set { .. }
+            | Self::Seen { .. }
+            | Self::Mark { .. }
+            | Self::Choose { .. } => None,
         }
     }
 
@@ -253,7 +291,12 @@ impl Edit {
             Self::NewDocument { .. } | Self::Set { .. } => {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
-            Self::Settle { sides, .. } => (sides.len(), limits::SETTLED_SIDES, "a choice"),
+            Self::Seen { tips, forgotten } => {
+                (tips.len() + forgotten.len(), limits::SEEN_LINKS, "a record")
+            }
+            Self::Mark { sides: ops, .. } | Self::Choose { marks: ops, .. } => {
+                (ops.len(), limits::SIDES, "a mark")
+            }
         };
         if size <= limit { Ok(()) } else { Err(Malformed::TooLarge(what)) }
     }

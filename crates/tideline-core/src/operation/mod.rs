@@ -5,7 +5,7 @@ mod id;
 mod permission;
 mod signature;
 
-pub use edit::{Anchor, Char, Edit, Op, Setting, Side};
+pub use edit::{Anchor, Char, Edit, Fingerprint, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use id::{Digest, Key, NotHex, OpId};
 pub use permission::{Action, Charter, Founding, Permission, Role};

@@ -244,6 +244,11 @@ impl Text {
         stretches
     }
 
+    /// A number that sorts as `char` does in reading order, until the next character is placed.
+    pub fn address(&self, char: Char) -> u64 {
+        self.order.address(char)
+    }
+
     /// Whether `later` is in the same document as `earlier`, with nothing shown between them.
     pub fn touches(&self, earlier: Char, later: Char) -> bool {
         let after_earlier = self.order.rank(earlier) + u32::from(self.shown().contains(earlier));

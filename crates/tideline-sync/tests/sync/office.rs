@@ -82,6 +82,16 @@ impl Office {
         self.fleet.laptop(key(name))?.splice(u32::MAX, 0, text, now)
     }
 
+    /// Inserts at a position, or else at the end, in one operation that links only its anchor. A real
+    /// peer may first record what its user had seen, which is a second operation with more links.
+    pub fn insert(&mut self, name: &str, at: Option<u32>, text: &str) -> Result<()> {
+        let now = self.fleet.now;
+        let laptop = self.fleet.laptop(key(name))?;
+        let (dossier, root) = (laptop.dossier(), laptop.dossier().now().documents()[0].root);
+        let anchor = dossier.splice(root, at.unwrap_or(dossier.length(root)), 0)?.anchor;
+        laptop.sign(now, |author| author.insert(anchor, text).map(drop))
+    }
+
     /// Types one letter many times, an operation each.
     pub fn type_keys(&mut self, name: &str, letter: char, count: usize) -> Result<()> {
         let now = self.fleet.now;

@@ -225,12 +225,12 @@ fn a_lost_block_strands_only_the_work_that_builds_on_it() -> Result<()> {
         office.sync("ann", "bob")?;
     }
     let second = office.peer("ann").replica.disk().blocks() - 1;
-    office.fleet.laptop(key("ann"))?.splice(1, 1, "I", 0)?;
+    office.insert("ann", Some(1), "I")?;
 
     let home = office.peer("ann").home();
     home.disk.damage(second);
     office.start("ann", home);
-    assert_eq!(office.text("ann"), "FIrst. ");
+    assert_eq!(office.text("ann"), "FIirst. ");
     Ok(())
 }
 

@@ -26,6 +26,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
             _ => {}
         }
     }
+    let typists = tokens.iter().map(|&(peer, _)| peer).chain(deletions.keys().copied());
+    let typists: HashSet<_> = typists.collect();
     // All before the document itself is the setting of the stage.
     let is_document = |edit: &Operation| evidence.content(edit) == Some(&Content::Document);
     let later = evidence.listed.iter().skip_while(|edit| !is_document(edit)).skip(1);
@@ -37,6 +39,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 *left -= 1;
                 *left >= 0
             }
+            Some(Content::Note) => typists.contains(edit.by.as_str()),
             Some(Content::Document) | None => false,
         };
         verdict.require(was_asked, || format!("its author never asked for {edit:?}"));

@@ -20,6 +20,8 @@ pub enum Content {
     Document,
     Insert(Anchor, String),
     Delete(CharacterId),
+    /// A record of what was seen or a mark, which a peer signs by itself and which changes no text.
+    Note,
 }
 
 pub fn bytes(id: &str) -> OperationId {
@@ -42,8 +44,15 @@ pub fn decipher(
             other => matches!(other, Some(Act::Create(_))),
         };
         let seats: Vec<_> = edit.after.iter().filter(is_seat).map(|link| bytes(link)).collect();
-        let Quote { text, salt } =
+        let Quote { text, salt, note } =
             quoted.get(edit.id.as_str()).copied().cloned().unwrap_or_default();
+        if let Some(encoding) = note.and_then(|it| hex::decode(it).ok())
+            && hash(&dossier, &encoding) == bytes(&edit.id)
+            && matches!(content_tag(&encoding), Some(6 | 7))
+        {
+            contents.insert(bytes(&edit.id), Content::Note);
+            continue;
+        }
         let (text, salt) = (text.unwrap_or_default(), salt.and_then(|it| hex::decode(it).ok()));
         let found = guesses(edit, &text, &contents).into_iter().find(|(_, anchor, body)| {
             let mut heads =
@@ -53,6 +62,16 @@ pub fn decipher(
         contents.extend(found.map(|(content, ..)| (bytes(&edit.id), content)));
     }
     contents
+}
+
+/// The byte that follows an edit's author, `prev`, claims and `after`, if it has few claims.
+fn content_tag(encoding: &[u8]) -> Option<u8> {
+    let mut rest = encoding.get(1 + 32..)?;
+    for item_bytes in [32, 32, 32 + 16] {
+        let (&count, items) = rest.split_first().filter(|&(&count, _)| count < 0x80)?;
+        rest = items.get(usize::from(count) * item_bytes..)?;
+    }
+    rest.first().copied()
 }
 
 /// Everything that the edit might do, each with the link that it would use and its encoding.
@@ -80,7 +99,7 @@ fn guesses(
                     guess(Content::Delete(at), &[&[1, 1], &place, &[1]]);
                 }
             }
-            Some(Content::Delete(_)) | None => {}
+            Some(Content::Delete(_) | Content::Note) | None => {}
         }
     }
     guesses

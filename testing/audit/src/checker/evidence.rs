@@ -123,7 +123,7 @@ impl<'a> Evidence<'a> {
                     text.insert(bytes(&edit.id), *anchor, typed)
                 }
                 Some(Content::Delete(character)) => text.delete(bytes(&edit.id), *character),
-                Some(Content::Document) | None => {}
+                Some(Content::Document | Content::Note) | None => {}
             }
         }
         let uncounted: HashSet<_> = outcome.excluded.iter().map(|id| bytes(id)).collect();

@@ -208,6 +208,18 @@ fn an_edit_that_its_author_never_asked_for_is_caught() {
 }
 
 #[test]
+fn an_edit_that_is_only_said_to_be_a_note_is_caught() {
+    let misquote = |stage: &mut Stage| {
+        for entry in &mut stage.0 {
+            if let Event::Quoted(_, Quote { note: Some(note), .. }) = &mut entry.event {
+                note.push_str("00");
+            }
+        }
+    };
+    assert!(breaches(Promise::Authentic, misquote) > 0);
+}
+
+#[test]
 fn a_false_account_of_what_an_edit_says_is_caught() {
     let misquote = |stage: &mut Stage| {
         for entry in &mut stage.0 {
@@ -234,7 +246,7 @@ fn newer_text_on_a_removed_peer_is_caught() {
         let edit = stage.invent("c", &founder, &revocation, Act::Edit);
         stage.add(
             &founder,
-            Event::Quoted(edit.clone(), Quote { text: None, salt: Some("1".repeat(32)) }),
+            Event::Quoted(edit.clone(), Quote { salt: Some("1".repeat(32)), ..Quote::default() }),
         );
         stage.show("ann", &[&grant, &revocation, &edit]);
         stage.leave_only_inventions();
@@ -250,7 +262,7 @@ fn a_juniors_revocation_of_the_remover_does_not_excuse_newer_text_on_a_removed_p
         let seat = stage.invent("d", &create.by, &create.id, Act::grant("jo", role));
         stage.invent("e", "jo", &seat, Act::Revoke { who: create.by.clone(), keep: Vec::new() });
         let edit = stage.invent("c", &create.by, &revocation, Act::Edit);
-        let quote = Quote { text: None, salt: Some("1".repeat(32)) };
+        let quote = Quote { salt: Some("1".repeat(32)), ..Quote::default() };
         stage.add(&create.by, Event::Quoted(edit.clone(), quote));
         stage.show("ann", &[&grant, &revocation, &edit]);
         stage.leave_only_inventions();
@@ -265,7 +277,7 @@ fn an_edit_whose_id_could_be_guessed_is_caught() {
             let (_, revocation) = stage.hire_and_fire("ann");
             let founder = stage.create().by;
             let edit = stage.invent("c", &founder, &revocation, Act::Edit);
-            stage.add(&founder, Event::Quoted(edit, Quote { text: None, salt }));
+            stage.add(&founder, Event::Quoted(edit, Quote { salt, ..Quote::default() }));
         };
         assert!(breaches(Promise::Secrecy, write) > 0);
     }

@@ -1,9 +1,9 @@
-//! Concurrent replacements of the same text are found, alike on every replica, and can be settled.
+//! Sentences that nobody wrote are found, alike on every replica, and only a choice settles them.
 
 use anyhow::{Context, Result};
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Dossier, Key, Op, OpId, graph::Cut};
+use tideline_core::{Dossier, Key, Op, Ruling, Survey, graph::Cut, limits};
 use tideline_core_tests::{
     delivery::{deliver, packs},
     office::Office,
@@ -12,10 +12,13 @@ use tideline_core_tests::{
 use crate::{seeds, writer::Writer};
 
 const PRICE: &str = "It cost 400 pounds.";
+const PRICES: [&str; 2] = ["It cost 500 pounds.", "It cost 900 pounds."];
+const LEASE: &str =
+    "The tenant shall repair the roof. Rent is due monthly. The rent is 400 pounds.";
 const NONE: [[&str; 0]; 0] = [];
 
 /// Ann, Bob and Cy, who all read `text`. Each seed orders concurrent text in its own way.
-fn team(seed: u64, text: &str) -> Result<[Writer; 3]> {
+pub fn team(seed: u64, text: &str) -> Result<[Writer; 3]> {
     let mut team = Writer::team(["ann", "bob", "cy"], 3, [seed as u8; 32])?;
     team[0].splice(0, 0, text)?;
     meet(team.each_mut())?;
@@ -23,7 +26,7 @@ fn team(seed: u64, text: &str) -> Result<[Writer; 3]> {
 }
 
 /// Has everyone hear everyone, and checks that they then see the same collisions.
-fn meet<const N: usize>(mut writers: [&mut Writer; N]) -> Result<()> {
+pub fn meet<const N: usize>(mut writers: [&mut Writer; N]) -> Result<()> {
     let before = writers.each_ref().map(|writer| Writer::clone(writer));
     for writer in &mut writers {
         before.iter().try_for_each(|other| writer.hear(other))?;
@@ -34,168 +37,24 @@ fn meet<const N: usize>(mut writers: [&mut Writer; N]) -> Result<()> {
     Ok(())
 }
 
-type PortableCollision = (u32, u32, Vec<OpId>, Vec<(Vec<Key>, String)>);
+type PortableCollision = (u32, u32, bool, Vec<(Vec<Key>, String)>);
 
 /// All that is known of the collisions, in terms that mean the same on every replica.
 fn portable(dossier: &Dossier) -> Vec<PortableCollision> {
     let collisions = dossier.collisions().into_iter().map(|it| {
-        let sides = it.unsettled.iter().map(|&op| dossier.graph().id(op)).collect();
-        let wordings =
-            it.wordings.iter().map(|one| (one.authors.clone(), dossier.text_with(&it, one)));
-        (it.positions.start, it.positions.end, sides, wordings.collect())
+        let wordings = it.wordings.into_iter().map(|one| (one.authors, one.text));
+        (it.positions.start, it.positions.end, it.follows_exclusion, wordings.collect())
     });
     collisions.collect()
 }
 
-#[test]
-fn typing_over_a_selection_collides_and_one_choice_settles_it_everywhere() -> Result<()> {
-    for seed in seeds(8) {
-        let [mut ann, mut bob, _] = team(seed, PRICE)?;
-        ann.type_over("400", "500")?;
-        bob.type_over("400", "900")?;
-        meet([&mut ann, &mut bob])?;
-        assert!(["It cost 500900 pounds.", "It cost 900500 pounds."].contains(&&*ann.text()));
-        assert_eq!(ann.wordings(), [["500", "900"]]);
-
-        bob.choose(Some("500"))?;
-        meet([&mut ann, &mut bob])?;
-        assert_eq!((&*ann.text(), ann.wordings().len()), ("It cost 500 pounds.", 0));
-
-        // Later writing beside either side's text does not bring the collision back.
-        for writer in [&mut ann, &mut bob] {
-            writer.type_word(11, "0", false)?;
-            writer.type_word(8, "about ", false)?;
-        }
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), NONE);
-    }
-    Ok(())
-}
-
-#[test]
-fn backspacing_and_then_typing_collides_even_with_a_slip_of_the_finger() -> Result<()> {
-    for seed in seeds(8) {
-        let [mut ann, mut bob, _] = team(seed, PRICE)?;
-        ann.backspace("400")?;
-        ann.type_word(8, "5x", false)?;
-        ann.backspace("x")?;
-        ann.type_word(9, "00", false)?;
-        (0..3).try_for_each(|_| bob.splice(8, 1, ""))?;
-        bob.type_word(8, "900", false)?;
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), [["500", "900"]]);
-    }
-    Ok(())
-}
-
-#[test]
-fn typing_the_new_text_first_and_then_deleting_the_old_collides() -> Result<()> {
-    for (seed, [anns, bobs]) in
-        seeds(8).zip([[8, 8], [8, 11], [11, 8], [11, 11]].into_iter().cycle())
-    {
-        let [mut ann, mut bob, _] = team(seed, PRICE)?;
-        for (writer, at, price) in [(&mut ann, anns, "567"), (&mut bob, bobs, "912")] {
-            writer.type_word(at, price, false)?;
-            writer.backspace("400")?;
-        }
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(outcomes(&ann)?, ["It cost 567 pounds.", "It cost 912 pounds."]);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_gap_that_is_filled_only_after_work_elsewhere_collides() -> Result<()> {
-    for seed in seeds(8) {
-        let [mut ann, mut bob, _] = team(seed, PRICE)?;
-        let detours = [true, seed % 2 == 0];
-        for ((writer, price), detour) in
-            [(&mut ann, "500"), (&mut bob, "900")].into_iter().zip(detours)
-        {
-            let at = writer.backspace("400")?;
-            if detour {
-                writer.type_word(writer.text().len() as u32, "!", false)?;
-            }
-            writer.type_word(at, price, false)?;
-        }
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), [["500", "900"]], "seed {seed}");
-    }
-    Ok(())
-}
-
-#[test]
-fn filling_a_gap_after_hearing_of_the_other_change_is_no_collision() -> Result<()> {
-    for (old, new, at) in [("400", "900", 8), ("400", "900", 11), ("400 pounds", "", 8)] {
-        let [mut ann, mut bob, _] = team(0, PRICE)?;
-        ann.backspace("400")?;
-        ann.type_over("It", "He")?;
-        bob.type_over(old, new)?;
-        meet([&mut ann, &mut bob])?;
-        ann.type_word(at, "5", false)?;
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), NONE, "{}", ann.text());
-    }
-    Ok(())
-}
-
-#[test]
-fn a_wording_that_someone_else_has_touched_says_so() -> Result<()> {
-    for (delete, insert) in [(1, "7"), (1, ""), (0, "7")] {
-        let [mut ann, mut bob, mut cy] = team(0, PRICE)?;
-        ann.type_over("400", "512")?;
-        bob.type_over("400", "900")?;
-        meet([&mut ann, &mut bob, &mut cy])?;
-        let changers = |Writer { dossier, .. }: &Writer| {
-            let collision = dossier.collisions().remove(0);
-            let anns = collision.wordings.iter().find(|it| it.authors == [ann.signer.key()]);
-            anns.map(|wording| dossier.changers(&collision, wording))
-        };
-        assert_eq!(changers(&cy), Some(Vec::new()));
-        cy.splice(cy.text().find('1').context("Ann typed it")? as u32, delete, insert)?;
-        assert_eq!(changers(&cy), Some(vec![cy.signer.key()]));
-    }
-    Ok(())
-}
-
-#[test]
-fn text_that_both_had_seen_belongs_to_neither_side() -> Result<()> {
-    for (anns, expected) in [("500", &[["500", "900"]][..]), ("", &[])] {
-        let [mut ann, mut bob, _] = team(0, PRICE)?;
-        ann.type_word(8, "about ", false)?;
-        bob.hear(&ann)?;
-        ann.type_over("400", anns)?;
-        bob.type_over("400", "900")?;
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), expected);
-    }
-    Ok(())
-}
-
-#[test]
-fn where_replacements_partly_overlap_each_choice_gives_its_authors_whole_text() -> Result<()> {
-    let cases = [
-        [("4", "5"), ("400", "900")],
-        [("cost 400", "fetched 500"), ("400 pounds", "900 euros")],
-        [("cost 400 pounds", "was free"), ("400", "900")],
-        [("It cost 400 pounds.", ""), ("400", "900")],
-    ];
-    for (seed, edits) in seeds(8).flat_map(|seed| cases.map(|case| (seed, case))) {
-        let [mut ann, mut bob, _] = team(seed, PRICE)?;
-        for (writer, (old, new)) in [&mut ann, &mut bob].into_iter().zip(edits) {
-            if seed % 2 == 0 {
-                writer.type_over(old, new)?;
-            } else {
-                let at = writer.backspace(old)?;
-                writer.type_word(at, new, false)?;
-            }
-        }
-        let mut meant = [ann.text(), bob.text()];
-        meant.sort();
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(outcomes(&ann)?, meant, "seed {seed}");
-    }
-    Ok(())
+/// A team in which Ann has changed the price to 500 and Bob to 900, and all have met since.
+fn after_two_prices(seed: u64) -> Result<[Writer; 3]> {
+    let [mut ann, mut bob, mut cy] = team(seed, PRICE)?;
+    ann.type_over("400", "500")?;
+    bob.type_over("400", "900")?;
+    meet([&mut ann, &mut bob, &mut cy])?;
+    Ok([ann, bob, cy])
 }
 
 /// The text after each choice in the only collision, sorted. Each must leave no collision.
@@ -213,13 +72,177 @@ fn outcomes(writer: &Writer) -> Result<Vec<String>> {
 }
 
 #[test]
-fn two_corrections_by_one_person_are_one_side_against_a_rewritten_sentence() -> Result<()> {
-    let [mut ann, mut bob, _] = team(0, PRICE)?;
-    ann.type_over("cost 400 pounds", "was free")?;
-    bob.type_over("cost", "fetched")?;
-    bob.type_over("pounds", "euros")?;
+fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() -> Result<()> {
+    let cases = [
+        (PRICE, [("400", "500"), ("400", "900")]),
+        (PRICE, [("4", "5"), ("400", "900")]),
+        (PRICE, [("400", "500"), ("pounds", "euros")]),
+        (PRICE, [("cost 400", "fetched 500"), ("400 pounds", "900 euros")]),
+        (PRICE, [("cost ", ""), (" pounds", "")]),
+        (PRICE, [(PRICE, ""), ("400", "900")]),
+        (LEASE, [("shall", "shall not"), ("shall", "may")]),
+        (LEASE, [("The tenant shall repair the roof. ", ""), ("shall", "shall not")]),
+        (LEASE, [(". Rent", ", and rent"), ("monthly", "weekly")]),
+        ("Give thirty days.", [("thir", "six"), ("ty", "teen")]),
+        ("Pay 1 400 000 now.", [("1", "2"), ("4", "9")]),
+        ("Ask Mr. Hale today.", [("Ask", "Tell"), ("today", "nothing")]),
+    ];
+    for (seed, (text, edits)) in seeds(4).flat_map(|seed| cases.map(|case| (seed, case))) {
+        let [mut ann, mut bob, _] = team(seed, text)?;
+        for (writer, (old, new)) in [&mut ann, &mut bob].into_iter().zip(edits) {
+            let at = writer.text().find(old).context("no such text")? + old.len();
+            match new.strip_prefix(old) {
+                Some(added) => writer.type_word(at as u32, added, false)?,
+                None if seed % 2 == 0 => writer.type_over(old, new)?,
+                None => writer.backspace(old).and_then(|at| writer.type_word(at, new, false))?,
+            }
+        }
+        let mut meant = [ann.text(), bob.text()];
+        meant.sort();
+        meet([&mut ann, &mut bob])?;
+        let chosen = Vec::from_iter(outcomes(&ann)?.iter().map(|it| it.trim().to_owned()));
+        assert_eq!(chosen, meant, "seed {seed}: {}", ann.text());
+    }
+    Ok(())
+}
+
+#[test]
+fn the_same_word_added_twice_collides() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, "They shall enter.")?;
+    ann.splice(11, 0, "not ")?;
+    bob.splice(11, 0, "not ")?;
     meet([&mut ann, &mut bob])?;
-    assert_eq!(outcomes(&ann)?, ["It fetched 400 euros.", "It was free."]);
+    assert_eq!(ann.text(), "They shall not not enter.");
+    assert_eq!(outcomes(&ann)?, ["They shall not enter."]);
+    Ok(())
+}
+
+#[test]
+fn a_word_that_is_left_behind_by_a_moved_sentence_collides() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    ann.splice(0, 34, "")?;
+    ann.splice(44, 0, " The tenant shall repair the roof.")?;
+    bob.splice(17, 0, "not ")?;
+    meet([&mut ann, &mut bob])?;
+    assert!(ann.text().starts_with("not Rent is due monthly."));
+    let bobs = "The tenant shall not repair the roof. Rent is due monthly.";
+    assert_eq!(ann.wordings(), [["Rent is due monthly.", bobs]]);
+    Ok(())
+}
+
+#[test]
+fn an_exclusion_that_brings_back_what_a_colleague_had_corrected_collides() -> Result<()> {
+    let [mut ann, mut ben, mut dee] = team(0, LEASE)?;
+    dee.type_over("400", "900")?;
+    dee.type_over("shall", "may")?;
+    dee.type_over("monthly", "yearly")?;
+    ben.hear(&dee)?;
+    ben.type_over("900", "950")?;
+    ben.type_over("may", "must")?;
+    assert_eq!(ben.wordings(), NONE);
+    ann.remove(&dee)?;
+    meet([&mut ann, &mut ben])?;
+    let roof = ["The tenant must repair the roof.", "The tenant shall repair the roof."];
+    assert_eq!(ann.wordings(), [roof, ["The rent is 400 pounds.", "The rent is 950 pounds."]]);
+    assert!(ann.dossier.collisions().iter().all(|it| it.follows_exclusion));
+
+    // Ben once saw all of Dee's work, but what he does now is done without it.
+    ben.type_over("monthly", "weekly")?;
+    ben.choose(None)?;
+    ben.choose(Some("The rent is 950 pounds."))?;
+    ben.type_over("roof", "gutter")?;
+    meet([&mut ann, &mut ben])?;
+    assert_eq!(ann.wordings(), NONE, "{}", ann.text());
+    Ok(())
+}
+
+#[test]
+fn edits_that_leave_every_sentence_as_someone_saw_it_are_no_collision() -> Result<()> {
+    let cases = [
+        [("400", ""), ("400", "")],
+        [("400", ""), ("400", "900")],
+        [("roof.", "gutter!"), ("Rent", "Payment")],
+        [("Rent is due monthly. ", ""), ("The rent", "Our price")],
+        [(" Rent is due monthly.", ""), ("roof", "gutter")],
+        [("Rent is", "Pets are banned. Rent is"), ("roof", "gutter")],
+    ];
+    for (seed, edits) in seeds(4).flat_map(|seed| cases.map(|case| (seed, case))) {
+        let [mut ann, mut bob, _] = team(seed, LEASE)?;
+        for (writer, (old, new)) in [&mut ann, &mut bob].into_iter().zip(edits) {
+            writer.type_over(old, new)?;
+            writer.type_word(writer.text().len() as u32, " Signed.", false)?;
+        }
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings(), NONE, "{}", ann.text());
+    }
+    Ok(())
+}
+
+#[test]
+fn no_edit_clears_a_mark() -> Result<()> {
+    for (at, delete, insert) in
+        [(11, 0, " "), (11, 3, ""), (8, 6, "700"), (2, 0, ". It"), (22, 0, " So")]
+    {
+        let [mut ann, _, mut cy] = after_two_prices(0)?;
+        cy.splice(at, delete, insert)?;
+        cy.splice(0, 0, "A")?;
+        meet([&mut ann, &mut cy])?;
+        let [wordings] = ann.wordings().try_into().ok().context("expected one collision")?;
+        let is_offered =
+            |price| ann.text().contains(price) || wordings.iter().any(|it| it.contains(price));
+        assert!(is_offered("cost 500 p") && is_offered("cost 900 p"), "{wordings:?}");
+        ann.choose(None)?;
+        assert_eq!(ann.wordings(), NONE);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_choice_leaves_alone_what_a_side_went_on_to_type() -> Result<()> {
+    for seed in seeds(8) {
+        let [mut ann, mut ben, _] = team(seed, "The rent is 400")?;
+        ann.type_over("400", "500")?;
+        ben.type_over("400", "900.\n\nPets are banned.\n\nSo is smoking.\n")?;
+        meet([&mut ann, &mut ben])?;
+        if !ann.wordings().is_empty() {
+            ann.choose(Some("The rent is 500"))?;
+        }
+        assert!(ann.text().contains("Pets are banned.\n\nSo is smoking."), "{}", ann.text());
+    }
+    Ok(())
+}
+
+#[test]
+fn undoing_a_choice_takes_back_that_and_nothing_else() -> Result<()> {
+    for text in [PRICES[0], "It was free.", ""] {
+        let [mut ann, mut bob, _] = after_two_prices(0)?;
+        ann.splice(22, 0, "\n")?;
+        let (merged, collision) = (ann.text(), ann.dossier.collisions().remove(0));
+        let choice = ann.rule(&collision, Ruling::Text(text))?;
+        assert_eq!((ann.text().trim(), ann.wordings().len()), (text, 0));
+        ann.splice(ann.text().len() as u32, 0, "Paid.")?;
+
+        ann.unchoose(choice)?;
+        assert!(ann.unchoose(choice).is_err());
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(bob.text(), format!("{merged}Paid."));
+        assert_eq!(outcomes(&bob)?, PRICES.map(|price| format!("{price}\nPaid.")));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_settled_sentence_stays_so_until_it_collides_again() -> Result<()> {
+    let [mut ann, mut bob, _] = after_two_prices(0)?;
+    bob.choose(Some(PRICES[0]))?;
+    meet([&mut ann, &mut bob])?;
+    ann.type_over("It", "That")?;
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(ann.wordings(), NONE);
+    ann.type_over("500", "600")?;
+    bob.type_over("500", "700")?;
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(ann.wordings(), [["That cost 600 pounds.", "That cost 700 pounds."]]);
     Ok(())
 }
 
@@ -232,32 +255,11 @@ fn a_third_side_is_offered_whether_it_arrives_before_a_choice_or_after() -> Resu
         cy.type_over("400", "700")?;
         meet([&mut ann, &mut bob])?;
         bob.hear(&cy)?;
-        assert_eq!(bob.wordings(), [["500", "700", "900"]]);
+        assert_eq!(bob.wordings(), [[PRICES[0], "It cost 700 pounds.", PRICES[1]]]);
 
-        ann.choose(Some("900"))?;
+        ann.choose(Some(PRICES[1]))?;
         meet([&mut ann, &mut bob, &mut cy])?;
-        assert_eq!(outcomes(&cy)?, ["It cost 700 pounds.", "It cost 900 pounds."]);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_side_includes_later_corrections_but_not_its_authors_work_elsewhere() -> Result<()> {
-    for seed in seeds(8) {
-        let [mut ann, mut bob, mut cy] = team(seed, PRICE)?;
-        ann.backspace(".")?;
-        ann.type_over("400", "500")?;
-        ann.type_over("It", "That")?;
-        ann.type_over("500", "600")?;
-        bob.type_over("400", "900")?;
-        cy.type_word(8, "~", false)?;
-        meet([&mut ann, &mut bob, &mut cy])?;
-        let texts = Vec::from_iter(outcomes(&ann)?.iter().map(|text| text.replace('~', "")));
-        assert!(outcomes(&ann)?.iter().all(|text| text.contains('~')));
-        assert_eq!(texts.len(), 2);
-        for text in ["That cost 600 pounds", "That cost 900 pounds"] {
-            assert!(texts.iter().any(|it| it == text), "seed {seed}: {texts:?}");
-        }
+        assert_eq!(outcomes(&cy)?, ["It cost 700 pounds.", PRICES[1]]);
     }
     Ok(())
 }
@@ -283,86 +285,75 @@ fn someone_collides_with_their_own_restored_backup() -> Result<()> {
 #[test]
 fn concurrent_choices_settle_it_if_they_agree_and_collide_if_they_do_not() -> Result<()> {
     for seed in seeds(8) {
-        let [mut ann, mut bob, _] = team(seed, PRICE)?;
-        ann.type_over("400", "500")?;
-        bob.type_over("400", "900")?;
-        meet([&mut ann, &mut bob])?;
-        ann.choose(Some("500"))?;
-
-        for agreeable in [Some("500"), None] {
+        let [mut ann, mut bob, _] = after_two_prices(seed)?;
+        ann.choose(Some(PRICES[0]))?;
+        for agreeable in [Some(PRICES[0]), None] {
             let [mut ann, mut bob] = [ann.clone(), bob.clone()];
             bob.choose(agreeable)?;
             meet([&mut ann, &mut bob])?;
-            assert_eq!((&*ann.text(), ann.wordings().len()), ("It cost 500 pounds.", 0));
+            assert_eq!((&*ann.text(), ann.wordings().len()), (PRICES[0], 0));
         }
-
-        bob.choose(Some("900"))?;
+        bob.choose(Some(PRICES[1]))?;
         meet([&mut ann, &mut bob])?;
-        assert_eq!(outcomes(&ann)?, ["It cost 500 pounds.", "It cost 900 pounds."]);
-
-        // This time each writes the wording afresh, so it is there twice, and that is said too.
-        for _ in 0..2 {
-            ann.choose(Some("900"))?;
-            bob.choose(Some("900"))?;
-            meet([&mut ann, &mut bob])?;
-            assert!(ann.text() == "It cost 900 pounds." || ann.wordings() == [["900"]]);
-        }
-        assert_eq!((&*ann.text(), ann.wordings().len()), ("It cost 900 pounds.", 0));
+        assert_eq!(outcomes(&ann)?, PRICES);
     }
     Ok(())
 }
 
 #[test]
-fn it_is_settled_by_leaving_it_as_it_is_or_by_putting_it_right_by_hand() -> Result<()> {
-    let [mut ann, mut bob, _] = team(0, PRICE)?;
-    ann.type_over("400", "500")?;
-    bob.type_over("400", "900")?;
-    meet([&mut ann, &mut bob])?;
-    let remedies: [fn(&mut Writer) -> Result<()>; 4] = [
-        |writer| writer.choose(None),
-        |writer| writer.backspace("900").map(drop),
-        |writer| writer.splice(8, 6, "700"),
-        |writer| writer.splice(8, 4, "7"),
-    ];
-    for remedy in remedies {
-        let [mut ann, mut bob] = [ann.clone(), bob.clone()];
-        remedy(&mut ann)?;
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(bob.wordings(), NONE, "{}", bob.text());
-    }
-    Ok(())
-}
-
-#[test]
-fn a_settled_place_can_collide_again() -> Result<()> {
-    let [mut ann, mut bob, _] = team(0, PRICE)?;
-    for (old, [anns, bobs]) in [("400", ["500", "900"]), ("500", ["600", "700"])] {
-        ann.type_over(old, anns)?;
-        bob.type_over(old, bobs)?;
-        meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), [[anns, bobs]]);
-        ann.choose(Some(anns))?;
-        meet([&mut ann, &mut bob])?;
-    }
-    Ok(())
-}
-
-#[test]
-fn edits_that_merge_well_are_no_collision() -> Result<()> {
-    let cases = [
-        [("400", "500"), ("pounds", "euros")],
-        [("400", ""), ("400", "")],
-        [("cost 400", ""), ("400 pounds", "")],
-        [("400", ""), ("400", "900")],
-    ];
-    for [(anns_old, anns_new), (bobs_old, bobs_new)] in cases {
+fn keystrokes_that_cross_while_both_watch_leave_no_mark_unless_they_replace_the_same() -> Result<()>
+{
+    for (bobs, marks) in [("It", 0), ("400", 1)] {
         let [mut ann, mut bob, _] = team(0, PRICE)?;
-        ann.type_over(anns_old, anns_new)?;
-        bob.type_over(bobs_old, bobs_new)?;
-        ann.type_word(0, "Note: ", false)?;
-        bob.type_word(0, "Draft: ", false)?;
+        let since = ann.dossier.graph().end();
+        ann.type_over("400", "5")?;
+        bob.type_over(bobs, "9")?;
         meet([&mut ann, &mut bob])?;
-        assert_eq!(ann.wordings(), NONE, "{}", ann.text());
+        let splice = ann.dossier.splice(ann.dossier.now().documents()[0].root, 8, 0)?;
+        let mut author = ann.dossier.author(&ann.signer, 0);
+        author.recorder().watched_since(since);
+        author.replace(&splice, "0")?;
+        author.seal()?.commit();
+        assert_eq!(ann.wordings().len(), marks);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pause_settles_a_crossing_only_between_people_who_had_just_heard_each_other() -> Result<()> {
+    for (has_heard, marks) in [(true, 0), (false, 1)] {
+        let [mut ann, mut bob, _] = team(0, PRICE)?;
+        let since = ann.dossier.graph().end();
+        ann.splice(8, 0, "1")?;
+        if has_heard {
+            bob.hear(&ann)?;
+        }
+        ann.splice(9, 0, ",")?;
+        bob.splice(2, 0, "s")?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings().len(), 1);
+        let place = ann.dossier.graph().char_count() - 1;
+        let edits = ann.dossier.plan_pause(ann.signer.key(), place, since);
+        edits.iter().try_for_each(|edit| ann.sign(edit))?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(bob.wordings().len(), marks);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sentence_with_too_many_sides_to_compare_is_marked_and_can_be_settled() -> Result<()> {
+    for (old, new) in [("400", "900"), ("", "9")] {
+        let [mut ann, bob, _] = team(0, PRICE)?;
+        for copy in 0..=limits::SIDES {
+            let mut bob = bob.clone();
+            bob.splice(8, 0, &copy.to_string())?;
+            bob.type_over(old, new)?;
+            ann.hear(&bob)?;
+        }
+        assert_eq!(ann.wordings(), [[""; 0]]);
+        ann.rule(&ann.dossier.collisions()[0], Ruling::Text(PRICE))?;
+        assert_eq!((&*ann.text(), ann.wordings().len()), (PRICE, 0));
     }
     Ok(())
 }
@@ -378,10 +369,10 @@ fn excluding_a_side_ends_the_collision_and_excluding_a_choice_brings_it_back() -
     without_bob.hear(&bob)?;
     assert_eq!((&*without_bob.text(), without_bob.wordings().len()), ("It cost 500 pounds.", 0));
 
-    cy.choose(Some("900"))?;
+    cy.choose(Some(PRICES[1]))?;
     ann.remove(&cy)?;
     meet([&mut ann, &mut cy])?;
-    assert_eq!(cy.wordings(), [["500", "900"]]);
+    assert_eq!(cy.wordings(), [PRICES]);
     Ok(())
 }
 
@@ -406,8 +397,9 @@ fn random_choices_do_as_shown_and_agree_in_any_order_of_arrival() -> Result<()> 
     let mut choices = 0;
     for seed in seeds(100) {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut writers = Vec::from(team(seed, PRICE)?);
+        let mut writers = Vec::from(team(seed, LEASE)?);
         writers.push(writers[0].clone());
+        let mut survey = Survey::default();
         for _ in 0..40 {
             let other = writers[dice.random_range(0..4)].clone();
             let writer = &mut writers[dice.random_range(0..4)];
@@ -416,6 +408,8 @@ fn random_choices_do_as_shown_and_agree_in_any_order_of_arrival() -> Result<()> 
                 1 => choices += choose_at_random(writer, dice)?,
                 _ => replace_at_random(writer, dice)?,
             }
+            survey.update(&writers[0].dossier);
+            assert!(survey.places().eq(Survey::of(&writers[0].dossier).places()), "seed {seed}");
         }
         let [ann, bob, cy, backup] = &mut writers[..] else { unreachable!() };
         meet([ann, bob, cy, backup])?;
@@ -450,20 +444,21 @@ fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
         1 => (0..delete).try_for_each(|_| writer.splice(at, 1, ""))?,
         _ => (at..at + delete).rev().try_for_each(|at| writer.splice(at, 1, ""))?,
     }
-    writer.type_word(at, &dice.random_range(0..100_000).to_string(), false)
+    let ending = ["", "", ". ", "\n"].choose(dice).unwrap_or(&"");
+    writer.type_word(at, &format!("{}{ending}", dice.random_range(0..1000)), false)
 }
 
 /// Returns how many choices it made: one, or none if there is no collision.
 fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
-    let Some(collision) = writer.dossier.collisions().into_iter().next() else { return Ok(0) };
-    assert!(!collision.unsettled.is_empty());
-    let wording = &collision.wordings[dice.random_range(0..collision.wordings.len())];
-    let (text, mut expected) = (writer.dossier.text_with(&collision, wording), writer.text());
-    expected
-        .replace_range(collision.positions.start as usize..collision.positions.end as usize, &text);
-    writer.choose(Some(&text))?;
+    let collisions = writer.dossier.collisions();
+    let Some(collision) = collisions.choose(dice) else { return Ok(0) };
+    let (wording, mut expected) = (collision.wordings.choose(dice), writer.text());
+    if let Some(wording) = wording {
+        let positions = collision.positions.start as usize..collision.positions.end as usize;
+        expected.replace_range(positions, &wording.text);
+    }
+    writer.rule(collision, wording.map_or(Ruling::Merged, Ruling::Wording))?;
     assert_eq!(writer.text(), expected);
-    let mut unsettled = writer.dossier.collisions().into_iter().flat_map(|it| it.unsettled);
-    assert!(!unsettled.any(|side| collision.unsettled.contains(&side)));
+    assert!(writer.dossier.collisions().len() < collisions.len(), "{expected}");
     Ok(1)
 }

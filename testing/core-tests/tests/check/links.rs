@@ -56,7 +56,14 @@ fn flood(writer: &mut Writer, forks: usize) -> Result<()> {
 #[test]
 fn an_edit_names_the_permission_heads_and_only_when_they_have_changed() -> Result<()> {
     let [mut ann, mut bob, mut cy, mal] = newsroom()?;
-    let after = |writer: &Writer| writer.dossier.graph().piece(last(writer)).after().to_vec();
+    // A keystroke may follow a record of what was seen, which then carries the links of both.
+    let after = |writer: &Writer| {
+        let (graph, keystroke) = (writer.dossier.graph(), last(writer));
+        let record = graph.prev(keystroke).filter(|&prev| graph.piece(prev).is_note());
+        Vec::from_iter(
+            record.into_iter().chain([keystroke]).flat_map(|op| graph.piece(op).after().to_vec()),
+        )
+    };
     let head = last(&bob);
     bob.splice(0, 0, "b")?;
     assert_eq!(after(&bob), [head]);

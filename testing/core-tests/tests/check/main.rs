@@ -16,6 +16,7 @@ mod people;
 mod proof_before_work;
 mod restoring;
 mod rule;
+mod sentences;
 mod signatures;
 mod staging;
 mod text;

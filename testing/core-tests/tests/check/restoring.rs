@@ -60,7 +60,7 @@ fn restoring_over_a_later_replacement_is_a_collision() -> Result<()> {
     ann.type_over("400", "500")?;
     ann.hear(&dee)?;
     restore(&mut ann, &dee)?;
-    assert_eq!(ann.wordings(), [["500", "900"]]);
+    assert_eq!(ann.wordings(), [["It cost 500 pounds.", "It cost 900 pounds."]]);
     Ok(())
 }
 
@@ -76,8 +76,8 @@ fn two_people_restoring_at_once_is_a_collision_with_one_wording() -> Result<()> 
     restore(&mut ann, &dee)?;
     restore(&mut bob, &dee)?;
     ann.hear(&bob)?;
-    assert_eq!(ann.wordings(), [["900"]]);
-    ann.choose(Some("900"))?;
+    assert_eq!(ann.wordings(), [["It cost 900 pounds."]]);
+    ann.choose(Some("It cost 900 pounds."))?;
     assert_eq!(ann.text(), "It cost 900 pounds.");
     Ok(())
 }

@@ -1,7 +1,9 @@
 //! People for the tests that tell a story.
 
 use anyhow::{Context, Result};
-use tideline_core::{Act, Dossier, Edit, Founding, Role, Signer, graph::Cut};
+use tideline_core::{
+    Act, Collision, Dossier, Edit, Founding, Op, Role, Ruling, Signer, graph::Cut,
+};
 use tideline_core_tests::{
     delivery::{deliver, packs},
     signer_named,
@@ -79,8 +81,7 @@ impl Writer {
     /// The wordings of each collision, sorted.
     pub fn wordings(&self) -> Vec<Vec<String>> {
         let collisions = self.dossier.collisions().into_iter().map(|collision| {
-            let texts = collision.wordings.iter().map(|it| self.dossier.text_with(&collision, it));
-            let mut texts = Vec::from_iter(texts);
+            let mut texts = Vec::from_iter(collision.wordings.into_iter().map(|it| it.text));
             texts.sort();
             texts
         });
@@ -88,15 +89,25 @@ impl Writer {
     }
 
     /// Settles the first collision with this wording, or by leaving it as it is.
-    pub fn choose(&mut self, text: Option<&str>) -> Result<()> {
-        let dossier = &self.dossier;
-        let collision = dossier.collisions().into_iter().next().context("no collision")?;
-        let find =
-            |text| collision.wordings.iter().find(|it| dossier.text_with(&collision, it) == text);
+    pub fn choose(&mut self, text: Option<&str>) -> Result<Op> {
+        let collision = self.dossier.collisions().into_iter().next().context("no collision")?;
+        let find = |text| collision.wordings.iter().find(|it| it.text == text);
         let wording = text.map(|text| find(text).context("no such wording")).transpose()?;
-        let choice = dossier.plan_choice(&collision, wording)?;
+        self.rule(&collision, wording.map_or(Ruling::Merged, Ruling::Wording))
+    }
+
+    pub fn rule(&mut self, collision: &Collision, ruling: Ruling) -> Result<Op> {
+        let choice = self.dossier.plan_choice(collision, ruling)?;
         let mut author = self.dossier.author(&self.signer, 0);
-        author.choose(&choice)?;
+        let op = author.choose(&choice)?;
+        author.seal()?.commit();
+        Ok(op)
+    }
+
+    pub fn unchoose(&mut self, choice: Op) -> Result<()> {
+        let reversal = self.dossier.plan_reversal(self.signer.key(), choice).context("refused")?;
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.reverse(&reversal)?;
         author.seal()?.commit();
         Ok(())
     }

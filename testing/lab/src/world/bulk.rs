@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Anchor, Char, Key, Op, limits};
+use tideline_core::{Anchor, Char, Key, Op, graph::Cut, limits};
 
 use super::{
     Positions, Prose, Spot, World,
+    notes::{self, Runs},
     page::{Letter, Page},
     scribe::{Scribe, Stroke},
     sheet::Sheet,
@@ -118,6 +119,9 @@ struct Session<'a> {
     /// The page of whoever has not written since the last pooling.
     pooled_page: Page,
     pages: BTreeMap<usize, Page>,
+    /// What they all held at the last pooling.
+    version: Cut,
+    runs: BTreeMap<usize, Runs>,
     /// The edits since the last pooling, which are not in the world yet.
     strokes: Vec<(usize, Stroke)>,
     /// The handles that their characters have taken.
@@ -140,6 +144,8 @@ impl<'a> Session<'a> {
             scribe: Scribe::new(world, authors),
             sheet_at: world.graph().end(),
             pages: BTreeMap::new(),
+            version: common,
+            runs: BTreeMap::new(),
             strokes: Vec::new(),
             new_chars: next_char..next_char,
             pooled_at: None,
@@ -168,7 +174,9 @@ impl<'a> Session<'a> {
             self.pooled_page = page;
         }
         self.pages.clear();
+        self.scribe.tips().for_each(|(_, tip)| self.version.insert(self.world.graph(), tip));
         if is_first {
+            self.version.merge(self.world.view(self.authors[0]));
             self.scribe = Scribe::new(self.world, self.authors);
         }
         Ok(())
@@ -183,7 +191,13 @@ impl<'a> Session<'a> {
     }
 
     fn write(&mut self) -> Result<()> {
-        self.scribe.write(self.world, self.strokes.drain(..))?;
+        let runs = std::mem::take(&mut self.runs).into_values().collect();
+        let mut notes = notes::plan(&self.world.dossier, &self.version, runs);
+        let strokes = self.strokes.drain(..).enumerate().flat_map(|(index, (author, stroke))| {
+            let notes = notes.remove(&index).into_iter().flatten().map(Stroke::Note);
+            notes.chain([stroke]).map(move |stroke| (author, stroke))
+        });
+        self.scribe.write(self.world, strokes)?;
         let are_as_planned = self.world.graph().char_count() == self.new_chars.end;
         ensure!(are_as_planned, "some of these edits have been made before: use another seed");
         self.new_chars.start = self.new_chars.end;
@@ -210,7 +224,7 @@ impl Session<'_> {
         let mut page = self.pages.remove(&author).unwrap_or_else(|| self.pooled_page.clone());
         page.cursor = self.positions.draw(page.length(), page.cursor, &mut self.random);
         let pastes = (0..count).filter(|_| self.random.random_bool(self.bulk.paste_share)).count();
-        let mut keystrokes = count - pastes;
+        let (mut keystrokes, first) = (count - pastes, self.strokes.len());
         if self.random.random_bool(self.bulk.deletes) {
             // If the text runs out, the rest of the run types.
             keystrokes -= self.erase(author, &mut page, keystrokes);
@@ -221,7 +235,21 @@ impl Session<'_> {
             self.insert(author, &mut page, length, limits::INSERT_BYTES, Stroke::Paste)?;
         }
         self.pages.insert(author, page);
+        self.remember_run(author, first);
         Ok(())
+    }
+
+    /// Remembers what the strokes from `first` on touch, so that their notes can be planned.
+    fn remember_run(&mut self, author: usize, first: usize) {
+        let touched = self.strokes[first..].iter().filter_map(|(_, stroke)| match stroke {
+            Stroke::Type(anchor, _) | Stroke::Paste(anchor, _) => Some(anchor.char),
+            Stroke::Erase(char) => Some(*char),
+            Stroke::Note(_) => None,
+        });
+        let placed = touched.filter(|char| !self.new_chars.contains(char));
+        let runs = self.runs.entry(author).or_default();
+        runs.prev = self.scribe.last_edit(author);
+        runs.touched.push((first, placed.collect()));
     }
 
     /// Erases backward from the cursor and then forward, around any token. Returns how much went.

@@ -13,6 +13,8 @@ pub(super) enum Stroke {
     Type(Anchor, String),
     Paste(Anchor, String),
     Erase(Char),
+    /// A record or a mark, which real typing signs before it changes a sentence.
+    Note(Edit),
 }
 
 /// Each author, with what their next edit links.
@@ -31,6 +33,11 @@ impl Scribe {
         Self(links)
     }
 
+    /// The last edit of the author with this index.
+    pub fn last_edit(&self, index: usize) -> Option<Op> {
+        self.0[index].1.last_edit
+    }
+
     /// Each author with their last edit.
     pub fn tips(&self) -> impl Iterator<Item = (Key, Op)> {
         self.0.iter().filter_map(|(author, links)| Some((*author, links.last_edit?)))
@@ -47,8 +54,13 @@ impl Scribe {
             let ((author, next), start) = (&mut self.0[index], draft.graph().end());
             let (after, claims) = (After::unsalted(&next.after), &next.claims);
             let links = Links { author: *author, prev: next.last_edit, after, claims };
+            // Two copies of a home can well sign the same note.
+            let may_repeat = matches!(stroke, Stroke::Note(_));
             let last = write_stroke(&mut draft, &world.keyring.person(*author)?.1, links, stroke)?;
-            ensure!(last >= start, "these edits have been made before: use another seed");
+            ensure!(
+                last >= start || may_repeat,
+                "these edits have been made before: use another seed"
+            );
             next.last_edit = Some(last);
             next.after.clear();
             next.claims.clear();
@@ -69,6 +81,7 @@ fn write_stroke(
             (Edit::Insert { anchor, text: text.chars().take(1).collect() }, Some((anchor, text)))
         }
         Stroke::Paste(anchor, text) => (Edit::Insert { anchor, text }, None),
+        Stroke::Note(edit) => (edit, None),
         Stroke::Erase(char) => {
             let range = char..char + 1;
             (Edit::Delete { ranges: vec![range] }, None)

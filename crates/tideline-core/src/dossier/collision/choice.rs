@@ -1,94 +1,149 @@
-//! Reading a collision's wordings, and choosing between them.
+//! Settling a collision, and taking that back.
+//!
+//! A choice is signed as a mark, then the edits that change the sentence, then an [`Edit::Choose`]
+//! that settles that mark and any earlier ones. Its own mark says where it began and what the sides
+//! were, which is all that undoing it needs.
 
-use std::collections::BTreeSet;
+use super::{Collision, Wording, inquiry::fingerprint_of};
+use crate::{
+    ActError, Anchor, Author, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Splice,
+    graph::Effect, limits, ranges::union,
+};
 
-use super::{Collision, Wording};
-use crate::{ActError, Anchor, Author, Char, Dossier, Edit, Key, Op, Refusal, Splice, limits};
+/// How a collision is to read.
+#[derive(Clone, Copy, Debug)]
+pub enum Ruling<'a> {
+    /// As it does now.
+    Merged,
+    /// As one of its wordings.
+    Wording(&'a Wording),
+    /// As this text.
+    Text(&'a str),
+}
 
 /// A plan from [`Dossier::plan_choice`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Choice {
-    sides: Vec<Op>,
-    landmark: Char,
-    splice: Splice,
-    text: String,
+    collision: Collision,
+    /// The first character of the collision.
+    first: Option<Char>,
+    replacements: Vec<(Splice, String)>,
+    text: Fingerprint,
+}
+
+/// A plan from [`Dossier::plan_reversal`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reversal {
+    replacements: Vec<(Splice, String)>,
+    mark: Edit,
 }
 
 impl Dossier {
-    /// What a collision's positions would hold if this wording were chosen. That includes any text
-    /// in the middle of them that belongs to no side.
-    pub fn text_with(&self, collision: &Collision, wording: &Wording) -> String {
-        let dropped = dropped(collision, wording);
-        let mut revived = self.revived(wording).map(|it| (self.position_of(it), it)).peekable();
-        let mut chars = Vec::new();
-        for position in collision.positions.clone() {
-            while let Some((_, char)) = revived.next_if(|&(at, _)| at <= position) {
-                chars.push(char);
-            }
-            chars.extend(self.char_at(collision.root, position).filter(|it| !dropped.contains(it)));
-        }
-        chars.extend(revived.map(|(_, char)| char));
-        self.spell(&chars)
-    }
-
-    /// Who besides its authors has had a hand in [`Dossier::text_with`] a wording. Without them,
-    /// anyone could put words in a colleague's mouth by typing into the middle of a collision.
-    pub fn changers(&self, collision: &Collision, wording: &Wording) -> Vec<Key> {
-        let typed = BTreeSet::from_iter(&collision.typed);
-        let shown = collision.positions.clone().filter_map(|at| self.char_at(collision.root, at));
-        let between = shown.filter(|char| !typed.contains(char));
-        let writers = between.map(|char| self.graph.author(self.graph.origin(char).0));
-        let everyone = BTreeSet::from_iter(writers.chain(wording.editors.iter().copied()));
-        everyone.into_iter().filter(|who| !wording.authors.contains(who)).collect()
-    }
-
-    /// What settles a collision: in favour of a wording, or with none, by leaving the text as it is.
+    /// What settles a collision. It changes nothing outside that sentence.
     ///
     /// Where it can, a choice only deletes the other sides' text. The chosen text then stays its
-    /// author's, and any number of people can make the same choice at once. If the wording needs
-    /// text that a rival deleted, the whole stretch is written afresh.
-    pub fn plan_choice(
-        &self,
-        collision: &Collision,
-        wording: Option<&Wording>,
-    ) -> Result<Choice, ActError> {
-        let Collision { root, ref positions, landmark, .. } = *collision;
-        let (splice, text) = match wording {
-            Some(wording) if self.revived(wording).next().is_some() => (
-                self.splice(root, positions.start, positions.len() as u32)?,
-                self.text_with(collision, wording),
-            ),
-            _ => {
-                let dropped = wording.map(|it| dropped(collision, it)).unwrap_or_default();
-                let deleted = self.deletable(dropped);
-                (Splice { deleted, anchor: Anchor::after(root) }, String::new())
-            }
+    /// author's, and any number of people can make the same choice at once.
+    pub fn plan_choice(&self, collision: &Collision, ruling: Ruling) -> Result<Choice, ActError> {
+        let Collision { root, ref positions, .. } = *collision;
+        let present = self.text_at(root, positions.clone());
+        let (text, offsets) = match ruling {
+            Ruling::Merged => (present.as_str(), common_ends(&present, &present)),
+            Ruling::Wording(wording) => (wording.text.as_str(), wording.offsets.clone()),
+            Ruling::Text(text) => (text, common_ends(&present, text)),
         };
-        Ok(Choice { sides: collision.unsettled.clone(), landmark, splice, text })
+        let (mut replacements, mut done, mut typed) = (Vec::new(), 0, String::new());
+        let end = (' ', Some(positions.len() as u32));
+        for (letter, offset) in text.chars().zip(offsets).chain([end]) {
+            let Some(offset) = offset else {
+                typed.push(letter);
+                continue;
+            };
+            if done < offset || !typed.is_empty() {
+                let splice = self.splice(root, positions.start + done, offset - done)?;
+                replacements.push((splice, std::mem::take(&mut typed)));
+            }
+            done = offset + 1;
+        }
+        Ok(Choice {
+            collision: collision.clone(),
+            first: self.char_at(root, positions.start),
+            replacements,
+            text: fingerprint_of(&Vec::from_iter(text.chars())),
+        })
     }
 
-    /// The characters of a wording that do not show.
-    fn revived(&self, wording: &Wording) -> impl Iterator<Item = Char> {
-        wording.chars.iter().copied().filter(|&char| !self.text.shown().contains(char))
+    /// What takes back a choice that `who` made, and opens its collision again; unless `choice` is no
+    /// such thing, or they have marked that place since.
+    pub fn plan_reversal(&self, who: Key, choice: Op) -> Option<Reversal> {
+        let graph = &self.graph;
+        let Effect::Edit(Edit::Choose { at, marks, .. }) = graph.piece(choice).effect() else {
+            return None;
+        };
+        let mut notes = self.collision_index.marks.at(*at..at + 1).map(|(_, op)| op);
+        if graph.author(choice) != who || notes.any(|op| op > choice && graph.author(op) == who) {
+            return None;
+        }
+        let own_mark = *marks.last()?;
+        let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
+        let earlier = std::iter::successors(graph.prev(choice), |&op| graph.prev(op));
+        for piece in earlier.take_while(|&op| op > own_mark).map(|op| graph.piece(op)) {
+            match piece.effect() {
+                Effect::Typed { .. } | Effect::Pasted { .. } => inserted.extend(piece.chars()),
+                _ => deleted.extend(piece.chars()),
+            }
+        }
+
+        let inserted = inserted.into_iter().flatten().filter(|&it| self.text.shown().contains(it));
+        let removal = Splice { deleted: self.deletable(inserted), anchor: Anchor::after(*at) };
+        let deleted = self.text.sort(union(deleted.into_iter()));
+        let gaps = deleted.chunk_by(|one, next| self.text.touches(one.end - 1, next.start));
+        let retyped = gaps.map(|gap| {
+            let anchor = self.anchor_between(self.text.previous(gap[0].start), Some(gap[0].start));
+            let text = gap.iter().flat_map(|chars| graph.chars(chars.clone())).collect();
+            (Splice { deleted: Vec::new(), anchor }, text)
+        });
+        let replacements = retyped.chain([(removal, String::new())]).collect();
+        Some(Reversal { replacements, mark: graph.piece(own_mark).edit()? })
     }
 }
 
-/// The shown characters that choosing a wording takes away.
-fn dropped(collision: &Collision, wording: &Wording) -> BTreeSet<Char> {
-    let kept = BTreeSet::from_iter(&wording.chars);
-    collision.typed.iter().filter(|char| !kept.contains(char)).copied().collect()
+/// For each letter of `new`, its offset in `old` if it is in the start or the end that they share.
+fn common_ends(old: &str, new: &str) -> Vec<Option<u32>> {
+    let shared = |(one, other): &(char, char)| one == other;
+    let [old_length, length] = [old, new].map(|text| text.chars().count());
+    let start = old.chars().zip(new.chars()).take_while(shared).count();
+    let backward = old.chars().rev().zip(new.chars().rev());
+    let end = backward.take(length.min(old_length) - start).take_while(shared).count();
+    let offset = |index: usize| match index {
+        _ if index < start => Some(index as u32),
+        _ if index >= length - end => Some((old_length - (length - index)) as u32),
+        _ => None,
+    };
+    (0..length).map(offset).collect()
 }
 
 impl Author<'_> {
-    /// Signs a choice.
-    pub fn choose(
-        &mut self,
-        Choice { sides, landmark, splice, text }: &Choice,
-    ) -> Result<(), Refusal> {
-        self.replace(splice, "")?;
-        for sides in sides.chunks(limits::SETTLED_SIDES) {
-            self.edit(&Edit::Settle { sides: sides.into(), at: *landmark })?;
+    /// Signs a choice, and returns the operation by which it can be [undone](Dossier::plan_reversal).
+    pub fn choose(&mut self, choice: &Choice) -> Result<Op, Refusal> {
+        let Collision { landmark: at, ref sides, ref open_marks, .. } = choice.collision;
+        let mut last = self.edit(&Edit::Mark { at, sides: sides.clone() })?;
+        self.recorder().marked.extend(choice.first);
+        let marks = [open_marks.as_slice(), &[last]].concat();
+        for (splice, text) in &choice.replacements {
+            self.replace(splice, text)?;
         }
-        if text.is_empty() { Ok(()) } else { self.insert(splice.anchor, text).map(drop) }
+        for marks in marks.chunks(limits::SIDES) {
+            last = self.edit(&Edit::Choose { at, marks: marks.into(), text: choice.text })?;
+        }
+        Ok(last)
+    }
+
+    /// Signs the undoing of a choice.
+    pub fn reverse(&mut self, reversal: &Reversal) -> Result<Op, Refusal> {
+        let mark = self.edit(&reversal.mark)?;
+        for (splice, text) in &reversal.replacements {
+            self.replace(splice, text)?;
+        }
+        Ok(mark)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_core::{Anchor, Author, Char, Dossier, Edit, Founding, Refusal, Signer};
+use tideline_core::{Anchor, Author, Char, Dossier, Edit, Founding, Refusal, Signer, Survey};
 
 use super::report;
 use crate::bench::{
@@ -48,7 +48,7 @@ pub fn run(history: &History) -> Result<()> {
 
 fn search(dossier: &Dossier) -> (usize, Duration) {
     let mut time = Duration::ZERO;
-    (timed(&mut time, || dossier.collisions().len()), time)
+    (timed(&mut time, || Survey::of(dossier).places().count()), time)
 }
 
 fn hostile(shape: Shape, steps: u32) -> Result<Dossier> {

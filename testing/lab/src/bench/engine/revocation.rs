@@ -81,7 +81,8 @@ fn measure(mut newsroom: Newsroom, kind: Kind, bulk: Bulk) -> Result<f64> {
 
     let graph = replica.dossier.graph();
     let edits = (start.0..graph.end().0).map(Op).filter(|&op| graph.entry_of(op).is_none());
-    let (kept, lost): (Vec<_>, Vec<_>) = edits.partition(|&op| graph.author(op) == honest);
+    let (mut kept, lost): (Vec<_>, Vec<_>) = edits.partition(|&op| graph.author(op) == honest);
+    kept.retain(|&op| !graph.piece(op).is_note());
     let shown = Vec::from_iter(replica.dossier.now().shown_chars(world.root()).flatten());
     let (old, mut new): (Vec<_>, Vec<_>) = shown.iter().partition(|&&c| graph.origin(c).0 < start);
     new.sort_unstable();

@@ -96,7 +96,9 @@ impl Divergence {
             let group = newsroom.authors.iter().copied().skip(nth).step_by(sides.len()).collect();
             views[side].merge(&self.write_side(newsroom, group, shares[side], random)?);
         }
+        let start = newsroom.world.graph().end();
         newsroom.write(&[removed], Bulk { ops: excluded, ..newsroom.typing })?;
+        let with_notes = (newsroom.world.graph().end().0 - start.0) as usize;
         views[sides[sides.len() - 1]].merge(newsroom.world.view(removed));
         let (founder, world) = (newsroom.founder(), &mut newsroom.world);
         let excluded_before = world.dossier().now().excluded_count();
@@ -105,7 +107,7 @@ impl Divergence {
         views[sides[0]].insert(world.graph(), revocation);
 
         let newly_excluded = world.dossier().now().excluded_count() - excluded_before;
-        ensure!(newly_excluded == excluded, "the revocation excluded {newly_excluded} edits");
+        ensure!(newly_excluded == with_notes, "the revocation excluded {newly_excluded} edits");
         Ok(Difference { common, views })
     }
 

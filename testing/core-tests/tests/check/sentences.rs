@@ -1,0 +1,173 @@
+//! The promise about sentences, held against random edits of real prose.
+//!
+//! The oracle knows nothing of operations. It notes the text on each person's screen after each of
+//! their edits, and cuts it into sentences in its own simple way.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    collisions::{meet, team},
+    seeds,
+    writer::Writer,
+};
+
+/// From the Apache License, with each paragraph on one line.
+fn prose() -> String {
+    let licence = include_str!("../../../../LICENSE-APACHE");
+    let paragraphs =
+        licence.split("\n\n").map(|it| Vec::from_iter(it.split_whitespace()).join(" "));
+    let clauses = paragraphs.filter(|it| it.starts_with(['5', '6', '7', '9']));
+    Vec::from_iter(clauses.map(|clause| clause[3..].to_owned())).join("\n")
+}
+
+/// Where the sentences of some ASCII text are.
+fn sentences(text: &str) -> Vec<Range<usize>> {
+    let ends = text.match_indices([' ', '\n']).filter(|&(at, space)| {
+        space == "\n" || text[..at].trim_end_matches(['"', ')']).ends_with(['.', '!', '?'])
+    });
+    let mut start = 0;
+    let parts = ends.map(|(at, _)| at).chain([text.len()]).map(|end| {
+        let part = &text[start..end];
+        let trimmed = end - part.trim_start().len()..start + part.trim_end().len();
+        start = end;
+        trimmed
+    });
+    parts.filter(|part| !part.is_empty()).collect()
+}
+
+/// Every sentence that anyone has had on their screen just after an edit of their own.
+#[derive(Default)]
+struct Seen(BTreeSet<String>);
+
+impl Seen {
+    fn note(&mut self, writer: &Writer) {
+        let text = writer.text();
+        self.0.extend(sentences(&text).into_iter().map(|it| text[it].to_owned()));
+    }
+
+    /// The sentences that are not marked though nobody saw them, and the reverse.
+    fn compare(&self, reader: &Writer) -> (Vec<String>, Vec<String>) {
+        let (text, collisions) = (reader.text(), reader.dossier.collisions());
+        let (mut missed, mut needless) = (Vec::new(), Vec::new());
+        for sentence in sentences(&text) {
+            let is_marked =
+                collisions.iter().any(|it| it.positions.contains(&(sentence.start as u32)));
+            match (self.0.contains(&text[sentence.clone()]), is_marked) {
+                (false, false) => missed.push(text[sentence].to_owned()),
+                (true, true) => needless.push(text[sentence].to_owned()),
+                _ => {}
+            }
+        }
+        (missed, needless)
+    }
+}
+
+/// Inserts, deletes, replaces or moves words or sentences, or joins or splits sentences.
+fn edit_at_random(writer: &mut Writer, seen: &mut Seen, dice: &mut impl Rng) -> Result<()> {
+    let text = writer.text();
+    let all = sentences(&text);
+    let Some(sentence) = all[..all.len().min(6)].choose(dice).cloned() else { return Ok(()) };
+    let starts = sentence.clone().filter(|&at| at == sentence.start || text[..at].ends_with(' '));
+    let at = *Vec::from_iter(starts).choose(dice).unwrap_or(&sentence.start);
+    let word = text[at..].find([' ', '\n']).unwrap_or(text.len() - at);
+    let fresh = format!("word{}", dice.random::<u32>());
+    let with_space = (sentence.len() + 1).min(text.len() - sentence.start);
+    let mut splice = |writer: &mut Writer, at: usize, delete: usize, insert: &str| {
+        writer.splice(at as u32, delete as u32, insert).map(|()| seen.note(writer))
+    };
+    match dice.random_range(0..9) {
+        0 => splice(writer, at, 0, &format!("{fresh} ")),
+        1 => splice(writer, at, word, ""),
+        2 => splice(writer, at, word, &fresh),
+        3 => (0..=fresh.len())
+            .try_for_each(|n| splice(writer, at + n, 0, fresh.get(n..=n).unwrap_or(" "))),
+        4 => splice(writer, sentence.start, 0, &format!("Here is {fresh}. ")),
+        5 => splice(writer, sentence.start, with_space, ""),
+        6 => splice(writer, at, 0, &format!("{fresh}. ")),
+        7 => splice(writer, sentence.end - 1, 1, &format!(" {fresh},")),
+        _ => {
+            splice(writer, sentence.start, with_space, "")?;
+            let to = sentences(&writer.text()).choose(dice).map_or(0, |it| it.start);
+            splice(writer, to, 0, &format!("{} ", &text[sentence]))
+        }
+    }
+}
+
+#[test]
+fn every_sentence_was_seen_by_someone_or_is_marked() -> Result<()> {
+    let (mut marks, mut needless_marks) = (0, 0);
+    for seed in seeds(300) {
+        let (dice, mut seen) = (&mut ChaCha8Rng::seed_from_u64(seed), Seen::default());
+        let mut writers = team(seed, &prose())?;
+        seen.note(&writers[0]);
+        let (people, is_one_removed) = (2 + seed as usize % 2, seed % 4 >= 2);
+        for step in 0..dice.random_range(2..12) {
+            // Ann hears nobody before she removes Bob, so that his work is excluded.
+            let (who, from) = (step % people, dice.random_range(0..people));
+            if dice.random_bool(0.4) && !(who == 0 && is_one_removed) {
+                let other = writers[from].clone();
+                writers[who].hear(&other)?;
+            }
+            edit_at_random(&mut writers[who], &mut seen, dice)?;
+        }
+        let [ann, bob, cy] = &mut writers;
+        if is_one_removed {
+            ann.remove(bob)?;
+        }
+        meet([ann, bob, cy])?;
+
+        let (missed, needless) = seen.compare(ann);
+        assert!(missed.is_empty(), "seed {seed}: {missed:?}");
+        marks += ann.dossier.collisions().len();
+        needless_marks += needless.len();
+    }
+    // A sentence that someone typed in while it was marked has been seen, and rightly stays marked.
+    println!("{marks} marks, of which {needless_marks} are on sentences that someone saw");
+    assert!(marks > 3 * needless_marks);
+    Ok(())
+}
+
+#[test]
+fn changes_that_are_made_one_after_the_other_are_never_marked() -> Result<()> {
+    for seed in seeds(40) {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut writers = team(seed, &prose())?;
+        let mut last = writers[0].clone();
+        for _ in 0..25 {
+            let writer = &mut writers[dice.random_range(0..3)];
+            writer.hear(&last)?;
+            edit_at_random(writer, &mut Seen::default(), dice)?;
+            assert_eq!(writer.dossier.collisions(), [], "seed {seed}");
+            last = writer.clone();
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn changes_to_different_sentences_are_never_marked() -> Result<()> {
+    for seed in seeds(100) {
+        let (dice, text) = (&mut ChaCha8Rng::seed_from_u64(seed), prose());
+        let mut writers = team(seed, &text)?;
+        // Working backward leaves the positions of the earlier sentences as they were.
+        for Range { start, end } in sentences(&text).into_iter().rev() {
+            let (start, end, writer) = (start as u32, end as u32, dice.random_range(0..3));
+            let (at, delete, insert) = match dice.random_range(0..6) {
+                0 => (start, 0, "Now "),
+                1 => (start, 1, "X"),
+                2 => (end - 1, 0, " too"),
+                3 => (end - 1, 1, "!"),
+                4 => (start, end - start, ""),
+                _ => (end, 0, " That is all."),
+            };
+            writers[writer].splice(at, delete, insert)?;
+        }
+        meet(writers.each_mut())?;
+        assert_eq!(writers[0].dossier.collisions(), [], "seed {seed}");
+    }
+    Ok(())
+}
