@@ -24,6 +24,7 @@ export default defineConfig({
       timeout: 900_000,
       use: { launchOptions: { executablePath: chromium, args: ["--disable-frame-rate-limit"] } },
     },
+    { name: "together", testMatch: "together.ts", timeout: 900_000 },
     { name: "pictures", testMatch: ["pictures.ts", "showcase.ts"] },
   ],
 });

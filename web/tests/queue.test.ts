@@ -3,7 +3,6 @@
 import { ChangeSet } from "@codemirror/state";
 import { expect, test } from "@playwright/test";
 import type { Step } from "../src/peer/types";
-import { Figures } from "../src/text/figures";
 import { Queue } from "../src/text/queue";
 import { compose, textOf, toPoints, toUnits, wholePoints } from "../src/text/units";
 import { dice } from "./support/dice";
@@ -49,7 +48,7 @@ test("however edits cross, the peer ends with the text on screen", () => {
     const save = () => (queue.first?.toReversed().forEach(carryOut), queue.confirm(1));
     const moves = [
       save,
-      () => (queue.pushSteps([randomStep([...String(screen)].length)]), (screen = queue.shown)),
+      () => (queue.pushSteps([randomStep([...String(screen)].length)], 0), (screen = queue.shown)),
       () => {
         const steps = [0, 1].map(() => carryOut(randomStep(peers.length)));
         screen = queue.rebase(compose(queue.confirmed, steps)).apply(screen);
@@ -58,40 +57,5 @@ test("however edits cross, the peer ends with the text on screen", () => {
     for (let move = 0; move < 60; move++) moves[[0, 1, 1, 2][roll(4)]]();
     while (queue.length) save();
     expect(peers.join(""), `seed ${seed}`).toBe(String(screen));
-  }
-});
-
-test("rewriting whole figures never alters the result of an edit", () => {
-  const [roll, figures, pieces] = [dice(3), new Figures(), [...PIECES, "4", "00", ",", "٣", "𝟘"]];
-  let [text, widenings] = [textOf("1,400 and 2"), 0];
-  const wrong: number[] = [];
-  for (let step = 0; step < 5000; step++) {
-    const length = toPoints(text, text.length);
-    const ends = Array.from({ length: 4 }, () => toUnits(text, roll(length + 1)));
-    const [a, b, c, d] = ends.sort((one, other) => one - other);
-    const insert = () => textOf(pieces[roll(pieces.length)] + pieces[roll(pieces.length)]);
-    const specs = [
-      { from: a, to: roll(2) ? a : b, insert: insert() },
-      { from: c, to: roll(2) ? c : d, insert: insert() },
-    ];
-    const changes = ChangeSet.of(specs.slice(roll(2)), text.length);
-    if (changes.empty) continue;
-    const widened = figures.widen(text, changes, step * 2000 + roll(2000));
-    if (!widened.apply(text).eq(changes.apply(text)) || wholePoints(text, widened))
-      wrong.push(step);
-    widenings += Number(String(widened) !== String(changes));
-    text = changes.apply(text);
-  }
-  expect(wrong).toEqual([]);
-  expect(widenings).toBeGreaterThan(100);
-});
-
-test("a figure that is being typed is not rewritten with each keystroke", () => {
-  const figures = new Figures();
-  let text = textOf("It cost ");
-  for (const [step, insert] of [..."1,200.50 pounds"].entries()) {
-    const changes = ChangeSet.of({ from: text.length, insert }, text.length);
-    expect(figures.widen(text, changes, step * 200).toJSON()).toEqual(changes.toJSON());
-    text = changes.apply(text);
   }
 });

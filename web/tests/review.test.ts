@@ -1,11 +1,23 @@
 // What waits for a person: collisions to settle, and excluded work to restore or dismiss.
 
 import { expect, type Page } from "@playwright/test";
-import { DOCUMENT, type Office, press, sheet, test, visit } from "./support/office";
+import {
+  agree,
+  dialog,
+  DOCUMENT,
+  downloaded,
+  manage,
+  type Office,
+  press,
+  sheet,
+  test,
+  visit,
+} from "./support/office";
 
 const panel = (page: Page) => page.getByRole("complementary", { name: "Collisions" });
 const use = (page: Page, wording: string) =>
   panel(page).getByRole("group").filter({ hasText: wording }).getByRole("button").click();
+const outlined = async (page: Page) => (await page.locator(".collided").allTextContents()).join("");
 
 /** Offline, Ann types 500 over the 400, and Ben rubs it out and types 900. Then they sync. */
 async function collide(office: Office) {
@@ -30,7 +42,7 @@ test("concurrent replacements are marked for both, and one step settles them", a
 }) => {
   const { ann, anns, bens } = await collide(office);
   for (const page of [anns, bens]) {
-    await expect(page.locator(".collided").first()).toHaveText(/^(500900|900500)$/);
+    await expect.poll(() => outlined(page)).toMatch(/^It cost (500900|900500) pounds.$/);
     await expect(page.getByRole("link", { name: DOCUMENT })).toContainText("to settle");
     await expect(sheet(page)).toBeFocused();
   }
@@ -71,6 +83,88 @@ for (const [change, position, keys, wording] of [
     await expect(panel(anns)).toBeHidden();
   });
 }
+
+test("Undo takes back a choice, and nothing else", async ({ office }) => {
+  const { ann, ben, anns } = await collide(office);
+  const merged = await office.text(ann);
+  await use(anns, "900");
+  await expect.poll(() => office.text(ben)).toBe("It cost 900 pounds.");
+  await anns.keyboard.press("Control+z");
+  await expect.poll(() => office.text(ben)).toBe(merged);
+
+  await use(anns, "500");
+  await expect.poll(() => office.text(ben)).toBe("It cost 500 pounds.");
+  await expect(panel(anns)).toBeHidden();
+});
+
+test("typing in a marked sentence leaves it marked, and a wording of one's own settles it", async ({
+  office,
+}) => {
+  const { ann, ben, anns, bens } = await collide(office);
+  for (const key of ["Home", ...Array(11).fill("ArrowRight"), " "]) await anns.keyboard.press(key);
+  await expect(panel(bens)).toContainText(/It cost \d00 \d00 pounds/);
+  await expect(panel(bens).getByRole("group")).toHaveCount(2);
+
+  await press(bens, "Edit…");
+  await bens.getByLabel("Your wording").fill("It cost 700 pounds.");
+  await press(bens, "Use my wording");
+  await expect.poll(() => office.text(ann)).toBe("It cost 700 pounds.");
+  expect((await office.ask(ben, "collisions")).total).toBe(0);
+});
+
+test("a long collision is outlined, though its text arrives in many steps", async ({ office }) => {
+  const [ann, ben] = await office.found("a ".repeat(300) + "end.", { Ben: "editor" });
+  const page = await office.open(ben);
+  await ann.disconnect();
+  await office.insert(ben, 0, "Ben ");
+  for (let at = 598; at > 0; at -= 2) await office.insert(ann, at, "b");
+  await office.sync(ben, ann);
+  await expect.poll(() => outlined(page)).toBe(await office.text(ben));
+});
+
+test("an export and a printed page warn of a collision, and leave the text as it is", async ({
+  office,
+}) => {
+  const { ann, anns } = await collide(office);
+  const merged = await office.text(ann);
+  await press(anns, "File");
+  await press(anns, "Export as Markdown");
+  await expect(dialog(anns)).toContainText(merged);
+  expect(String(await downloaded(anns, "Export anyway"))).toBe(merged);
+
+  await anns.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  await expect(anns.locator("#printed > .unsettled")).toContainText(merged);
+  await expect(anns.locator("#printed > p")).toHaveText(merged);
+});
+
+test("a removal's preview and its notice quote the sentences that it leaves unwritten", async ({
+  office,
+}) => {
+  const text = "The tenant shall repair the roof. Rent is due monthly. The rent is 400 pounds.";
+  const [ann, ben, dee] = await office.found(text, { Ben: "editor", Dee: "editor" });
+  const replace = async (laptop: typeof ann, old: string, insert: string) => {
+    const at = (await office.text(laptop)).indexOf(old);
+    return office.ask(laptop, "edit", { document: DOCUMENT, at, delete: old.length, insert });
+  };
+  await replace(dee, "400", "900");
+  await replace(dee, "shall", "may");
+  await office.sync(ben, dee);
+  await replace(ben, "900", "950");
+  await replace(ben, "may", "must");
+  await office.sync(ben, ann);
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+
+  await manage(anns, "Dee", "Remove as of a moment…");
+  await dialog(anns).getByRole("radio").last().check();
+  await expect(dialog(anns)).toContainText(/2 sentences will read.*(950400|400950) pounds/);
+  await agree(anns, "Remove");
+
+  await expect(bens.locator(".notice")).toContainText(/2 sentences came out.*(950400|400950)/);
+  await expect(panel(bens).getByRole("group")).toHaveCount(4);
+  await use(bens, "is 950 pounds");
+  await use(bens, "tenant must repair");
+  await expect.poll(() => office.text(ann)).toBe(text.replace("shall", "must").replace("40", "95"));
+});
 
 test("opposite choices made offline are put to both again", async ({ office }) => {
   const { ann, ben, anns, bens } = await collide(office);
@@ -118,7 +212,7 @@ test("an excluded replacement is restored whole, and the count of passages falls
   await expect.poll(() => office.text(ann)).toBe("Hm. It cost 900 pounds.");
 });
 
-test("someone whose replacement was not yet saved is told that a colleague's crossed it", async ({
+test("an edit that was still waiting in the page collides with a colleague's", async ({
   office,
 }) => {
   const [ann, ben] = await office.found("It cost 400", { Ben: "editor" });
@@ -133,5 +227,6 @@ test("someone whose replacement was not yet saved is told that a colleague's cro
   await page.unrouteAll();
 
   await expect.poll(() => office.text(ann)).toMatch(/^It cost (500900|900500)$/);
-  await expect(page.locator(".notice")).toContainText("A colleague replaced the same words as you");
+  await expect(page.getByRole("group", { name: "As Ann had it" })).toContainText("It cost 500");
+  await expect.poll(async () => (await office.ask(ann, "collisions")).total).toBe(1);
 });

@@ -21,10 +21,15 @@ test("two people type at once in any script, and every keystroke is one operatio
 
   const expected = `🌊 A: ${hers}\n🌊 B: ${his}`;
   for (const page of [anns, bens]) await expect.poll(() => shown(page)).toBe(expected);
-  await expect
-    .poll(async () => (await office.ask(ann, "status")).operations)
-    .toBe(before + [...hers, ...his].length + 4);
   for (const laptop of [ann, ben]) await expect.poll(() => office.text(laptop)).toBe(expected);
+  // A peer also signs notes of what its user had seen, which are no keystrokes.
+  const keystrokes = async () => {
+    const log = await (await ann.request(`dossiers/${office.dossier}/log`)).text();
+    const lines = log.trim().split("\n").slice(before);
+    const asked = lines.map((line) => office.ask(ann, `operations/${JSON.parse(line).id}`));
+    return (await Promise.all(asked)).filter(({ note }) => !note).length;
+  };
+  await expect.poll(keystrokes).toBe([...hers, ...his].length + 4);
   await expect(anns.locator(".caret")).toHaveAttribute("data-name", "Ben");
   await press(anns, "Authors");
   await expect(anns.locator('.written[title^="Ben wrote"]').last()).toContainText("and so on");

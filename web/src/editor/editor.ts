@@ -16,10 +16,10 @@ import { effect, type Signal, signal } from "@preact/signals";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Collision, Marks, Reach } from "../peer/types";
-import { Figures } from "../text/figures";
 import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
+import { choices, recordChoice } from "./choices";
 import { bold, italic, newLine } from "./commands";
 import { composition, disturbsComposition } from "./composition";
 import {
@@ -57,7 +57,7 @@ export class Editor implements Screen {
   readonly subject = signal<string | null>(null);
   readonly writer: Writer;
 
-  private readonly figures = new Figures();
+  private collisions: Collision[] = [];
   private view?: EditorView;
   private stopFollowingMode?: () => void;
   private subjectRange = { from: 0, to: 0 };
@@ -155,6 +155,8 @@ export class Editor implements Screen {
 
   change(changes: ChangeSet) {
     this.view?.dispatch({ changes, annotations: notTyped, filter: false });
+    // A collision can be heard of before the last of its text.
+    if (this.collisions.length) this.markCollisions(this.collisions);
   }
 
   mark(marks: Marks, locate: (points: number) => number) {
@@ -170,13 +172,14 @@ export class Editor implements Screen {
   }
 
   markCollisions(collisions: Collision[]) {
+    this.collisions = collisions;
     if (this.view && !this.view.composing)
       this.view.dispatch({ effects: drawCollisions(this.view.state, collisions) });
   }
 
-  collided() {
-    this.dossier.notices.message.value =
-      "A colleague replaced the same words as you, while yours were waiting to be saved. Both are now in the text: read it through.";
+  recordChoice(takeBack: () => void) {
+    this.view?.dispatch(recordChoice(takeBack));
+    this.view?.focus();
   }
 
   stalled(changes: ChangeSet) {
@@ -195,6 +198,7 @@ export class Editor implements Screen {
     return [
       reading("Document text"),
       history(),
+      choices,
       composition,
       keymap.of([
         { key: "Mod-b", run: bold },
@@ -223,13 +227,6 @@ export class Editor implements Screen {
     ];
   }
 
-  private save(transaction: Transaction) {
-    const { startState, changes } = transaction;
-    if (isTyped(transaction))
-      this.writer.edit(this.figures.widen(startState.doc, changes, performance.now()));
-    else this.figures.follow(changes);
-  }
-
   private follow({
     transactions,
     changes,
@@ -238,7 +235,7 @@ export class Editor implements Screen {
     viewportChanged,
     docChanged,
   }: ViewUpdate) {
-    for (const transaction of transactions) this.save(transaction);
+    for (const typed of transactions.filter(isTyped)) this.writer.edit(typed.changes);
     const { from, to } = this.subjectRange;
     this.subjectRange = { from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) };
     const { head } = state.selection.main;

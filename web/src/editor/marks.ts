@@ -93,7 +93,7 @@ export function drawCollisions(state: EditorState, collisions: Collision[]) {
     drawn.set(mark.value.spec.id, mark.value.range(mark.from, mark.to));
   const marks = collisions.flatMap(({ id, at, text }) => {
     const from = toUnits(state.doc, at);
-    const isThere = text && state.sliceDoc(from, from + text.length) === text;
+    const isThere = state.sliceDoc(from, from + text.length) === text;
     const mark = Decoration.mark({ class: "collided", id });
     return isThere ? mark.range(from, from + text.length) : (drawn.get(id) ?? []);
   });

@@ -16,7 +16,7 @@ import {
 import type { Collision, Deed, Document, Notice, People, Person, Status, Thread } from "./types";
 
 const STATUS_PAUSE_MS = 400;
-/** Finding what waits for review reads the whole history, so it is done less often. */
+/** Finding what waits for review reads all the excluded work, so it is done less often. */
 const REVIEW_PAUSE_MS = 1000;
 
 /** A flood of documents or comments must not freeze the page. The peer shares these among authors. */

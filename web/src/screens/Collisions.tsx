@@ -1,88 +1,144 @@
-// Places where colleagues replaced the same text at the same time, and one step to choose.
+// Sentences that read as nobody wrote them, and one step to choose how each should read.
 
-import { Failure } from "../parts/Form";
-import { useAction } from "../parts/hooks";
-import type { Collision, Person } from "../peer/types";
+import { useEffect, useState } from "preact/hooks";
+import { Failure, Form } from "../parts/Form";
+import { useAction, useAnswer } from "../parts/hooks";
+import type { Dossier } from "../peer/dossier";
+import type { Choose, Collision, Collisions as Listing, Person } from "../peer/types";
+import { contrast } from "../text/contrast";
 import { count, listOf, nameOf } from "../words";
-import type { AtDesk } from "./Desk";
+import type { Within } from "./Shell";
 
-/** The rest of the word that a collision is in, and up to two more. */
-const LEAD_UP = /(?:\S+ ){0,2}\S*$/u;
-const FOLLOW_ON = /^\S*(?: \S+){0,2}/u;
-/** Of a very long wording, so much is shown at each end. */
+/** Of a very long stretch of a wording, so much is shown at each end. */
 const END_UNITS = 1500;
+/** Keystrokes that cross leave a collision for a moment, and the next keystroke ends it. */
+const STEADY_MS = 2500;
+const NONE: Listing = { total: 0, listed: [] };
+
+/** All that these screens need of an editor. Positions count code points of the plain text. */
+export interface Surface {
+  reveal(at: number, length: number): void;
+  /** Makes a choice the next thing that Undo takes back. */
+  recordChoice(takeBack: () => void): void;
+}
+
+interface Props extends Within {
+  surface: Surface;
+}
+
+/** A document's collisions. While colleagues are in it, the first is held back until it is steady. */
+export function useCollisions(dossier: Dossier, document: string, hasCompany: boolean): Listing {
+  const everywhere = dossier.collisions.value;
+  const { value = NONE } = useAnswer(
+    async () => (everywhere.length ? dossier.get("collisions", { document }) : NONE),
+    [everywhere],
+  );
+  const [isSteady, setIsSteady] = useState(false);
+  const first = value.listed[0]?.id;
+  useEffect(() => {
+    if (!first || !hasCompany) return setIsSteady(!!first);
+    const timer = setTimeout(() => setIsSteady(true), STEADY_MS);
+    return () => clearTimeout(timer);
+  }, [first, hasCompany]);
+  return isSteady ? value : NONE;
+}
 
 /** It opens by itself, and never takes the focus: the user may be in the middle of a word. */
-export function Collisions({ collisions, ...desk }: AtDesk & { collisions: Collision[] }) {
+export function Collisions({ total, listed, ...props }: Props & Listing) {
   return (
     <aside class="comments collisions" aria-label="Collisions">
-      <h2 aria-live="polite">Changed twice at once</h2>
-      <p class="soft">
-        The same words were replaced on different computers before they had synced. Choose how they
-        should read, for everyone.
-      </p>
-      {collisions.map((collision) => (
-        <Card key={collision.id} {...desk} collision={collision} />
+      <h2 aria-live="polite">{count(total, "sentence")} that nobody wrote</h2>
+      <p class="soft">Each stays marked, for everyone, until someone chooses how it should read.</p>
+      {listed.map((collision) => (
+        <Card key={collision.id} {...props} collision={collision} />
       ))}
+      {total > listed.length && <p class="soft">The rest appear as these are settled.</p>}
     </aside>
   );
 }
 
-function Card({ dossier, editor, collision }: AtDesk & { collision: Collision }) {
-  const { id, at, before, text, after, wordings } = collision;
+function Card({ dossier, surface, collision }: Props & { collision: Collision }) {
+  const { id, document, at, text, follows_exclusion, wordings } = collision;
   const { isBusy, failure, run } = useAction();
-  const choose = (wording?: number) =>
-    run(() =>
-      dossier.post("choose", { collision: id, wording }).finally(() => dossier.readReview()),
-    );
-  const inPlace = (text: string) => (
-    <>
-      {LEAD_UP.exec(before)![0]}
-      <mark class={text ? "" : "nothing"}>{abridge(text) || "nothing"}</mark>
-      {FOLLOW_ON.exec(after)![0]}
-    </>
-  );
+  const [isWriting, setIsWriting] = useState(false);
+  const choose = (how: Pick<Choose, "wording" | "text">) =>
+    settle({ dossier, surface }, { collision: id, document, ...how });
   const names = (authors: Person[]) =>
     listOf(authors.map((person) => (person.key === dossier.me ? "you" : nameOf(person))));
+  const texts = wordings.map(({ text }) => text);
   const canEdit = dossier.canEdit.value;
   return (
     <article class="thread collision">
-      <small>It now reads</small>
+      <small>
+        {follows_exclusion
+          ? "An edit to it was excluded. It now reads"
+          : "It was changed on several computers at once. It now reads"}
+      </small>
       <button
         class="quote"
         dir="auto"
         title="Show in the document"
-        onClick={() => editor.reveal(at, 0)}
+        onClick={() => surface.reveal(at, 0)}
       >
-        {inPlace(text)}
+        <Words text={text} others={texts} />
       </button>
-      {wordings.map(({ authors, changed_by, text }, index) => (
+      {wordings.map(({ authors, text: wording }, index) => (
         <div class="wording" role="group" aria-label={`As ${names(authors)} had it`}>
           <small>
             As <bdi>{names(authors)}</bdi> had it
-            {changed_by.length > 0 && (
-              <>
-                , with changes by <bdi>{names(changed_by)}</bdi>
-              </>
-            )}
           </small>
           <p class="words" dir="auto">
-            {inPlace(text)}
+            <Words text={wording} others={texts.length > 1 ? texts : [text]} />
           </p>
           {canEdit && (
-            <button disabled={isBusy} onClick={() => choose(index)}>
+            <button disabled={isBusy} onClick={() => run(() => choose({ wording: index }))}>
               Use this
             </button>
           )}
         </div>
       ))}
       <Failure message={failure} />
-      {canEdit && (
-        <button class="quiet" disabled={isBusy} onClick={() => choose()}>
-          Leave it as it reads
-        </button>
+      {canEdit && isWriting && (
+        <Form
+          action="Use my wording"
+          submit={(fields) => choose({ text: fields.text })}
+          cancel={() => setIsWriting(false)}
+        >
+          <textarea name="text" aria-label="Your wording" dir="auto" rows={4} defaultValue={text} />
+        </Form>
+      )}
+      {canEdit && !isWriting && (
+        <div class="buttons start">
+          <button class="quiet" disabled={isBusy} onClick={() => run(() => choose({}))}>
+            Keep it as it reads
+          </button>
+          <button class="quiet" onClick={() => setIsWriting(true)}>
+            Edit…
+          </button>
+        </div>
       )}
     </article>
+  );
+}
+
+/** The choice enters the history at once, so that an Undo which overtakes the answer still finds it. */
+function settle({ dossier, surface }: Props, request: Choose): Promise<unknown> {
+  const choosing = dossier.post("choose", request);
+  surface.recordChoice(async () => {
+    const signed = await choosing.catch(() => null);
+    if (!signed) return;
+    await dossier.post("unchoose", { choice: signed.op }).then(
+      () => dossier.readReview(),
+      ({ message }) => (dossier.notices.message.value = message),
+    );
+  });
+  return choosing.finally(() => dossier.readReview());
+}
+
+function Words({ text, others }: { text: string; others: string[] }) {
+  if (!text) return <mark class="nothing">deleted</mark>;
+  return contrast(text, others).map((part) =>
+    part.differs ? <mark>{abridge(part.text)}</mark> : abridge(part.text),
   );
 }
 

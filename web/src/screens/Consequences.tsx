@@ -2,6 +2,7 @@
 
 import { Details } from "../parts/Gist";
 import { Name, Sentence } from "../parts/Name";
+import { Unsettled } from "../parts/Unsettled";
 import type { Charter, Consequences as Foreseen, Effects, Standing, Work } from "../peer/types";
 import { reopened } from "../trustees/forecast";
 import { sentence, type Voice, WHAT_A_CHARTER_IS } from "../trustees/sentences";
@@ -31,6 +32,7 @@ export function Warnings({ voice, foreseen }: Props) {
           <Fate work={work} fate="will be excluded" />
         </p>
       ))}
+      <Unsettled {...foreseen.collisions} predicate="will read as nobody wrote, and be marked" />
       {undone.length > 0 && (
         <p class="note warning">
           The removal of {voice.names(undone)} will stop being final, because most of the trustees

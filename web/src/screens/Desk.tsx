@@ -17,9 +17,10 @@ import type { Document } from "../peer/types";
 import { route } from "../route";
 import { Outbox } from "../text/outbox";
 import { count, tint } from "../words";
-import { Collisions } from "./Collisions";
+import { Collisions, useCollisions } from "./Collisions";
 import { Comments } from "./Comments";
 import { FairCopy } from "./FairCopy";
+import { warnOfCollisions } from "./ExportWarning";
 import { deleteDocument, Gone, renameDocument } from "./Filing";
 import type { Within } from "./Shell";
 
@@ -36,7 +37,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const document = dossier.document(id);
   const isGone = dossier.documents.value?.every((listed) => listed.id !== id);
   const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
-  const collisions = dossier.collisions.value.filter((collision) => collision.document === id);
+  const collisions = useCollisions(dossier, id, !!editor?.company.value.length);
 
   useLayoutEffect(() => {
     const parent = sheet.current!;
@@ -44,8 +45,9 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
     opening.then(setEditor);
     return () => void opening.then((editor) => editor.close());
   }, []);
-  useEffect(() => (isOpen ? offerToPrint(() => editor.text) : undefined), [isOpen]);
-  useEffect(() => editor?.markCollisions(collisions), [dossier.collisions.value, isOpen]);
+  const printable = () => ({ text: editor!.text, collisions });
+  useEffect(() => (isOpen ? offerToPrint(printable) : undefined), [isOpen, collisions]);
+  useEffect(() => editor?.markCollisions(collisions.listed), [collisions, isOpen]);
   const { at, length = 0 } = route.value;
   useEffect(() => void (at !== undefined && editor?.reveal(at, length)), [route.value, isOpen]);
   useEffect(() => void (editor?.subject.value && setShowsComments(true)), [editor?.subject.value]);
@@ -92,8 +94,8 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       )}
       <div class="desk-body">
         <div ref={sheet} class="sheet" />
-        {editor && collisions.length > 0 && (
-          <Collisions dossier={dossier} editor={editor} collisions={collisions} />
+        {editor && collisions.total > 0 && (
+          <Collisions dossier={dossier} surface={editor} {...collisions} />
         )}
         {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
       </div>
@@ -147,13 +149,14 @@ function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }
       "Export without marks",
       <FairCopy paragraphs={paragraphsOf(editor.text)} save={(it) => download(word, toDocx(it))} />,
     );
+  const warned = (work: () => void) => () => warnOfCollisions(dossier, document.id, work);
   return (
     <Menu
       label="File"
       choices={[
-        ["Export as Markdown", () => download(fileName(document.name, "md"), editor.text)],
-        ["Export for Word", () => download(word, toDocx(paragraphsOf(editor.text)))],
-        ["Export for Word, without * and # marks…", offerFairCopy],
+        ["Export as Markdown", warned(() => download(fileName(document.name, "md"), editor.text))],
+        ["Export for Word", warned(() => download(word, toDocx(paragraphsOf(editor.text))))],
+        ["Export for Word, without * and # marks…", warned(offerFairCopy)],
         ["Print…", () => print()],
         canEdit && ["Rename…", () => renameDocument(dossier, document)],
         canEdit && ["Delete…", () => deleteDocument(dossier, document)],

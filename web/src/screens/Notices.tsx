@@ -4,6 +4,7 @@ import { download } from "../export/download";
 import { Failure } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import { Name } from "../parts/Name";
+import { Unsettled } from "../parts/Unsettled";
 import type { Dossier } from "../peer/dossier";
 import type { Notice } from "../peer/notices";
 import { Outbox } from "../text/outbox";
@@ -35,6 +36,7 @@ export function Notices({ dossier }: Within) {
 
 function Card({ dossier, notice }: Within & { notice: Notice }) {
   const dismiss = () => dossier.notices.dismiss(notice);
+  const left = dossier.collisions.value.filter((it) => it.follows_exclusion);
   const tally = (authors: Set<string>, fate: string) =>
     [...authors].slice(0, 5).map((key) => (
       <p>
@@ -62,6 +64,9 @@ function Card({ dossier, notice }: Within & { notice: Notice }) {
         </p>
       )}
       {tally(notice.restored, "counts again")}
+      {notice.excluded.size > 0 && (
+        <Unsettled total={left.length} listed={left} predicate="came out as nobody wrote" />
+      )}
       <div class="buttons start">
         {notice.excluded.size > 0 && (
           <a class="button" href={dossier.link("excluded")} onClick={dismiss}>

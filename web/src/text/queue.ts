@@ -8,6 +8,8 @@ interface Edit {
   changes: ChangeSet;
   /** The same, as the peer takes it. */
   steps: Step[];
+  /** The peer's version that was on screen. A colleague's later work is new to this edit. */
+  typedOn: number;
 }
 
 export class Queue {
@@ -27,6 +29,10 @@ export class Queue {
     return this.edits[0]?.steps;
   }
 
+  get firstTypedOn(): number | undefined {
+    return this.edits[0]?.typedOn;
+  }
+
   get steps(): Step[][] {
     return this.edits.map((edit) => edit.steps);
   }
@@ -37,28 +43,19 @@ export class Queue {
     return this.edits.reduce((all, edit) => all.compose(edit.changes), none);
   }
 
-  push(changes: ChangeSet) {
+  push(changes: ChangeSet, typedOn: number) {
     if (changes.empty) return;
-    this.edits.push({ changes, steps: toSteps(this.shown, changes) });
+    this.edits.push({ changes, steps: toSteps(this.shown, changes), typedOn });
     this.shown = changes.apply(this.shown);
   }
 
-  pushSteps(steps: Step[]) {
-    this.push(toChanges(this.shown, steps));
+  pushSteps(steps: Step[], typedOn: number) {
+    this.push(toChanges(this.shown, steps), typedOn);
   }
 
   confirm(count: number) {
     for (const edit of this.edits.splice(0, count))
       this.confirmed = edit.changes.apply(this.confirmed);
-  }
-
-  /** Whether a change of the peer's replaces text that these edits replace too. */
-  collidesWith(theirs: ChangeSet): boolean {
-    if (!this.length) return false;
-    const ours = replacementsIn(this.changes);
-    return replacementsIn(theirs).some(([from, to]) =>
-      ours.some((it) => it[0] < to && from < it[1]),
-    );
   }
 
   /**
@@ -68,8 +65,8 @@ export class Queue {
   rebase(theirs: ChangeSet): ChangeSet {
     const edits = this.edits.splice(0);
     this.shown = this.confirmed = theirs.apply(this.confirmed);
-    for (const { changes } of edits) {
-      this.push(changes.map(theirs, true));
+    for (const { changes, typedOn } of edits) {
+      this.push(changes.map(theirs, true), typedOn);
       theirs = theirs.map(changes);
     }
     return theirs;
@@ -80,13 +77,4 @@ export class Queue {
     const { changes, confirmed } = this;
     return (points) => changes.mapPos(toUnits(confirmed, points), -1);
   }
-}
-
-/** The stretches that a change deletes, and puts something in the place of. */
-function replacementsIn(changes: ChangeSet): [from: number, to: number][] {
-  const stretches: [number, number][] = [];
-  changes.iterChangedRanges((from, to, newFrom, newTo) => {
-    if (from < to && newFrom < newTo) stretches.push([from, to]);
-  });
-  return stretches;
 }

@@ -32,11 +32,6 @@ export interface Screen {
   isDisturbedBy(changes: ChangeSet): boolean;
   change(changes: ChangeSet): void;
   mark(marks: Marks, locate: (points: number) => number): void;
-  /**
-   * A colleague has replaced the same text as edits that were waiting here. Those will be saved as
-   * if the user had seen that, so no peer can find the collision, and only this page knows of it.
-   */
-  collided(): void;
   /** These edits are not being saved. */
   stalled(unsaved: ChangeSet): void;
   /** The peer has everything, and may be told where the user is looking. */
@@ -56,6 +51,8 @@ export class Writer {
   private queue?: Queue;
   /** Absent while the text is between two of the peer's versions. */
   private version?: Moment;
+  /** The operations in the last version that reached the screen whole. */
+  private seen = 0;
   private isLive = false;
   /** Whether the first edit has been sent, on this connection or the last, and not answered. */
   private isInFlight = false;
@@ -81,7 +78,7 @@ export class Writer {
   }
 
   edit(changes: ChangeSet) {
-    this.queue?.push(changes);
+    this.queue?.push(changes, this.seen);
     this.proceed();
   }
 
@@ -149,6 +146,7 @@ export class Writer {
       case "saved":
         this.queue!.confirm(1);
         [this.version, this.isInFlight, this.obstacle.value] = [reply.version, false, null];
+        this.seen = reply.version.operations;
         return this.proceed();
       case "stale":
         this.isInFlight = false;
@@ -166,11 +164,12 @@ export class Writer {
 
   private open({ text, saved }: Opening) {
     const queue = (this.queue = new Queue(textOf(text)));
-    const kept = this.outbox.read()?.edits ?? [];
+    const { version, edits: kept = [] } = this.outbox.read() ?? {};
+    this.seen = version?.operations ?? 0;
     // On a text that they were not made for, deletions could strike anything.
     const edits =
       typeof saved === "number" ? kept.slice(saved) : passagesOf(kept).map((step) => [step]);
-    for (const steps of edits) queue.pushSteps(steps);
+    for (const steps of edits) queue.pushSteps(steps, this.seen);
     this.screen?.open(queue.confirmed, queue.changes);
   }
 
@@ -195,13 +194,12 @@ export class Writer {
       this.version = undefined;
       this.applyChanges(theirs);
     }
-    [this.version, this.isLive] = [version, true];
+    [this.version, this.seen, this.isLive] = [version, version.operations, true];
     if (this.obstacle.value === "unreachable" || !queue.length) this.obstacle.value = null;
     this.proceed();
   }
 
   private applyChanges(theirs: ChangeSet) {
-    if (this.queue!.collidesWith(theirs)) this.screen?.collided();
     const changes = this.queue!.rebase(theirs);
     this.screen?.change(changes);
   }
@@ -214,7 +212,8 @@ export class Writer {
     if (!this.isLive || !this.version || this.isInFlight) return;
     if (!steps) return this.screen?.settled();
     this.isInFlight = true;
-    this.line.send({ type: "edit", base: this.version.operations, steps });
+    const [base, typed_on] = [this.version.operations, this.queue!.firstTypedOn];
+    this.line.send({ type: "edit", base, steps, typed_on });
     this.wait(PATIENCE_MS, () => this.isInFlight && this.stall("unreachable"));
   }
 

@@ -1,0 +1,28 @@
+// A warning that quotes sentences which read as nobody wrote them, wherever their marks cannot show.
+
+import type { Collisions } from "../peer/types";
+import { count, shorten } from "../words";
+
+const QUOTED = 5;
+const QUOTED_CHARS = 240;
+
+/** `predicate` follows "2 sentences", and says what is or would be the matter with them. */
+export function Unsettled({ total, listed, predicate }: Collisions & { predicate: string }) {
+  if (!total) return null;
+  const quoted = listed.slice(0, QUOTED);
+  return (
+    <div class="note warning unsettled">
+      <p>
+        <strong>{count(total, "sentence")}</strong> {predicate}:
+      </p>
+      <ul>
+        {quoted.map(({ document_name, text }) => (
+          <li>
+            <q dir="auto">{shorten(text, QUOTED_CHARS)}</q> in <bdi>{document_name}</bdi>
+          </li>
+        ))}
+        {total > quoted.length && <li>and {total - quoted.length} more</li>}
+      </ul>
+    </div>
+  );
+}
