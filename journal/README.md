@@ -34,8 +34,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Moving](moving.md) | Any admin can copy the work to a new dossier, nobody follows unasked, and work that missed the move is named |
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
-| [Collisions](collisions.md) | Two deletions of one character are concurrent; a choice is an edit, and can itself collide |
-| [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest, and a figure is changed whole |
+| [Collisions](collisions.md) | Authors record what they had seen of a sentence, so every peer can ask whether anyone saw it as it reads |
+| [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest |
 | [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |
 | [Unaltered evidence](unaltered-evidence.md) | Formatting hides no character, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
