@@ -24,7 +24,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Damage](damage.md) | One wrong byte is repaired; an inventory says what a worse loss was, and when it is mended |
 | [Phases](phases.md) | A conversation is an enum; tips summarise crowded logs; a sync is done only if digests say so |
 | [Outsiders](outsiders.md) | A removed peer is answered from a view of what it may read, and its packs are confined to that |
-| [The lane](lane.md) | An admin's revocation is enforced before its content comes, but only against seats that it had seen |
+| [The lane](lane.md) | A revocation is enforced before its content comes |
+| [One roster for access](access-roster.md) | A notice means what its operation means, and a person settles one whose content never comes |
 | [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |

@@ -1,5 +1,7 @@
 # A lane for revocations
 
+Vouching and the shares of notices that are described here have given way to [one roster for access](access-roster.md).
+
 ## The problem
 
 A revocation has in its past all that its author had seen, and was applied only after that. Signed just after a 5 MB import, it

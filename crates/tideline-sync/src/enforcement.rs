@@ -43,6 +43,7 @@ impl<D: Disk> Replica<D> {
         let notices = Reader::new(kept).list(usize::MAX, "notices", Notice::decode);
         if let Some(notices) = notices.ok().filter(|it| Notice::verify_all(self.dossier.id(), it)) {
             self.dossier.hold_notices(notices);
+            self.notice_pacer.recall(self.dossier.permissions(), now);
             self.review_access(now);
         }
     }

@@ -225,7 +225,7 @@ impl<D: Disk> Replica<D> {
                 let has_sent_all =
                     self.with_session(peer, now, |it, local| it.on_flushed(local, end));
                 let is_whole = end.status.is_some_and(|status| status.copy == CopyState::Complete);
-                if has_sent_all == Some(true) && is_whole && self.access(peer) == Access::Member {
+                if has_sent_all == Some(true) && is_whole && self.may_complete_copy(peer) {
                     self.complete();
                 }
             }

@@ -1,6 +1,6 @@
 //! Choosing which partner to fetch from, so that each operation comes about once.
 
-use tideline_core::{Key, graph::Name};
+use tideline_core::{Key, Permissions, graph::Name, rule::Seat};
 
 use crate::{
     Access, Disk, Millis, Replica, limits,
@@ -68,9 +68,23 @@ impl<D: Disk> Replica<D> {
 
     /// Whether a peer is bringing our first copy, and is not known to be a former member.
     pub(crate) fn is_copying_from(&self, peer: Key) -> bool {
-        let is_named = self.dossier.graph().ledger().names(peer);
-        let is_fit = |session: &Session| session.access() == Access::Member || !is_named;
-        !self.is_complete
-            && self.sessions.get(&peer).is_some_and(|session| session.is_source && is_fit(session))
+        let is_fit = || self.may_complete_copy(peer) || !self.dossier.graph().ledger().names(peer);
+        !self.is_complete && self.sessions.get(&peer).is_some_and(|it| it.is_source) && is_fit()
+    }
+
+    /// Whether to take a peer's word that it has sent everything. A member's is taken. So is that of
+    /// someone whom we dialled, and whom only the user's own notices remove: the user may have lost
+    /// their content with the old disk, and can undo them only with a complete copy.
+    pub(crate) fn may_complete_copy(&self, peer: Key) -> bool {
+        let Permissions { graph, applied_roster, ledger, roster, .. } = self.dossier.permissions();
+        let is_closed_by_user = |seat: &Seat| {
+            let closers = roster.behind_closure(ledger, seat);
+            applied_roster.is_open(graph.ledger(), seat)
+                && !closers.is_empty()
+                && closers.iter().all(|&it| ledger.get(it).author == self.signer.key())
+        };
+        self.access(peer) == Access::Member
+            || self.sessions.get(&peer).is_some_and(|session| session.is_source)
+                && graph.ledger().seats_of(peer).iter().any(is_closed_by_user)
     }
 }

@@ -184,9 +184,11 @@ export class Dossier {
   }
 
   private readonly readStatus = async () => {
-    const before = this.status.peek()?.operations;
+    const before = this.status.peek();
     this.status.value = await this.get("status", { digest: false });
-    if (this.status.value.operations !== before) this.refreshReview();
+    if (this.status.value.operations !== before?.operations) this.refreshReview();
+    // Word of a grant or removal changes the list of people, though nothing has been applied.
+    if (before && this.status.value.held !== before.held) this.refreshCatalogue();
     if (!this.isWritingInVain.value) this.writesAnyway.value = false;
   };
 

@@ -92,6 +92,9 @@ export function RemovalExpected({ dossier }: Within) {
       </p>
       <div class="buttons start">
         <ExportWork dossier={dossier} />
+        {dossier.status.value?.alerts.some(({ remedy }) => remedy === "contest") && (
+          <button onClick={() => contest(dossier)}>Contest…</button>
+        )}
         {dossier.isWritingPaused.value && (
           <button onClick={() => (dossier.writesAnyway.value = true)}>Write anyway</button>
         )}

@@ -23,7 +23,9 @@ export function remove(dossier: Dossier, person: Person) {
 
 export function contest(dossier: Dossier) {
   openDialog(
-    dossier.isRemoved.value ? "Contest your removal" : "Contest your demotion",
+    dossier.isRemoved.value || dossier.isRemovalExpected.value
+      ? "Contest your removal"
+      : "Contest your demotion",
     <Act dossier={dossier} act="contest" action="Contest" />,
   );
 }

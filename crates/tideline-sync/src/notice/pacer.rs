@@ -31,10 +31,17 @@ pub(super) struct Charges<'a> {
 impl NoticePacer {
     /// Fills the bucket of each account of which no notice is held any longer.
     pub fn review(&mut self, permissions: Permissions) {
-        let authors = permissions.notices.iter().map(|notice| notice.permission.author);
-        let accounts = accounts_of(permissions.ledger, permissions.applied_roster, authors);
-        let holding = BTreeSet::from_iter(accounts.into_values());
+        let holding = BTreeSet::from_iter(accounts_of_notices(permissions).into_values());
         self.buckets.retain(|account, _| holding.contains(account));
+    }
+
+    /// Charges for the notices that were held before a restart, which must not fill their buckets.
+    pub fn recall(&mut self, permissions: Permissions, now: Millis) {
+        let accounts = accounts_of_notices(permissions);
+        for notice in permissions.notices {
+            let bucket = self.buckets.entry(accounts[&notice.permission.author]).or_default();
+            bucket.drain(limits::NOTICE_PACE, notice.size_bytes() as u64, now);
+        }
     }
 
     /// Begins charging for `notices`, which are ancestors first.
@@ -81,4 +88,10 @@ impl Charges<'_> {
         }
         is_allowed
     }
+}
+
+/// The account of each author of a notice that is held.
+fn accounts_of_notices(permissions: Permissions) -> BTreeMap<Key, Account> {
+    let authors = permissions.notices.iter().map(|notice| notice.permission.author);
+    accounts_of(permissions.ledger, permissions.applied_roster, authors)
 }

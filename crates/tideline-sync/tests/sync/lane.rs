@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use tideline_core::{Deed, Dossier, Role};
 use tideline_core_tests::signer_named;
-use tideline_sim::{Link, disk::Health};
+use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
 use tideline_sync::{Access, Incoming, Message, Notice, Opening};
 
 use crate::office::{Office, ROUND_TRIP, key};
@@ -225,6 +225,39 @@ fn an_admins_flood_of_notices_does_not_crowd_out_a_juniors_revocation() -> Resul
 }
 
 #[test]
+fn a_restart_does_not_let_an_admins_notices_come_faster() -> Result<()> {
+    let mut office = Office::with(&[("bob", Role::Admin)])?;
+    let (copy, mut held) = (office.copy("bob"), Vec::new());
+    for role in [Role::Reader, Role::Editor] {
+        office.start("ann", office.peer("ann").home());
+        office.dial_by_hand("bob", "ann", Opening::Accepted)?;
+        let flood =
+            sign_notices("bob", copy.clone(), &vec![Deed::Grant(key("zed"), role); 11_000])?;
+        for part in flood.chunks(4000) {
+            office.say("bob", "ann", &Message::Notices(part.into()))?;
+        }
+        held.push(office.peer("ann").replica.notices().len());
+    }
+    assert!(held[0] > 5000 && held[1] < held[0] + 100, "{held:?}");
+    Ok(())
+}
+
+#[test]
+fn a_first_copy_knows_of_a_removal_before_its_content_has_come() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    office.type_keys("ann", 'a', 400_000)?;
+    office.remove("ann", "mal")?;
+    office.start("bob", Home::default());
+    let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
+    office.fleet.connect(key("bob"), key("ann"), Opening::Requested, link)?;
+    let lists_mal =
+        |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().roster().role(key("mal")).is_some();
+    office.fleet.run_until(60_000, lists_mal)?.context("it came in one pack")?;
+    assert!(!serves(&office, "bob", "mal"));
+    Ok(())
+}
+
+#[test]
 fn an_admin_who_is_cut_off_cannot_crowd_out_the_notice_with_puppets() -> Result<()> {
     let mut office = around_dee()?;
     // The revocation follows more than one helping of other operations.
@@ -265,9 +298,8 @@ fn a_live_edit_overtakes_a_long_transfer() -> Result<()> {
     office.fleet.run(500)?;
     let now = office.fleet.now;
     office.fleet.laptop(key("ann"))?.sign(now, |author| author.new_document("live"))?;
-    let has_come = |fleet: &tideline_sim::fleet::Fleet| {
-        fleet.laptops()[&key("bob")].dossier().now().documents().len() == 2
-    };
+    let has_come =
+        |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().now().documents().len() == 2;
     office.fleet.run_until(60_000, has_come)?.context("it never came")?;
     let count = |name| office.peer(name).dossier().graph().end().0;
     assert!(count("bob") + 50 < count("ann"), "it came behind the transfer");

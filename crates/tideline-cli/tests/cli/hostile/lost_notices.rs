@@ -3,11 +3,12 @@
 use anyhow::Result;
 use tideline_core::{Deed, Op, Role};
 use tideline_harness::{Laptop, Sandbox};
+use tideline_store::Home;
 use tideline_sync::Message;
 
 use super::intruder::{Intruder, revocation_of};
 use crate::{
-    colleague, founder, reads_news_at, standing,
+    colleague, founder, import, reads_news_at, standing,
     trustees::{alerts, take_step, trustees},
 };
 
@@ -38,6 +39,27 @@ fn an_admin_who_is_let_back_in_after_a_lost_removal_can_remove_others() -> Resul
     bob.up()?;
     assert_eq!(standing(&bob, &dee)?, "final");
     assert!(!reads_news_at(&dee, &bob)?);
+    Ok(())
+}
+
+#[test]
+fn a_founder_whose_lost_notice_removes_everyone_gets_a_new_copy_and_lets_them_back() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    import(&sandbox, &bob, "evidence", 6_000_000)?;
+    let ticket = bob.up().and_then(|()| bob.field("ticket d", "ticket"))?;
+    let anns = Intruder::on(&sandbox, &ann)?;
+    anns.send_word([revocation_of(&bob)?], &bob)?;
+    std::fs::remove_file(Home::open(ann.home())?.log_path(&anns.dossier.id().0))?;
+    std::fs::remove_dir_all(ann.home().join("records"))?;
+
+    ann.run(&format!("join {ticket}"))?;
+    assert_eq!(concerns(&ann)?, ["suspended"]);
+    ann.run(&format!("grant d {} --role admin --yes", bob.key))?;
+    ann.sync("d", &bob)?;
+    assert!(concerns(&bob)?.is_empty());
+    assert_eq!(ann.run("cat d evidence")?.len(), 6_000_000);
     Ok(())
 }
 
