@@ -39,6 +39,14 @@ allowance. It served him for good. Each defence had been added for one attack, a
   whose grant is not here now shares the view of their sponsor. An old test of secrecy caught this.
 - The audit then found a founder whose contest removed everyone, and who lost her disk 0.6 s later. She was the only admin, and could not
   get a complete copy from people whom she took for removed. A first copy may now come from someone whom only the user's own notices remove.
+- Two peers who each took the other for an outsider could restart their epoch for ever: 27,000 rounds in one run of the first attack's test. Each
+  sent what linked things that the other had shown it held, and each refused what linked things outside its own view. Neither does so now.
+
+## How it was checked
+
+The tests in `hostile::former_admins` and `hostile::lost_notices` failed against the program from just before this change, or never ended, but for the
+unseen seat, which daily quotas had cured already. The simulator no longer excuses a member who is cut off: it requires the alert, has an admin take the step,
+and requires that all converge. In 8 of its first 12,000 days the notices left no honest admin, and someone stayed cut off. It counts those.
 
 ## What it costs
 

@@ -326,9 +326,11 @@ impl Session {
     }
 
     /// A pack of this epoch lacked an ancestor. After one that we declined that is to be expected,
-    /// and the sender will start again by itself.
+    /// and the sender will start again by itself. Between two outsiders nothing was presumed, so
+    /// another epoch would only bring the same pack, for ever.
     pub fn on_orphan(&mut self, local: Local) {
-        if self.conversation.declined().is_none() {
+        let is_mutual = self.access() == Access::Outsider && self.is_welcome == Some(false);
+        if self.conversation.declined().is_none() && !is_mutual {
             self.begin_epoch(local, true, Request::Everything);
         }
     }

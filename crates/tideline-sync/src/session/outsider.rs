@@ -34,6 +34,9 @@ pub(super) struct Outsider {
     readable: ReadablePast,
     /// What they have shown that they hold, by handing it over or while they were a member.
     shown: Cut,
+    /// Whether they take us for an outsider too. They then refuse a pack that links anything which
+    /// they think we may not read, even if they have shown that they hold it.
+    is_mutual: bool,
     /// The permission operations that have gone either way as notices.
     noticed: BTreeSet<OpId>,
     /// There is none after a change of permissions or of `shown`, until it is next needed.
@@ -61,6 +64,7 @@ impl Outsider {
             introducer,
             readable: ReadablePast::default(),
             shown,
+            is_mutual: false,
             noticed: BTreeSet::new(),
             entitlement: None,
             holdings: Holdings::default(),
@@ -107,7 +111,8 @@ impl Outsider {
             let (mut notices, mut operations) = (Vec::new(), self.readable.provable().clone());
             for entry in permissions.with_past(entries, |_| false) {
                 notices.push(permissions.ledger.id(entry));
-                let is_seen = |op| operations.contains(graph, op) || self.shown.contains(graph, op);
+                let is_shown = |op| !self.is_mutual && self.shown.contains(graph, op);
+                let is_seen = |op| operations.contains(graph, op) || is_shown(op);
                 if let Some(op) = permissions.op_of(entry)
                     && !operations.contains(graph, op)
                     && graph.piece(op).links().into_iter().all(is_seen)
@@ -134,6 +139,9 @@ impl Outsider {
 
     /// Returns the answer to their query.
     pub fn on_tips(&mut self, local: Local, tips: &Tips) -> Option<Message> {
+        if std::mem::replace(&mut self.is_mutual, tips.names.is_none()) != self.is_mutual {
+            self.entitlement = None;
+        }
         let Query { number, names } = tips.names.as_ref()?;
         if tips.summary.is_empty() {
             self.holdings.listing = Listing::CompleteBut(Cut::default());

@@ -124,6 +124,26 @@ fn two_members_who_each_believe_the_other_removed_converge() -> Result<()> {
 }
 
 #[test]
+fn two_peers_who_come_to_take_each_other_for_outsiders_stop_talking() -> Result<()> {
+    for (from, to) in [("vic", "wes"), ("wes", "vic")] {
+        let mut office = Office::with(&[("mal", Role::Admin)])?;
+        for name in ["vic", "wes"] {
+            office.write("ann", name)?;
+            office.grant("ann", name, Role::Editor)?;
+        }
+        ["vic", "wes"].iter().for_each(|name| office.start(name, office.peer("ann").home()));
+        // Vic takes Wes for an outsider from the start, and Wes learns of it in mid-stream.
+        office.remove("mal", "ann")?;
+        office.sync("mal", "vic")?;
+        office.connect(from, to)?;
+        office.fleet.run(20_000)?;
+        let progress = office.progress("wes", "vic");
+        assert!(progress.is_caught_up && progress.rounds < 20, "{progress:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_new_member_is_served_by_a_peer_that_had_not_heard_of_them() -> Result<()> {
     for (from, to) in [("bob", "cy"), ("cy", "bob")] {
         let mut office = Office::of_editors(&["bob"])?;
