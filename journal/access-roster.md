@@ -41,6 +41,8 @@ allowance. It served him for good. Each defence had been added for one attack, a
   get a complete copy from people whom she took for removed. A first copy may now come from someone whom only the user's own notices remove.
 - Two peers who each took the other for an outsider could restart their epoch for ever: 27,000 rounds in one run of the first attack's test. Each
   sent what linked things that the other had shown it held, and each refused what linked things outside its own view. Neither does so now.
+- A grant at first waived only revocations that were notices. Seed 27530 with charters has one that is applied, and stands only by a notice. The
+  grant did not link it either, since it was not essential, and the step was in vain.
 
 ## How it was checked
 

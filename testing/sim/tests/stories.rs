@@ -55,6 +55,11 @@ fn a_laptop_that_takes_the_outcast_for_a_member_keeps_what_a_member_may_bring() 
 }
 
 #[test]
+fn a_grant_waives_a_revocation_that_stands_only_by_a_notice() -> Result<()> {
+    run_day(27_530, Day::OfCharters).map(drop)
+}
+
+#[test]
 fn a_signature_that_was_wrongly_left_out_is_sent_in_the_end() -> Result<()> {
     [7914, 49_628].into_iter().try_for_each(|seed| run(seed).map(drop))
 }

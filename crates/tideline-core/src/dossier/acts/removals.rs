@@ -11,17 +11,16 @@ use crate::{
 impl View<'_> {
     /// Gives `who` exactly this role. To lower one is to revoke, then grant.
     ///
-    /// A grant cannot link a revocation that is only a notice, so it waives it. Other peers may yet
-    /// apply that revocation and this one never, so the old seats are first closed by a fresh one.
+    /// A grant does not link a revocation that is a notice, or that stands only by one, so it waives
+    /// it. That may never stand in the applied roster, so a fresh revocation closes the old seats first.
     pub fn plan_grant(&self, by: Key, who: Key, role: Role) -> Result<Act, ActError> {
         self.require(by, Role::Admin)?;
-        let permissions = self.permissions();
-        let Permissions { ledger, roster, applied_roster, .. } = permissions;
+        let Permissions { ledger, roster, applied_roster, .. } = self.permissions();
         let demotes = roster.role(who).max(applied_roster.role(who)) > Some(role);
         if demotes && by == who {
             return Err(ActError::SelfDemotion);
         }
-        let is_waived = |&&it: &&Entry| permissions.op_of(it).is_none() && roster.stands(it);
+        let is_waived = |&&it: &&Entry| roster.stands(it) && !applied_roster.stands(it);
         let waived = ledger.revocations_of(who).iter().filter(is_waived).take(limits::LINKS);
         let waived = BTreeSet::from_iter(waived.map(|&revocation| ledger.id(revocation)));
         let mut deeds = Vec::new();
