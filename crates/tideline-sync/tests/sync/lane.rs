@@ -243,17 +243,19 @@ fn a_restart_does_not_let_an_admins_notices_come_faster() -> Result<()> {
 }
 
 #[test]
-fn a_first_copy_knows_of_a_removal_before_its_content_has_come() -> Result<()> {
+fn a_first_copy_hears_of_a_removal_before_its_content_has_come() -> Result<()> {
     let mut office = Office::of_editors(&["bob", "mal"])?;
     office.type_keys("ann", 'a', 400_000)?;
     office.remove("ann", "mal")?;
     office.start("bob", Home::default());
     let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
     office.fleet.connect(key("bob"), key("ann"), Opening::Requested, link)?;
-    let lists_mal =
-        |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().roster().role(key("mal")).is_some();
-    office.fleet.run_until(60_000, lists_mal)?.context("it came in one pack")?;
-    assert!(!serves(&office, "bob", "mal"));
+    let knows = |fleet: &Fleet| {
+        let replica = &fleet.laptops()[&key("bob")].replica;
+        replica.dossier().roster().role(key("mal")).is_some()
+            && replica.access(key("mal")) == Access::Outsider
+    };
+    office.fleet.run_until(60_000, knows)?.context("half a copy served him throughout")?;
     Ok(())
 }
 

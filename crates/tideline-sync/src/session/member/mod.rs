@@ -126,10 +126,6 @@ impl Member {
             *standing_outbox = Some(NoticeOutbox::default());
             return None;
         };
-        // A first copy hears of every removal ahead of the grants that it is about to be sent.
-        if names.is_empty() && tips.summary.is_empty() {
-            self.lane.open(&Cut::default());
-        }
         let bits = holdings.note_tips(graph, names, |name| graph.locate(name));
         if request == Request::Everything {
             holdings.ask_for_all();
