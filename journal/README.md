@@ -27,6 +27,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The lane](lane.md) | A revocation is enforced before its content comes |
 | [One roster for access](access-roster.md) | A notice means what its operation means, and a person settles one whose content never comes |
 | [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
+| [Hubs](hubs.md) | A peer keeps its own link to every hub, and asks who is present before it dials |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |

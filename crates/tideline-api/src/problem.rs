@@ -252,7 +252,9 @@ impl From<tideline_node::Error> for Problem {
                 "check that they have the dossier, and that an admin granted the key that your \
                  `tideline id` prints",
             ),
-            Error::Interrupted => (Kind::Unreachable, "try again; it carries on where it stopped"),
+            Error::Interrupted | Error::Stalled => {
+                (Kind::Unreachable, "try again; it carries on where it stopped")
+            }
             Error::Stuck(obstacle) => (Kind::Conflict, way_round(obstacle)),
         };
         kind.because(with_sources(&error), hint)

@@ -46,6 +46,9 @@ pub enum Error {
     /// The connection failed, or went silent, in the middle.
     #[error("the sync was interrupted")]
     Interrupted,
+    /// The connection lasted, but nothing came of it for a minute.
+    #[error("the sync made no progress for a minute")]
+    Stalled,
     /// One side is left without counted work that the other has.
     #[error("the sync could not finish: {0}")]
     Stuck(Obstacle),

@@ -81,6 +81,8 @@ pub const SWEEP_DELAY_WITH_HUB: Duration = Duration::from_millis(1500);
 pub const SWEEP_FIRST_BATCH: usize = 16;
 /// up to this, which is about 150 kB for each address that a member has.
 pub const SWEEP_LARGEST_BATCH: usize = 128;
+/// How often a sweep is repeated without a hub, since a member who comes online cannot say so.
+pub const SWEEP_PERIOD: Duration = Duration::from_secs(30);
 /// A sweep's dial is given up after this, which is three packets.
 pub const SHORT_DIAL: Duration = Duration::from_secs(1);
 /// How many of those who answered last a peer with nobody keeps dialling in that way.

@@ -131,7 +131,7 @@ impl Company {
             }
         }
         self.is_searching |= !lonely.is_empty();
-        for key in self.search.next_dials(state, &lonely, review.has_hub) {
+        for key in self.search.next_dials(state, &lonely, review.has_hub, Instant::now()) {
             if key != review.me {
                 review.chosen.entry(key).or_insert(Patience::Short);
             }
@@ -317,7 +317,7 @@ async fn visit(peer: Peer, key: Key, patience: Patience) {
     let contact = state.contacts.entry(key).or_default();
     contact.dialling_since = None;
     // A short dial must not put off the next full one, which a slow line may need.
-    if has_failed && (patience == Patience::Full || contact.failures.is_none()) {
+    if has_failed && patience == Patience::Full {
         contact.fail();
     }
     peer.reconsider_partners();
@@ -427,6 +427,27 @@ mod tests {
         let picks =
             Company::default().choose(&state, &Slot::default(), &summary, &review(&is_present));
         assert_eq!(picks, [online]);
+    }
+
+    #[test]
+    fn a_lonely_peer_dials_everyone_in_four_batches_and_again_later_only_without_a_hub() {
+        let (summary, state, began) = (summary(), knowing_everyone(), Instant::now());
+        for (has_hub, expected_later) in [(false, 250), (true, 0)] {
+            let mut search = Search::default();
+            let mut sweep = |from: Instant| {
+                let batch = |nth| {
+                    search.next_dials(
+                        &state,
+                        &[&summary],
+                        has_hub,
+                        from + limits::SWEEP_PAUSE * nth,
+                    )
+                };
+                BTreeSet::from_iter((0..4).flat_map(batch)).len()
+            };
+            assert_eq!(sweep(began), 250);
+            assert_eq!(sweep(began + limits::SWEEP_PERIOD), expected_later);
+        }
     }
 
     #[test]

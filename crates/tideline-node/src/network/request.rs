@@ -376,7 +376,7 @@ impl Peer {
         let stalled = async { while timeout(limits::STALL, moved.notified()).await.is_ok() {} };
         tokio::select! {
             outcome = self.until(id, check) => outcome?,
-            () = stalled => Err(Error::Interrupted),
+            () = stalled => Err(Error::Stalled),
         }
     }
 }

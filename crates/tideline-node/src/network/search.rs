@@ -1,9 +1,10 @@
 //! Looking for anyone at all, for the dossiers that have nobody.
 //!
 //! Without a hub, nothing says which of 300 members is online, and dialling a few at a time can take
-//! a minute. So once on each network a lonely peer *sweeps*: it gives every member one short dial, in
-//! batches that grow, and stops as soon as someone answers. After that it keeps up short dials to the
-//! few who answered last, since a router can come back online with no sign on this machine.
+//! a minute. So a lonely peer *sweeps*: it gives every member one short dial, in batches that grow, and
+//! stops as soon as someone answers. It does that on each new network, and without a hub twice a minute.
+//! Meanwhile it keeps up short dials to the few who answered last, since a router can come back online
+//! with no sign on this machine.
 
 use std::{collections::BTreeSet, time::Instant};
 
@@ -14,36 +15,55 @@ use crate::{Summary, limits, peer::State};
 
 #[derive(Default)]
 pub(super) struct Search {
-    /// When the sweep's last batch began, and how large it was.
-    last_batch: Option<(Instant, usize)>,
+    sweep: Option<Sweep>,
+}
+
+struct Sweep {
+    began: Instant,
+    dialled: BTreeSet<Key>,
+    next_batch: Instant,
+    batch_size: usize,
 }
 
 impl Search {
-    /// Whom to give a short dial now, on behalf of the `lonely` dossiers.
-    pub fn next_dials(&mut self, state: &State, lonely: &[&Summary], has_hub: bool) -> Vec<Key> {
+    /// Whom to give a short dial at `now`, on behalf of the `lonely` dossiers.
+    pub fn next_dials(
+        &mut self,
+        state: &State,
+        lonely: &[&Summary],
+        has_hub: bool,
+        now: Instant,
+    ) -> Vec<Key> {
         // The likely are given time to answer first. So is a hub's roll call, which costs far less.
         let delay = if has_hub { limits::SWEEP_DELAY_WITH_HUB } else { limits::SWEEP_PAUSE };
-        if lonely.is_empty() || state.network_since.is_some_and(|since| since.elapsed() < delay) {
-            self.last_batch = None;
+        if lonely.is_empty() || state.network_since.is_some_and(|since| now < since + delay) {
             return Vec::new();
         }
-        let contact = |key: &Key| state.contacts.get(key);
-        let is_idle = |key: &Key| contact(key).is_none_or(|it| it.dialling_since.is_none());
-        let is_untried = |key: &Key| contact(key).is_none_or(|it| it.failures.is_none());
-
+        let is_idle =
+            |key: &Key| state.contacts.get(key).is_none_or(|it| it.dialling_since.is_none());
         let is_wanted = |&key: &Key| lonely.iter().any(|summary| summary.is_member(key));
         let likely = state.book.likely_to_answer().filter(is_wanted).take(limits::KEPT_TRYING);
         let mut dials = Vec::from_iter(likely.filter(is_idle));
 
-        if self.last_batch.is_none_or(|(began, _)| began.elapsed() >= limits::SWEEP_PAUSE) {
-            let size = self.last_batch.map_or(limits::SWEEP_FIRST_BATCH, |(_, last)| 3 * last);
-            let size = size.min(limits::SWEEP_LARGEST_BATCH);
+        self.sweep.take_if(|sweep| {
+            state.network_since > Some(sweep.began)
+                || (!has_hub && now >= sweep.began + limits::SWEEP_PERIOD)
+        });
+        let sweep = self.sweep.get_or_insert_with(|| Sweep {
+            began: now,
+            dialled: BTreeSet::new(),
+            next_batch: now,
+            batch_size: limits::SWEEP_FIRST_BATCH,
+        });
+        if now >= sweep.next_batch {
             let members = BTreeSet::from_iter(lonely.iter().flat_map(|it| &it.members).copied());
-            let untried = members.into_iter().filter(|&key| state.book.knows(key));
-            dials.extend(
-                untried.filter(is_idle).filter(is_untried).choose_multiple(&mut rand::rng(), size),
-            );
-            self.last_batch = Some((Instant::now(), size));
+            let left =
+                members.difference(&sweep.dialled).copied().filter(|&key| state.book.knows(key));
+            let batch = left.filter(is_idle).choose_multiple(&mut rand::rng(), sweep.batch_size);
+            sweep.dialled.extend(&batch);
+            sweep.next_batch = now + limits::SWEEP_PAUSE;
+            sweep.batch_size = limits::SWEEP_LARGEST_BATCH.min(3 * sweep.batch_size);
+            dials.extend(batch);
         }
         dials
     }

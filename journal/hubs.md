@@ -1,0 +1,57 @@
+# Hubs
+
+## The problem
+
+Every test had let each peer dial every other. Between network namespaces with real address translation, two laptops at two homes
+never connected. With a relay given by hand they connected only if both named the same one, and then slowly: 93 s to find the one
+member of 300 who was online, 65 s after four minutes offline, and 20 to 28 s after the relay came back.
+
+## Whose client?
+
+iroh has a relay server and a client for it. The plan was to use both, with `insert_relay` for each hub. Reading the client (1.4.1)
+before writing any code showed that it could not meet the targets. None of these was measured; all are constants or branches in its source.
+
+| iroh's client | What it would have cost |
+|---|---|
+| Stays connected to one *home* relay, and drops others after 60 s | Someone with dossiers at two hubs is reachable for one |
+| Chooses that relay after a report that waits 3 s for UDP | A hotel that passes only HTTPS misses two seconds before it starts |
+| Backs off to 16 s, and a change of network does not cut that short | The 20 to 28 s that were seen |
+| Stops sending to all relays while the queue of one is full | A dead hub stalls the live one |
+
+So a peer opens the relay's WebSocket itself, one for each hub, and gives iroh the lot as one custom transport. That is about 700 lines.
+iroh still does QUIC and punches the holes. Its list of relays is kept, with no relay transport behind it, only so that it asks hubs for our public address.
+
+An address of that transport is a hub and a key. The other way was a key alone, with a table of the hub at which each was last heard. A connection
+would then outlive its hub, but a hostile hub could attract every route by claiming to hear everyone. Now only a handshake picks a hub.
+When the hub in use is killed, an edit gets through the other in 0.2 to 0.3 s, and when it is frozen in 3.2 s (five runs, loopback, a busy machine).
+
+## Whom to dial
+
+| Way | For 300 members |
+|---|---|
+| Dial 32 at a time, for 8 s each, as before | Up to 93 s |
+| Dial all through the hub at once | 360 kB for each repeat, from every lonely laptop for ever |
+| Ask the hub who is there | A protocol of our own, which no plain relay speaks |
+| **Send each member one byte through the relay, and dial those who answer** | About 12 kB and one round trip |
+
+The roll call also tells those who are present that the caller has come, so nobody needs to poll. Without a hub there is nothing cheaper than a dial, since
+QUIC's first packet is 1,200 bytes. A peer therefore remembers who answered last, and if those fail it sweeps the roster with one-second dials. The
+first design sent the whole sweep after 200 ms. That would have fired on every laptop with a hub, whose link takes four round trips, and in every crowded
+start. So it waits for the hub, and its batches grow from 16.
+
+## Strangers
+
+The hub's address holds its key, so it needs no authority, and a password. iroh's access control sees a password only after TLS and a signature check,
+and never sees the caller's address, so the hub accepts connections itself. A token bucket for each address was the obvious defence, and was dropped:
+a stranger in the same café would have emptied the members' bucket. Instead the first TLS message carries a knock, and the lobby pushes out those without one.
+Address discovery has no room for a password, and answers only hosts that have a client.
+
+## What a hub carries
+
+FIGURES
+
+## What remains
+
+- Whoever has the address can overload the hub, and the only remedy is a new address.
+- A plain relay's certificate is checked against the system's store as it was when first needed.
+- A member who is away while every hub is replaced needs a fresh ticket.
