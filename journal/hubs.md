@@ -48,10 +48,16 @@ Address discovery has no room for a password, and answers only hosts that have a
 
 ## What a hub carries
 
-FIGURES
+Between two real peers, the hub passes 4.3 packets for each edit while they are relayed. The brief's peak, with 10,000 laptops online and every pair
+relayed, is then about 40,000 packets a second. `tideline-lab bench hub` raises such a load on a hub confined to two cores until its p99 passes 100 ms.
+
+The surprise was the idle traffic. A relayed connection costs the hub 2.1 packets a second, and **a direct one still costs 1.1**, since QUIC keeps its spare path
+through the hub alive. At 50 connections for each of 10,000 laptops that is 275,000 a second, seven times the edits. The benchmark's first version lost 4% of its packets at the lowest
+load, probably because its clients answered no pings until all had connected.
 
 ## What remains
 
+- A connection that has become direct should give up its path through the hub. iroh offers no way to close one.
 - Whoever has the address can overload the hub, and the only remedy is a new address.
 - A plain relay's certificate is checked against the system's store as it was when first needed.
 - A member who is away while every hub is replaced needs a fresh ticket.
