@@ -51,6 +51,16 @@ Address discovery has no room for a password, and answers only hosts that have a
 Between two real peers, the hub passes 4.3 packets for each edit while they are relayed. The brief's peak, with 10,000 laptops online and every pair
 relayed, is then about 40,000 packets a second. `tideline-lab bench hub` raises such a load on a hub confined to two cores until its p99 passes 100 ms.
 
+| Packets a second, 10,000 clients | Cores busy | p99 | Lost |
+|---|---|---|---|
+| 10,000 | 0.44 | 16 ms | 0 |
+| 20,000 | 0.62 | 17 ms | 0 |
+| 30,000 | 1.00 | 654 ms | 0 |
+| 40,000 | 1.36 | 1.9 s | 0 |
+
+**That misses the brief's peak.** All 10,000 connected in 10 to 12 s, and the hub's memory peaked at 277 MB. These are single steps of 3 s, from two runs, on 32 cores with a load
+average over 110. The hub never got its two cores, so the limit on a quiet machine is unknown; 34 µs a packet suggests about 58,000. The runs predate the cure for the pings described below.
+
 The surprise was the idle traffic. A relayed connection costs the hub 2.1 packets a second, and **a direct one still costs 1.1**, since QUIC keeps its spare path
 through the hub alive. At 50 connections for each of 10,000 laptops that is 275,000 a second, seven times the edits. The benchmark's first version lost 4% of its packets at the lowest
 load, probably because its clients answered no pings until all had connected.
