@@ -31,6 +31,7 @@ mod network;
 mod permissions;
 mod problem;
 mod sealing;
+mod reachability;
 mod server;
 mod service;
 mod sharing;
@@ -72,6 +73,7 @@ pub use permissions::{
 };
 pub use problem::{Kind, Problem};
 pub use sealing::{RecoveryPhrase, Seal, check_passphrase};
+pub use reachability::{HubStatus, Isolation, IsolationCause};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Review, Status, SyncState};

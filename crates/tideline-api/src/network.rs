@@ -34,8 +34,10 @@ pub struct Invitation {
 /// Whom to sync with.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SyncWith {
-    /// `KEY@IP:PORT`, or just the key of a peer whose address is known.
-    pub with: String,
+    /// `KEY@IP:PORT`, or just the key of a peer whose address is known. With none, work
+    /// is collected from the dossier's hubs and left there.
+    #[serde(default)]
+    pub with: Option<String>,
     /// Whether to take all that the peer sends, even beyond its authors' daily quotas.
     #[serde(default)]
     pub force: bool,
@@ -50,7 +52,7 @@ pub struct Synced {
     pub rounds: u32,
     /// What this copy still lacks after damage, which the other did not have either.
     pub damage: Option<Damage>,
-    /// What excluded work stays with its author, if the other side would keep no more of it.
+    /// What was achieved, if that is less than both sides having everything.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub caveat: Option<String>,
 }
@@ -185,6 +187,18 @@ impl Service {
         }
     }
 
+    /// Visits a dossier's mailboxes, and says what that has achieved.
+    async fn sync_with_hubs(&self, id: OpId) -> Result<String, Problem> {
+        let deposits = self.peer.with(id, |open| open.deposits()).await?;
+        if deposits.is_empty() {
+            return Err(Error::NoMailbox.into());
+        }
+        self.reach_for(&Vec::from_iter(deposits.iter().flat_map(|it| it.hub.mailbox_sockets())))
+            .await?;
+        self.peer.visit_hubs(id).await?;
+        Ok("You have collected what was waiting at a hub, and left your work there.".into())
+    }
+
     pub(crate) fn contacts(&self) -> Contacts {
         let connected = self.peer.connected();
         let peers = self.peer.traffic().into_iter().map(|(key, traffic)| {
@@ -243,8 +257,8 @@ fn leads_nowhere(ticket: &Ticket) -> Problem {
     Kind::Unreachable.because("the ticket has no address, as its maker had never been online", hint)
 }
 
-/// Syncs with one peer, and answers once both are done. Given the whole id of a dossier that is not
-/// here, it fetches a first copy.
+/// Syncs with one peer, or with the mailboxes of the hubs, and answers once that is done. Given a peer
+/// and the whole id of a dossier that is not here, it fetches a first copy.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/sync",
     params(("dossier" = String, Path), Detail),
     request_body = SyncWith, responses((status = OK, body = Synced)))]
@@ -255,12 +269,17 @@ pub(crate) async fn sync(
     Json(request): Json<SyncWith>,
 ) -> Answer<Synced> {
     let id: OpId = service.find_or_await(&dossier).await?;
-    let (key, address) = request.parse(service.peer.key())?;
-    service.reach_for(address.as_slice()).await?;
-    let observer = service.activity.observer();
-    let _forced = request.force.then(|| service.peer.force(id, key)).transpose()?;
-    let progress = service.peer.sync(id, key, address.as_slice(), observer).await?;
-    let (rounds, caveat) = (progress.rounds, quotas::left_behind(progress.left_behind));
+    let (rounds, caveat) = match &request.with {
+        Some(with) => {
+            let (key, address) = parse_peer(with, service.peer.key())?;
+            service.reach_for(address.as_slice()).await?;
+            let observer = service.activity.observer();
+            let _forced = request.force.then(|| service.peer.force(id, key)).transpose()?;
+            let progress = service.peer.sync(id, key, address.as_slice(), observer).await?;
+            (progress.rounds, quotas::left_behind(progress.left_behind))
+        }
+        None => (0, Some(service.sync_with_hubs(id).await?)),
+    };
     let damage = service.peer.with(id, |open| Damage::of(open)).await?;
     let mut digest = None;
     if detail.wants_digest() {
@@ -282,18 +301,16 @@ pub(crate) async fn refresh(
     Ok(Json(Refreshed { synced_with: synced.iter().map(Key::to_string).collect() }))
 }
 
-impl SyncWith {
-    fn parse(&self, me: Key) -> Result<(Key, Option<SocketAddr>), Problem> {
-        let invalid = |cause| Kind::Invalid.because(cause, "give another peer's KEY@IP:PORT");
-        let malformed = || invalid(format!("{:?} is not the address of a peer", self.with));
-        let (key, address) = match self.with.split_once('@') {
-            Some((key, address)) => (key, Some(address.parse().map_err(|_| malformed())?)),
-            None => (self.with.as_str(), None),
-        };
-        match lookup::key(key).map_err(|_| malformed())? {
-            key if key == me => Err(invalid("that is your own key".into())),
-            key => Ok((key, address)),
-        }
+fn parse_peer(with: &str, me: Key) -> Result<(Key, Option<SocketAddr>), Problem> {
+    let invalid = |cause| Kind::Invalid.because(cause, "give another peer's KEY@IP:PORT");
+    let malformed = || invalid(format!("{with:?} is not the address of a peer"));
+    let (key, address) = match with.split_once('@') {
+        Some((key, address)) => (key, Some(address.parse().map_err(|_| malformed())?)),
+        None => (with, None),
+    };
+    match lookup::key(key).map_err(|_| malformed())? {
+        key if key == me => Err(invalid("that is your own key".into())),
+        key => Ok((key, address)),
     }
 }
 

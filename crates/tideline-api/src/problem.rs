@@ -247,6 +247,19 @@ impl From<tideline_node::Error> for Problem {
                 Kind::Unreachable,
                 "give the address at which they are now, or just their key to take whichever answers",
             ),
+            Error::NoMailbox => (
+                Kind::Conflict,
+                "name a peer with --with, or have an admin list a hub with `tideline hubs`",
+            ),
+            Error::Mailbox { .. } => (
+                Kind::Unreachable,
+                "nothing is lost; check your connection, and ask whoever runs the hub",
+            ),
+            Error::NoCopyYet => (
+                Kind::Unreachable,
+                "check that an admin granted the key that your `tideline id` prints. They leave a \
+                 copy as soon as they run `tideline up` or `tideline sync`; then join again",
+            ),
             Error::NotShared => (
                 Kind::Forbidden,
                 "check that they have the dossier, and that an admin granted the key that your \

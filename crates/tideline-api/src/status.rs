@@ -6,14 +6,15 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, View};
-use tideline_node::{Access, Decline, Obstacle, Outcome, Peer, Progress, Report};
+use tideline_node::{Access, Decline, Deposit, Obstacle, Outcome, Peer, Progress, Report};
 use tideline_store::Records;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Alert, Answer, Damage, Moved, Person, Service, Standing, Unfinished,
+    Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
     content::{dismissed::Dismissed, excluded, surveys::Surveys},
     permissions::{alerts::Alerts, quotas},
+    reachability::Reachability,
     service::Desk,
 };
 
@@ -52,6 +53,10 @@ pub struct Status {
     pub online: bool,
     /// The peers with which it is being synced.
     pub peers: Vec<Partner>,
+    /// Why there are none, and what to do about it.
+    pub isolation: Option<Isolation>,
+    /// The hubs that its admins have listed.
+    pub hubs: Vec<HubStatus>,
     /// What needs attention.
     pub alerts: Vec<Alert>,
 }
@@ -73,6 +78,8 @@ pub struct Partner {
     pub person: Person,
     /// How that is going.
     pub state: SyncState,
+    /// Whether its packets pass through a hub, for want of a direct path.
+    pub relayed: bool,
     /// How many of the operations here it is not known to hold.
     pub lacks: usize,
     /// How many new operations it has sent.
@@ -136,8 +143,8 @@ pub(crate) async fn status(
     let records = service.records(&dossier).await?;
     let peer = service.peer.clone();
     let observe = move |desk: &mut Desk| {
-        let report = desk.open.report();
-        Ok((desk.dossier().clone(), Circumstances { me, online, report, records, peer }))
+        let (report, deposits) = (desk.open.report(), desk.open.deposits());
+        Ok((desk.dossier().clone(), Circumstances { me, online, report, deposits, records, peer }))
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
     let surveys = service.surveys.clone();
@@ -149,6 +156,7 @@ struct Circumstances {
     me: Key,
     online: bool,
     report: Report,
+    deposits: Vec<Deposit>,
     records: Records,
     peer: Peer,
 }
@@ -160,12 +168,13 @@ fn survey(
     detail: Detail,
     reviewing: Reviewing,
 ) -> Status {
-    let Circumstances { me, online, report, records, peer } = circumstances;
+    let Circumstances { me, online, report, deposits, records, peer } = circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
     alerts.extend(describe.of_notices());
     alerts.extend(quotas::alerts(dossier, me, &report));
+    let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
         operations: view.graph().end().0 + report.set_aside as u32,
@@ -185,12 +194,14 @@ fn survey(
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,
         online,
-        peers: report.peers.iter().map(|progress| partner(&view, progress)).collect(),
+        peers: report.peers.iter().map(|progress| partner(&view, &peer, progress)).collect(),
+        isolation: report.peers.is_empty().then(|| network.isolation()),
+        hubs: network.hubs(),
         alerts,
     }
 }
 
-fn partner(view: &View, progress: &Progress) -> Partner {
+fn partner(view: &View, peer: &Peer, progress: &Progress) -> Partner {
     let &Progress { lacks, received, duplicates, expected, rounds, .. } = progress;
     let state = if progress.access != Access::Member {
         SyncState::Removed
@@ -217,5 +228,6 @@ fn partner(view: &View, progress: &Progress) -> Partner {
         _ => None,
     };
     let person = Person::of(view, progress.peer);
-    Partner { person, state, lacks, received, duplicates, expected, rounds, stuck }
+    let relayed = peer.is_relayed(progress.peer);
+    Partner { person, state, relayed, lacks, received, duplicates, expected, rounds, stuck }
 }

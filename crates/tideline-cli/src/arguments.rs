@@ -215,14 +215,14 @@ pub enum Request {
         #[arg(long)]
         force: bool,
     },
-    /// Exchange work with one peer, until both are done
+    /// Exchange work with one peer until both are done, or else with the mailboxes of the hubs
     Sync {
         dossier: String,
         /// The peer, as its `tideline up` shows it
         #[arg(long, value_name = "KEY@IP:PORT")]
-        with: String,
+        with: Option<String>,
         /// Take all that they send, even beyond its authors' daily quotas
-        #[arg(long)]
+        #[arg(long, requires = "with")]
         force: bool,
     },
     /// Carry operations in a file, where there is no network
@@ -311,6 +311,9 @@ pub struct Hub {
     /// Where peers reach that port, if not at this machine's own address; give one for IPv4 and one for IPv6
     #[arg(long, value_name = "IP:PORT")]
     pub advertise: Vec<SocketAddr>,
+    /// How many gigabytes of sealed work the hub keeps for laptops that are asleep; 0 keeps none
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    pub mailbox_gigabytes: u32,
     /// Where /metrics is served [default: 127.0.0.1:7435, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
     pub metrics: Option<SocketAddr>,

@@ -4,7 +4,9 @@
 //! are connected to it, and that alone is enough for a hotel that passes nothing but HTTPS. Over UDP
 //! it tells each peer its public address, so that most pairs can punch holes and leave the relay.
 //!
-//! A hub knows of no dossier and can read nothing that it carries. It needs no domain, certificate or
+//! It also keeps [mailboxes](Store), where laptops leave sealed work for colleagues who are asleep.
+//!
+//! A hub knows of no dossier and can read nothing that it carries or keeps. It needs no domain, certificate or
 //! configuration: its [address](tideline_net::Hub) holds its key and a password, both derived from
 //! one seed, and it serves only those who have been given that address.
 //!
@@ -32,6 +34,7 @@ mod error;
 mod identity;
 mod limits;
 mod lobby;
+mod mailbox;
 mod metrics;
 mod observer;
 mod relay;
@@ -39,4 +42,5 @@ mod server;
 mod sockets;
 
 pub use error::StartError;
+pub use mailbox::{Store, StoreError};
 pub use server::{Config, Server};

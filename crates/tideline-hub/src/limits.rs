@@ -31,3 +31,24 @@ pub const OBSERVED_SILENCE_MS: u32 = 35_000;
 /// How many such connections a host may hold for each of its clients. Those of a process that was
 /// killed linger until they are forgotten.
 pub const OBSERVED_PER_CLIENT: usize = 8;
+
+/// What the mailboxes may take of the disk, unless the operator says otherwise.
+pub const MAILBOX_CAPACITY_BYTES: u64 = 8 << 30;
+/// A parcel is removed after thirty days.
+pub const PARCEL_LIFETIME_S: u32 = 30 * 24 * 3600;
+/// For this long it is not removed even to make room for its poster's newer parcels.
+pub const PARCEL_TENURE_S: u32 = 24 * 3600;
+/// How often expired parcels are looked for.
+pub const EXPIRY_PERIOD: Duration = Duration::from_secs(3600);
+/// What a parcel is charged besides its label and body, for its row and its indexes.
+pub const PARCEL_OVERHEAD_BYTES: usize = 256;
+/// The most parcels that one page looks at, those from posters whom it passes over included.
+pub const SCANNED_PARCELS: usize = 32_768;
+/// How many large requests to the mailboxes are read at once.
+pub const MAILBOX_REQUESTS: usize = 32;
+/// A request of at most this size does not wait for one of those places.
+pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
+/// How long one request may take. A full pack takes 70 s to leave the field link.
+pub const MAILBOX_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
+/// A connection to the mailboxes is closed after this long without a request.
+pub const MAILBOX_IDLE: Duration = Duration::from_secs(5);

@@ -7,7 +7,7 @@ use prometheus_client::{
     encoding::text::encode,
     metrics::{
         counter::{ConstCounter, Counter},
-        gauge::ConstGauge,
+        gauge::{ConstGauge, Gauge},
     },
     registry::Registry,
 };
@@ -23,6 +23,8 @@ pub(crate) struct Metrics {
     pub relay: Arc<iroh_relay::server::Metrics>,
     pub turned_away: Counter,
     pub addresses_told: Counter,
+    pub mailbox_requests: Counter,
+    pub mailbox_bytes: Gauge,
 }
 
 impl Metrics {
@@ -32,6 +34,8 @@ impl Metrics {
             relay: Arc::default(),
             turned_away: Counter::default(),
             addresses_told: Counter::default(),
+            mailbox_requests: Counter::default(),
+            mailbox_bytes: Gauge::default(),
         }
     }
 
@@ -44,6 +48,7 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));
         }
+        registry.register("mailbox_bytes", "The size of the mailboxes", self.mailbox_bytes.clone());
         let relay = &self.relay;
         for (name, help, value) in [
             ("connections", "Connections that were admitted", relay.accepts.get()),
@@ -54,6 +59,7 @@ impl Metrics {
             ("sent_packets", "Packets that were passed on", relay.send_packets_sent.get()),
             ("slowed", "Connections that sent too fast", relay.conns_rx_ratelimited_total.get()),
             ("addresses_told", "Peers told their public address", self.addresses_told.get()),
+            ("mailbox_requests", "Requests to the mailboxes", self.mailbox_requests.get()),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }

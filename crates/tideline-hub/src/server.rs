@@ -1,6 +1,6 @@
 //! Starting and stopping a hub.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use tideline_net::Hub;
 use tokio::{net::TcpListener, task::JoinSet};
@@ -9,6 +9,8 @@ use crate::{
     StartError,
     clients::Clients,
     identity::Identity,
+    limits,
+    mailbox::{Service, Store},
     metrics::{self, Metrics},
     observer,
     relay::Relay,
@@ -24,12 +26,22 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where peers reach that socket. With none, the hub goes by the machine's own addresses.
     pub advertise: Vec<SocketAddr>,
+    /// The file that holds the mailboxes. With none, they last only as long as the hub runs.
+    pub mailboxes: Option<PathBuf>,
+    /// How large that may grow.
+    pub capacity_bytes: u64,
 }
 
 impl Config {
     /// A hub that is reached where it listens.
     pub fn new(seed: [u8; 32], listen: SocketAddr) -> Self {
-        Self { seed, listen, advertise: Vec::new() }
+        Self {
+            seed,
+            listen,
+            advertise: Vec::new(),
+            mailboxes: None,
+            capacity_bytes: limits::MAILBOX_CAPACITY_BYTES,
+        }
     }
 }
 
@@ -40,13 +52,15 @@ pub struct Server {
     is_private: bool,
     relay: Arc<Relay>,
     observer: noq::Endpoint,
+    mailboxes: Arc<Service>,
     metrics: Arc<Metrics>,
     tasks: JoinSet<()>,
 }
 
 impl Server {
     /// Binds the port and starts serving. Needs a Tokio runtime.
-    pub async fn start(Config { seed, listen, mut advertise }: Config) -> Result<Self, StartError> {
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        let Config { seed, listen, mut advertise, mailboxes, capacity_bytes } = config;
         let identity = Identity::from_seed(&seed);
         let tls = identity.tls().map_err(StartError::Certificate)?;
         let cannot_listen = |error| StartError::Listen(listen, error);
@@ -65,7 +79,12 @@ impl Server {
         let mut tasks = JoinSet::new();
         tasks.spawn(relay.clone().serve(tcp));
         tasks.spawn(observer::serve(observer.clone(), metrics.clone()));
-        Ok(Self { address, listen, is_private, relay, observer, metrics, tasks })
+        let store = Store::open(mailboxes.as_deref(), capacity_bytes)?;
+        let mailboxes =
+            Arc::new(Service::bind(&identity, &address, listen, store, metrics.clone()).await?);
+        tasks.spawn(mailboxes.clone().serve());
+        tasks.spawn(mailboxes.clone().expire());
+        Ok(Self { address, listen, is_private, relay, observer, mailboxes, metrics, tasks })
     }
 
     /// All that a peer needs to use this hub. It holds the password.
@@ -98,6 +117,7 @@ impl Server {
 
     /// Frees the port and closes every connection.
     pub async fn stop(mut self) {
+        self.mailboxes.endpoint.close().await;
         self.tasks.shutdown().await;
         self.observer.close(0_u8.into(), b"stopping");
         self.relay.service.shutdown().await;

@@ -14,7 +14,15 @@ use crate::limits;
 pub(crate) fn bind(listen: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     let mut attempts = std::iter::repeat_with(|| bind_once(listen));
     let retries = if listen.port() == 0 { limits::PORT_ATTEMPTS } else { 0 };
-    attempts.by_ref().take(retries).find(Result::is_ok).unwrap_or_else(|| bind_once(listen))
+    let is_best = |bound: &io::Result<(TcpListener, _)>| {
+        bound.as_ref().is_ok_and(|(tcp, _)| tcp.local_addr().is_ok_and(is_next_port_free))
+    };
+    attempts.by_ref().take(retries).find(is_best).unwrap_or_else(|| bind_once(listen))
+}
+
+/// Whether the mailboxes could have the UDP port after this one.
+fn is_next_port_free(socket: SocketAddr) -> bool {
+    socket.port().checked_add(1).is_some_and(|next| UdpSocket::bind((socket.ip(), next)).is_ok())
 }
 
 fn bind_once(listen: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {

@@ -3,6 +3,8 @@
 use tideline_core::{OpId, Refusal};
 use tideline_sync::{Obstacle, SaveError};
 
+use crate::MailError;
+
 /// Why a call failed. Nothing that was saved before it is lost.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -52,6 +54,20 @@ pub enum Error {
     /// One side is left without counted work that the other has.
     #[error("the sync could not finish: {0}")]
     Stuck(Obstacle),
+    /// The dossier lists no hub that has mailboxes.
+    #[error("this dossier lists no hub at which work can be left")]
+    NoMailbox,
+    /// No hub's mailbox could be visited.
+    #[error("the hub at {hub} could not be used, because {why}")]
+    Mailbox {
+        /// Where the first of them is.
+        hub: String,
+        /// What went wrong there.
+        why: MailError,
+    },
+    /// A request for a first copy has been left at a hub, and no member has answered it.
+    #[error("no member is online, and no copy is waiting for you at the dossier's hubs")]
+    NoCopyYet,
     /// The peer is shutting down.
     #[error("the peer is shutting down")]
     ShuttingDown,

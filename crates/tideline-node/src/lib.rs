@@ -83,15 +83,18 @@
 mod dossier;
 mod error;
 mod limits;
+mod mail;
 mod network;
 mod peer;
 
 pub use dossier::{
+    mailboxes::Deposit,
     open::{Event, OpenDossier, Report},
     summary::Summary,
 };
 pub use error::Error;
 pub use limits::HUBS;
+pub use mail::{LastVisit, MailError};
 pub use network::{
     connections::Network,
     request::Forced,

@@ -118,3 +118,30 @@ pub const HUBS: usize = 8;
 pub const ADDRESSES: usize = 8;
 /// How often the colleagues who are sought on the local network are brought up to date.
 pub const NEIGHBOUR_REVIEW: Duration = Duration::from_millis(500);
+
+/// How often a mailbox is visited if nothing calls for it. Colleagues who are online sync directly.
+pub const MAIL_POLL: Duration = Duration::from_secs(60);
+/// The least time between visits. After a failure it doubles, up to [`MAIL_POLL`].
+pub const MAIL_PAUSE: Duration = Duration::from_secs(1);
+/// The user's own work is left at the hubs after this long, so that a burst of it goes as one parcel.
+pub const MAIL_OWN_DELAY: Duration = Duration::from_millis(200);
+/// Someone else's is left after at least this long, if nobody has left it by then.
+pub const MAIL_OTHERS_DELAY: Duration = Duration::from_secs(2);
+/// That delay grows by a random part of this for each member.
+pub const MAIL_SPREAD: Duration = Duration::from_millis(200);
+/// How long a peer that is shutting down spends on leaving its last work.
+pub const MAIL_FAREWELL: Duration = Duration::from_secs(3);
+/// On a new network, other peers wait this long for a mailbox to answer: two round trips of the field link.
+pub const MAIL_ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
+/// If it has answered, they wait this long in all for what it holds to be taken.
+pub const MAIL_COLLECTION_PATIENCE: Duration = Duration::from_secs(5);
+/// How often they look whether that is over.
+pub const MAIL_REVIEW: Duration = Duration::from_millis(10);
+/// How long one request to a mailbox may take. A full pack takes 70 s to leave the field link.
+pub const MAIL_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long a visit keeps the dossier's thread before other jobs have a turn.
+pub const MAIL_TIME_SLICE: Duration = Duration::from_millis(20);
+/// How many visits a sync that the user asked for may make to one mailbox.
+pub const MAIL_SYNC_VISITS: u32 = 8;
+/// A join turns to the mailboxes if none of its ticket's peers has answered in this long.
+pub const MAIL_JOIN_DELAY: Duration = Duration::from_millis(700);

@@ -19,6 +19,7 @@ use crate::{
         worker::{Job, Urgency, Worker},
     },
     limits,
+    mail::Mail,
     network::{addresses::AddressBook, connections::Contact, stream::Stream},
 };
 
@@ -38,6 +39,8 @@ pub(crate) struct Shared {
     pub endpoint: OnceLock<Endpoint>,
     loads: Arc<Semaphore>,
     pub partners_changed: Notify,
+    /// Says that the mailboxes which are to be visited may have changed.
+    pub routes_changed: Notify,
     /// Wakes the dials that began on an earlier network.
     pub network_changed: Notify,
     /// Held while the address book is written, so that whoever saves it next waits for that.
@@ -52,6 +55,7 @@ pub(crate) struct State {
     pub dossiers: BTreeMap<OpId, Slot>,
     pub contacts: BTreeMap<Key, Contact>,
     pub book: AddressBook,
+    pub mail: Mail,
     pub focus: Option<OpId>,
     pub is_manual: bool,
     /// The tickets with which first copies are being fetched.
@@ -119,6 +123,7 @@ impl Peer {
             endpoint: OnceLock::new(),
             loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
             partners_changed: Notify::new(),
+            routes_changed: Notify::new(),
             network_changed: Notify::new(),
             saving_addresses: Mutex::default(),
             openings: watch::Sender::new(()),
@@ -276,12 +281,14 @@ impl Peer {
 
     /// Closes every connection and dossier. Nothing is lost by not calling this, only time.
     pub async fn shut_down(&self) {
+        self.post_before_leaving().await;
         let workers = {
             let mut state = self.state();
             state.is_shutting_down = true;
             Vec::from_iter(state.dossiers.values().filter_map(|slot| slot.worker.clone()))
         };
         self.reconsider_partners();
+        self.0.routes_changed.notify_one();
         workers.iter().for_each(Worker::stop);
         if let Some(endpoint) = self.0.endpoint.get() {
             endpoint.close().await;
@@ -319,6 +326,7 @@ impl Peer {
         let id = summary.id;
         self.state().dossiers.entry(id).or_default().summary = Some(Arc::new(summary));
         self.update_hubs();
+        self.0.routes_changed.notify_one();
         self.reconsider_partners();
     }
 

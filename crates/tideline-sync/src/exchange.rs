@@ -126,7 +126,7 @@ impl<D: Disk> Replica<D> {
         Hello { digest: hello.digest.filter(|_| access == Access::Member), ..hello }
     }
 
-    fn local(&self, now: Millis) -> Local<'_> {
+    pub(crate) fn local(&self, now: Millis) -> Local<'_> {
         Local {
             me: self.signer.key(),
             graph: self.dossier.graph(),
@@ -290,7 +290,12 @@ impl<D: Disk> Replica<D> {
         let Arrival { peer, epoch, spare, ref pack } = arrival;
         let origin = Origin::Peer { sender: peer, needed: spare.is_none() };
         let view = self.with_session(peer, now, Session::view).flatten();
-        let delivery = Delivery { from: Some(peer), origin, view: view.as_ref() };
+        let delivery = Delivery {
+            from: Some(peer),
+            origin,
+            view: view.as_ref(),
+            is_first_copy: self.is_copying_from(peer),
+        };
         let why = match self.take(pack, delivery, is_interrupted, now) {
             Ok(new) => return Ok(self.follow_up(peer, pack, new, now)),
             Err(NotTaken::Refused(Refusal::Interrupted)) => {

@@ -34,6 +34,7 @@ mod progress;
 mod quotas;
 mod replica;
 mod session;
+mod sessionless;
 pub mod set_aside;
 mod sources;
 
@@ -48,6 +49,7 @@ pub use message::{CopyState, Decline, End, Hello, Message, Query, Status, TipSum
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
 pub use session::Opening;
+pub use sessionless::{Owed, Rejection};
 pub use tideline_core::Notice;
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.

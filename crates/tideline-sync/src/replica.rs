@@ -80,11 +80,13 @@ pub(crate) struct Delivery<'a> {
     pub origin: Origin,
     /// If that is an outsider: all that the pack may refer to.
     pub view: Option<&'a Cut>,
+    /// Whether its sender is trusted to bring a first copy.
+    pub is_first_copy: bool,
 }
 
 impl From<Origin> for Delivery<'_> {
     fn from(origin: Origin) -> Self {
-        Self { from: None, origin, view: None }
+        Self { from: None, origin, view: None, is_first_copy: false }
     }
 }
 
@@ -320,14 +322,14 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn take(
         &mut self,
         pack: &VerifiedPack,
-        Delivery { from, origin, view }: Delivery,
+        Delivery { from, origin, view, is_first_copy }: Delivery,
         is_interrupted: &dyn Fn() -> bool,
         now: Millis,
     ) -> Result<u32, NotTaken<D::Error>> {
         let is_member = matches!(origin, Origin::Peer { sender, .. }
-            if self.access(sender) == Access::Member || self.is_copying_from(sender));
+            if self.access(sender) == Access::Member || is_first_copy);
         let is_exempt = matches!(origin, Origin::Peer { sender, .. }
-            if self.is_copying_from(sender) || self.forced.contains(&sender));
+            if is_first_copy || self.forced.contains(&sender));
         let batch =
             self.dossier.stage_within(pack, view, is_interrupted).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;

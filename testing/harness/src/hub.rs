@@ -74,4 +74,9 @@ impl HubProcess {
     pub fn pause(&self) -> Result<()> {
         self.child.signal(Signal::STOP)
     }
+
+    /// Undoes [`HubProcess::pause`].
+    pub fn resume(&self) -> Result<()> {
+        self.child.signal(Signal::CONT)
+    }
 }

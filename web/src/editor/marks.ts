@@ -49,8 +49,11 @@ export const layers = [
   [provisional, unsaved, threads, cursors, collided].map(({ field, drawn }) => [field, drawn]),
 ];
 
-export function describeReach({ holders, awaited }: Reach): string {
-  const held = holders ? `held by ${count(holders, "colleague")}` : "only on this computer";
+export function describeReach({ holders, awaited, left_at_hub }: Reach): string {
+  const unheld = left_at_hub
+    ? "left at a hub, and no colleague is known to hold it"
+    : "only on this computer";
+  const held = holders ? `held by ${count(holders, "colleague")}` : unheld;
   const admins = awaited === 1 ? "1 more admin has" : `${awaited} more admins have`;
   return awaited ? `${held} · provisional until ${admins} seen it` : held;
 }

@@ -56,6 +56,8 @@ pub(super) struct Scene {
     pub has_new_comments: bool,
     /// What each connected peer is known to hold.
     pub holdings: Vec<(Key, Cut)>,
+    /// What has been left at each hub.
+    pub at_hubs: Vec<Cut>,
     pub cursors: Vec<Cursor>,
 }
 
@@ -73,9 +75,16 @@ impl Marker {
     }
 
     pub fn marks(&mut self, scene: Scene) -> Marks {
-        let Scene { dossier, root, window: (left, length), has_new_comments, holdings, cursors } =
-            scene;
-        self.receipts.update(&dossier, &holdings);
+        let Scene {
+            dossier,
+            root,
+            window: (left, length),
+            has_new_comments,
+            holdings,
+            at_hubs,
+            cursors,
+        } = scene;
+        self.receipts.update(&dossier, &holdings, &at_hubs);
         if has_new_comments {
             self.threads = open_threads(&dossier, root);
         }

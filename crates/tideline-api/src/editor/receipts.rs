@@ -32,12 +32,16 @@ pub(super) struct Reach {
     holders: usize,
     /// How many admins are not. It is provisional until there are none.
     awaited: usize,
+    /// Whether it is at a hub for every other member to collect. That is not yet delivery.
+    left_at_hub: bool,
 }
 
 pub(super) struct Receipts {
     me: Key,
     said: BTreeMap<Key, Cut>,
     built_on: BTreeMap<Key, Cut>,
+    /// What has been left at any hub.
+    left: Cut,
     records: Records,
     /// It is read at the first update.
     record: Option<Vec<u8>>,
@@ -48,7 +52,15 @@ pub(super) struct Receipts {
 impl Receipts {
     pub fn new(me: Key, records: Records) -> Self {
         let (said, built_on) = Default::default();
-        Self { me, said, built_on, records, record: None, unsaved_since: None }
+        Self {
+            me,
+            said,
+            built_on,
+            left: Cut::default(),
+            records,
+            record: None,
+            unsaved_since: None,
+        }
     }
 
     fn load(&mut self, graph: &Graph) {
@@ -61,7 +73,9 @@ impl Receipts {
         }
     }
 
-    pub fn update(&mut self, dossier: &Dossier, holdings: &[(Key, Cut)]) {
+    pub fn update(&mut self, dossier: &Dossier, holdings: &[(Key, Cut)], at_hubs: &[Cut]) {
+        self.left = Cut::default();
+        at_hubs.iter().for_each(|left| self.left.merge(left));
         if self.record.is_none() {
             self.load(dossier.graph());
         }
@@ -114,7 +128,12 @@ impl Receipts {
             is_admin: role == Role::Admin,
             holds: [self.said.get(&key), self.built_on.get(&key)],
         });
-        Reckoner { graph: dossier.graph(), others: others.collect(), ends: BTreeMap::new() }
+        Reckoner {
+            graph: dossier.graph(),
+            left: &self.left,
+            others: others.collect(),
+            ends: BTreeMap::new(),
+        }
     }
 }
 
@@ -133,6 +152,7 @@ struct Colleague<'a> {
 /// Works out the reach of many edits at one moment.
 pub(super) struct Reckoner<'a> {
     graph: &'a Graph,
+    left: &'a Cut,
     others: Vec<Colleague<'a>>,
     /// By branch: how much of it each member holds, and each admin, in ascending order.
     ends: BTreeMap<BranchId, [Vec<u32>; 2]>,
@@ -155,6 +175,10 @@ impl Reckoner<'_> {
             })
         });
         let lacking = |ends: &[u32]| ends.partition_point(|&end| end <= seq);
-        Reach { holders: members.len() - lacking(members), awaited: lacking(admins) }
+        Reach {
+            holders: members.len() - lacking(members),
+            awaited: lacking(admins),
+            left_at_hub: seq < self.left.end(branch),
+        }
     }
 }

@@ -20,6 +20,7 @@ const USUAL_PORTS: [u16; 2] = [443, 7443];
 const USUAL_METRICS_PORT: u16 = 7435;
 /// The port is part of the hub's address, so one that the hub chose itself is kept.
 const PORT_RECORD: &str = "hub-port";
+const MAILBOXES: &str = "mailboxes.db";
 
 #[derive(Serialize)]
 struct Ready {
@@ -59,7 +60,14 @@ async fn start(home: &Home, options: &Hub) -> Result<Server, Problem> {
     let kept = home.records().get(PORT_RECORD)?.and_then(|bytes| bytes.try_into().ok());
     let mut failure = StartError::Advertise;
     for listen in sockets_to_try(options, kept.map(u16::from_be_bytes)) {
-        match Server::start(Config { seed, listen, advertise: options.advertise.clone() }).await {
+        let config = Config {
+            seed,
+            listen,
+            advertise: options.advertise.clone(),
+            mailboxes: Some(home.path().join(MAILBOXES)),
+            capacity_bytes: u64::from(options.mailbox_gigabytes) << 30,
+        };
+        match Server::start(config).await {
             Ok(server) => {
                 let port = server.listen_address().port().to_be_bytes();
                 home.records().put(PORT_RECORD, &port, Durability::Durable)?;
@@ -97,7 +105,8 @@ fn explain(error: &StartError) -> Problem {
             "give --listen an address of this machine; a port under 1024 needs root or CAP_NET_BIND_SERVICE",
         ),
         StartError::Advertise => Kind::Invalid.because(cause, "check what was given to --advertise"),
-        StartError::Certificate(_) => Problem::unexpected(error),
+        StartError::Store(_) => Kind::Failed.because(cause, "check the disk that holds this home"),
+        StartError::Certificate(_) | StartError::Mailboxes(_) => Problem::unexpected(error),
     }
 }
 

@@ -1,6 +1,8 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
-use tideline_api::{Alert, Concern, Partner, Review, Status, SyncState, Unfinished, count};
+use tideline_api::{
+    Alert, Concern, HubStatus, Isolation, Partner, Review, Status, SyncState, Unfinished, count,
+};
 
 use super::{Context, Outcome, acts::command_for, moving};
 use crate::client::within;
@@ -65,14 +67,27 @@ fn review(&Review { collisions, excluded_passages }: &Review) -> Vec<String> {
 }
 
 fn peers(status: &Status) -> Vec<String> {
-    match status.peers.as_slice() {
-        [] if status.online => vec!["Peers    none connected at the moment".into()],
-        [] => vec!["Peers    none, as you are offline; `tideline up` connects you".into()],
-        partners => partners.iter().map(|it| format!("Peer     {}", partner(it))).collect(),
+    let mut lines =
+        Vec::from_iter(status.peers.iter().map(|it| format!("Peer     {}", partner(it))));
+    if let Some(Isolation { message, hint, .. }) = &status.isolation {
+        lines.extend([format!("Peers    none. {message}"), format!("         {hint}")]);
     }
+    lines.extend(status.hubs.iter().map(|it| format!("Hub      {}", hub(it))));
+    lines
 }
 
-fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> String {
+fn hub(HubStatus { place, connected, problem, unposted }: &HubStatus) -> String {
+    let link = if *connected { "is connected" } else { "is not connected" };
+    let mailbox = match unposted {
+        None => String::new(),
+        Some(0) => "; all that counts is left there for your colleagues".into(),
+        Some(number) => format!("; {} not yet left there", count(*number, "operation")),
+    };
+    let problem = problem.as_ref().map(|why| format!("; {why}")).unwrap_or_default();
+    format!("{place} {link}{mailbox}{problem}")
+}
+
+fn partner(Partner { person, state, relayed, lacks, expected, stuck, .. }: &Partner) -> String {
     let state = match (state, lacks) {
         (SyncState::Removed, _) => "is no member, and is sent nothing new".into(),
         (SyncState::Unwelcome, _) => "does not take you for a member".into(),
@@ -82,7 +97,8 @@ fn partner(Partner { person, state, lacks, expected, stuck, .. }: &Partner) -> S
     };
     let to_come = if *expected > 0 { format!("; {expected} to come") } else { String::new() };
     let stuck = stuck.as_ref().map(|why| format!("; stuck because {why}")).unwrap_or_default();
-    format!("{person} {state}{to_come}{stuck}")
+    let path = if *relayed { "relayed" } else { "direct" };
+    format!("{person} {state}{to_come}{stuck} ({path})")
 }
 
 fn alerts(status: &Status) -> Vec<String> {

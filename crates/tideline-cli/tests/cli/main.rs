@@ -16,6 +16,7 @@ mod instructions;
 mod lasting;
 mod local_network;
 mod log;
+mod mailbox;
 mod moving;
 mod names;
 mod never_stopped;

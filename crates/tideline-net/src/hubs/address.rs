@@ -68,6 +68,20 @@ impl Hub {
         }
     }
 
+    /// What its mailboxes ask of a caller. A plain relay has neither.
+    pub fn password(&self) -> Option<Password> {
+        match self.0 {
+            Kind::Tideline { password, .. } => Some(password),
+            Kind::Relay(_) => None,
+        }
+    }
+
+    /// Where its mailboxes can be dialled without the relay: at the port after the hub's own.
+    pub fn mailbox_sockets(&self) -> Vec<SocketAddr> {
+        let Kind::Tideline { sockets, .. } = &self.0 else { return Vec::new() };
+        sockets.iter().filter_map(|it| Some((it.ip(), it.port().checked_add(1)?).into())).collect()
+    }
+
     /// Where the hub is, without its password: what to show in a message or a log.
     pub fn place(&self) -> String {
         match &self.0 {

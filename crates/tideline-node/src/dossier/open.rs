@@ -10,6 +10,7 @@ use tokio::sync::broadcast;
 use super::{
     damage::DamageRecords,
     disk::LogDisk,
+    mailboxes::Mailboxes,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
 use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
@@ -70,6 +71,7 @@ pub struct OpenDossier {
     snapshot_covers: u32,
     pub(crate) damage_records: DamageRecords,
     pub(crate) set_aside: SetAsideWork,
+    pub(super) mailboxes: Mailboxes,
     /// Whether it was damaged when its summary was last made.
     was_damaged: bool,
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
@@ -132,6 +134,7 @@ impl OpenDossier {
             has_unsaved_notices: false,
             damage_records,
             set_aside,
+            mailboxes: Mailboxes::default(),
             may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
@@ -151,6 +154,7 @@ impl OpenDossier {
         let signed = self.replica.sign(crate::peer::unix_seconds(), self.peer.now(), write);
         self.publish();
         self.peer.note_signed(self.dossier().id());
+        self.peer.post_soon(self.dossier().id());
         Ok(signed?)
     }
 
@@ -159,6 +163,7 @@ impl OpenDossier {
     pub fn import(&mut self, pack: &[u8]) -> Result<bool, Error> {
         let applied = self.replica.import(pack, self.peer.now());
         self.publish();
+        self.peer.post_soon(self.dossier().id());
         if applied? {
             return Ok(true);
         }
@@ -262,7 +267,12 @@ impl OpenDossier {
     /// Passes on what the replica has to tell.
     pub(crate) fn publish(&mut self) {
         let (mut is_outdated, mut has_permissions) = (false, false);
+        let mut has_news = false;
         while let Some(event) = self.next_event() {
+            has_news |= matches!(
+                event,
+                tideline_sync::Event::Updated(_) | tideline_sync::Event::NoticesChanged
+            );
             let event = match event {
                 tideline_sync::Event::Updated(update) => {
                     is_outdated |= update.permissions || update.catalogue;
@@ -309,6 +319,9 @@ impl OpenDossier {
         }
         if is_outdated {
             self.peer.set_summary(self.summary());
+        }
+        if has_news {
+            self.peer.post_later(self.dossier().id());
         }
         if has_permissions
             && self.replica.needs_set_aside_work()

@@ -7,7 +7,7 @@ use tideline_net::{Config, Connection, Endpoint, Traffic};
 use tokio::time::sleep;
 
 use super::{neighbours, partners, stream};
-use crate::{Error, Peer, limits, peer::unix_seconds};
+use crate::{Error, Peer, limits, mail, peer::unix_seconds};
 
 /// How to go online.
 #[derive(Clone, Debug)]
@@ -102,6 +102,7 @@ impl Peer {
         tokio::spawn(self.clone().follow_changes(endpoint.clone()));
         self.state().network_since = Some(Instant::now());
         self.update_hubs();
+        tokio::spawn(mail::keep_routes(self.clone(), endpoint.clone()));
         tokio::spawn(partners::keep_company(self.clone(), endpoint.clone()));
         Ok(endpoint.listen_address())
     }
@@ -115,8 +116,19 @@ impl Peer {
     pub fn set_roaming(&self, is_roaming: bool) {
         let mut state = self.state();
         state.is_manual = !is_roaming;
+        self.0.routes_changed.notify_one();
         state.contacts.values_mut().for_each(|contact| contact.failures = None);
         self.reconsider_partners();
+    }
+
+    /// Whether it chooses partners and reconnects unasked.
+    pub fn is_roaming(&self) -> bool {
+        !self.state().is_manual
+    }
+
+    /// Whether the packets of a connected peer pass through a hub.
+    pub fn is_relayed(&self, key: Key) -> bool {
+        self.link_to(key).is_some_and(|link| link.connection.remote_address().is_none())
     }
 
     /// Says where a peer may be found.

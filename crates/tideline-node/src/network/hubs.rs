@@ -15,7 +15,7 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::Key;
+use tideline_core::{Key, OpId};
 use tideline_net::{Change, Endpoint, Hub, HubState};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -25,6 +25,15 @@ impl Peer {
     /// The hubs that this peer is using, and how things stand with each.
     pub fn hubs(&self) -> Vec<(Hub, HubState)> {
         self.0.endpoint.get().map(Endpoint::hubs).unwrap_or_default()
+    }
+
+    /// Those of them at which some member of a dossier is sought.
+    pub fn hubs_for(&self, id: OpId) -> Vec<(Hub, HubState)> {
+        let (mut hubs, state) = (self.hubs(), self.state());
+        let (wanted, summary) = (wanted_hubs(&state, self.key()), state.summary(id));
+        let is_member = |key: &_| summary.as_ref().is_some_and(|it| it.is_member(Key(*key)));
+        hubs.retain(|(hub, _)| wanted.get(hub).is_some_and(|keys| keys.iter().any(is_member)));
+        hubs
     }
 
     /// Chooses a hub of the user's own, or none, for this run and later ones. It serves all their
@@ -99,6 +108,8 @@ fn wanted_hubs(state: &State, me: Key) -> BTreeMap<Hub, BTreeSet<tideline_net::K
             state.book.accepted_relay(key).into_iter().for_each(|hub| seek(hub, &[key]));
         }
     }
+    // A hub's mailboxes are reached through it like any peer, where UDP does not pass.
+    wanted.iter_mut().for_each(|(hub, keys)| keys.extend(hub.key()));
     wanted
 }
 

@@ -105,13 +105,42 @@ impl Peer {
         outcome
     }
 
-    /// Fetches a first copy from whichever peer on a ticket can give one.
+    /// Fetches a first copy from whichever peer on a ticket can give one, or else from its mailboxes.
     pub async fn join(
         &self,
         ticket: &Ticket,
         observe: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Result<OpId, Error> {
         let _in_use = TicketInUse::new(self, ticket);
+        let by_mail = async {
+            sleep(limits::MAIL_JOIN_DELAY).await;
+            let is_anyone_awake = ticket.peers.iter().any(|peer| self.link_to(peer.key).is_some());
+            if is_anyone_awake { None } else { self.join_by_mail(ticket).await.ok() }
+        };
+        let directly = tokio::select! {
+            directly = self.join_directly(ticket, observe) => directly,
+            Some(()) = by_mail => Ok(()),
+        };
+        if let Err(failure) = directly {
+            match self.join_by_mail(ticket).await {
+                Ok(()) => {}
+                Err(Error::NoCopyYet) if matches!(failure, Error::Dial(_)) => {
+                    return Err(Error::NoCopyYet);
+                }
+                Err(_) => return Err(failure),
+            }
+        }
+        // A copy is of little use to a peer that does not remember where it came from.
+        let peer = self.clone();
+        _ = tokio::task::spawn_blocking(move || peer.save_addresses()).await;
+        Ok(ticket.dossier)
+    }
+
+    async fn join_directly(
+        &self,
+        ticket: &Ticket,
+        observe: impl Fn(&Progress) + Send + Sync + 'static,
+    ) -> Result<(), Error> {
         let mut dials = JoinSet::new();
         let observe = Arc::new(observe);
         for Whereabouts { key, addresses, .. } in ticket.peers.iter().cloned() {
@@ -131,12 +160,7 @@ impl Peer {
                 if is_complete { Ok(()) } else { Err(Error::NotShared) }
             };
             match copied.await {
-                Ok(()) => {
-                    // A copy is of little use to a peer that does not remember where it came from.
-                    let peer = self.clone();
-                    _ = tokio::task::spawn_blocking(move || peer.save_addresses()).await;
-                    return Ok(ticket.dossier);
-                }
+                Ok(()) => return Ok(()),
                 Err(error) => failure = failure.or(Some(error)),
             }
         }

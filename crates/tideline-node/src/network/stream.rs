@@ -218,6 +218,7 @@ impl Task {
                 None => (opening, hello),
             };
         let worker = self.peer.background_worker(self.dossier).await.ok()?;
+        self.peer.await_mail(self.dossier).await;
         let remote = self.remote;
         let queues = self.queues.clone();
         let round_trip = self.round_trip;

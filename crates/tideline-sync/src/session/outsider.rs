@@ -226,8 +226,8 @@ impl Outsider {
             return None;
         }
         let before = estimate.held.count(graph);
-        let Some(bytes) = next_pack(graph, &mut estimate.held, &sendable, &mut self.segment_start)
-            .or_else(|| pack_reaching_a_fork(graph, &mut estimate.held, &sendable))
+        let Some(bytes) =
+            next_outsider_pack(graph, &mut estimate.held, &sendable, &mut self.segment_start)
         else {
             return conversation.owes_flushed().then(|| (conversation.flush(None), 0));
         };
@@ -260,6 +260,26 @@ fn standing_of_both(local: Local, peer: Key, introducer: Option<Key>) -> Vec<Ent
     entries.retain(|&entry| may_be_member || could_clear_someone(permissions, entry));
     entries.extend(deciding(permissions, &essentials.cut, peer));
     entries
+}
+
+/// The notices and the operations that an outsider is to be sent, before they have shown anything.
+pub(crate) fn outsider_entitlement(local: Local, peer: Key) -> (Vec<Notice>, Cut) {
+    let (mut outsider, permissions) =
+        (Outsider::new(peer, None, Cut::default()), local.permissions);
+    let Entitlement { notices, operations } = outsider.entitlement(local);
+    let notice = |&id| permissions.notice(permissions.ledger.find(id)?);
+    (notices.iter().filter_map(notice).collect(), operations.clone())
+}
+
+/// The next pack for an outsider who holds `held`, and should hold `sendable`.
+pub(crate) fn next_outsider_pack(
+    graph: &Graph,
+    held: &mut Cut,
+    sendable: &Cut,
+    segment_start: &mut Op,
+) -> Option<Vec<u8>> {
+    next_pack(graph, held, sendable, segment_start)
+        .or_else(|| pack_reaching_a_fork(graph, held, sendable))
 }
 
 /// The next pack towards `sendable`. If the rest does not fit in one, it ends with a

@@ -1,7 +1,7 @@
 //! What goes to a member by the lane: revocations, votes, grants to the revoked, and notices.
 //! The lane is a stream of its own, so nothing here waits for a pack, a pause or a new epoch.
 
-use tideline_core::{Action, Notice, Permissions, graph::Cut};
+use tideline_core::{Action, Notice, Permissions, graph::Cut, rule::Entry};
 
 use crate::notice::NoticeOutbox;
 
@@ -41,16 +41,18 @@ impl Lane {
             return None;
         }
         held.merge(confirmed);
-        let Permissions { ledger, roster, .. } = permissions;
-        // A demotion is a revocation and then a grant. Without the grant it would cut its subject off.
-        let is_urgent = |&entry: &_| match ledger.get(entry).action {
-            Action::Create(_) => false,
-            Action::Grant { who, .. } => {
-                !ledger.revocations_of(who).is_empty() && roster.passed(entry)
-            }
-            _ => roster.is_essential(ledger, entry),
-        };
-        let entries = || ledger.entries().filter(is_urgent).chain(permissions.needed_notices());
-        outbox.next(permissions, || entries().collect(), held)
+        outbox.next(permissions, || urgent_entries(permissions), held)
     }
+}
+
+/// The permission operations that go to members ahead of their content.
+pub(crate) fn urgent_entries(permissions: Permissions) -> Vec<Entry> {
+    let Permissions { ledger, roster, .. } = permissions;
+    // A demotion is a revocation and then a grant. Without the grant it would cut its subject off.
+    let is_urgent = |&entry: &_| match ledger.get(entry).action {
+        Action::Create(_) => false,
+        Action::Grant { who, .. } => !ledger.revocations_of(who).is_empty() && roster.passed(entry),
+        _ => roster.is_essential(ledger, entry),
+    };
+    ledger.entries().filter(is_urgent).chain(permissions.needed_notices()).collect()
 }

@@ -9,6 +9,7 @@ mod tips;
 
 use agreement::{Agreement, Check};
 use lane::Lane;
+pub(crate) use lane::urgent_entries;
 use pace::Pace;
 use packs::{Backlog, Trial, Unwanted, ends_beyond};
 use tideline_core::{

@@ -1,0 +1,161 @@
+//! How things stand with a dossier's hubs and, when no colleague is connected, why not.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Key, View};
+use tideline_node::{Deposit, Hub, HubState, Peer};
+use utoipa::ToSchema;
+
+use crate::count;
+
+/// One of a dossier's hubs.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HubStatus {
+    /// Where it is.
+    pub place: String,
+    /// Whether this peer is connected to it now.
+    pub connected: bool,
+    /// Why it cannot be reached, or why its mailbox could not be used.
+    pub problem: Option<String>,
+    /// How many of the operations that count are not yet there for every other member to collect.
+    /// Nothing is said of a plain relay, or of a dossier with nobody else in it.
+    pub unposted: Option<usize>,
+}
+
+/// Why no colleague is connected.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Isolation {
+    /// The cause, for programs.
+    pub cause: IsolationCause,
+    /// The cause, in a sentence.
+    pub message: String,
+    /// What to do about it, in a sentence.
+    pub hint: String,
+}
+
+/// The first reason that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum IsolationCause {
+    /// The dossier has no other member.
+    Alone,
+    /// No peer is running on this home.
+    NotRunning,
+    /// The peer dials only when told to.
+    Manual,
+    /// The computer has no address on any network.
+    NoNetwork,
+    /// There is no hub, so colleagues behind other routers cannot be reached.
+    NoHub,
+    /// No hub has answered or failed yet.
+    Connecting,
+    /// Every hub has failed.
+    HubsUnreachable,
+    /// A hub answers, and no colleague is connected to it.
+    NobodyOnline,
+}
+
+/// The network as one dossier sees it.
+pub(crate) struct Reachability<'a> {
+    pub peer: &'a Peer,
+    pub view: &'a View<'a>,
+    pub deposits: &'a [Deposit],
+    pub is_online: bool,
+}
+
+impl Reachability<'_> {
+    /// The listed hubs.
+    pub fn hubs(&self) -> Vec<HubStatus> {
+        self.listed().iter().map(|hub| self.hub(hub)).collect()
+    }
+
+    fn listed(&self) -> Vec<Hub> {
+        self.view.hubs().filter_map(|it| it.parse().ok()).take(tideline_node::HUBS).collect()
+    }
+
+    fn hub(&self, hub: &Hub) -> HubStatus {
+        let state = self.peer.hubs().into_iter().find(|(it, _)| it == hub).map(|(_, state)| state);
+        let deposit = self.deposits.iter().find(|it| it.hub == *hub);
+        let visit = self.peer.last_visit(self.view.graph().ledger().dossier(), hub);
+        let problem = match (&state, visit.and_then(|it| it.failure)) {
+            (Some(HubState::Unreachable(why)), _) => Some(format!("it cannot be reached: {why}")),
+            (_, Some(why)) => Some(format!("work cannot be exchanged there, because {why}")),
+            _ if deposit.is_some_and(|it| it.has_gap) => {
+                Some("some work that was left there is lost, and will be asked for again".into())
+            }
+            _ => None,
+        };
+        let left = deposit.and_then(|it| it.left.as_ref());
+        let unposted =
+            left.map(|left| self.view.essentials().count_beyond(self.view.graph(), left));
+        HubStatus {
+            place: hub.place(),
+            connected: state == Some(HubState::Connected),
+            problem,
+            unposted,
+        }
+    }
+
+    /// Why no colleague is connected, given that none is.
+    pub fn isolation(&self) -> Isolation {
+        let cause = self.cause();
+        let (message, hint) = match cause {
+            IsolationCause::Alone => ("Nobody else is in this dossier.".into(), "An admin can invite a colleague."),
+            IsolationCause::NotRunning => ("You are offline.".into(), "`tideline up` connects you."),
+            IsolationCause::Manual => (
+                "This peer connects only when it is told to.".into(),
+                "Use `tideline sync`, or start `tideline up` without --manual.",
+            ),
+            IsolationCause::NoNetwork => (
+                "This computer is on no network.".into(),
+                "Join one. Your work then goes out by itself.",
+            ),
+            IsolationCause::NoHub => (
+                "No colleague is on this network, and the dossier lists no hub through which to reach the others.".into(),
+                "Ask an admin to list a hub. Laptops behind different routers need one, and it keeps work for those who are asleep.",
+            ),
+            IsolationCause::Connecting => ("Connecting to a hub.".into(), "That takes a few seconds at most."),
+            IsolationCause::HubsUnreachable => (
+                format!("{} cannot be reached from this network.", self.unreachable_hubs()),
+                "If this network has a sign-in page, open it in a browser. If other sites work, tell whoever runs the hub.",
+            ),
+            IsolationCause::NobodyOnline if self.deposits.is_empty() => (
+                "The relay answers, but no colleague is online.".into(),
+                "Your work goes out when one is. A Tideline hub, unlike a plain relay, would keep it for them meanwhile.",
+            ),
+            IsolationCause::NobodyOnline => (
+                "The hub answers, but no colleague is online.".into(),
+                "There is nothing to do: your work is left at the hub, sealed, until they collect it.",
+            ),
+        };
+        Isolation { cause, message, hint: hint.into() }
+    }
+
+    fn cause(&self) -> IsolationCause {
+        let is_colleague = |(key, _): (Key, _)| key != self.peer.key();
+        let states = Vec::from_iter(self.hubs_in_use().into_iter().map(|(_, state)| state));
+        match () {
+            () if !self.view.permissions().roster.members().any(is_colleague) => {
+                IsolationCause::Alone
+            }
+            () if !self.is_online => IsolationCause::NotRunning,
+            () if !self.peer.is_roaming() => IsolationCause::Manual,
+            () if states.contains(&HubState::Connected) => IsolationCause::NobodyOnline,
+            () if self.peer.addresses().is_empty() => IsolationCause::NoNetwork,
+            () if states.is_empty() => IsolationCause::NoHub,
+            () if states.contains(&HubState::Connecting) => IsolationCause::Connecting,
+            () => IsolationCause::HubsUnreachable,
+        }
+    }
+
+    /// The hubs at which this dossier's members are sought, which may be more than it lists.
+    fn hubs_in_use(&self) -> Vec<(Hub, HubState)> {
+        self.peer.hubs_for(self.view.graph().ledger().dossier())
+    }
+
+    fn unreachable_hubs(&self) -> String {
+        match self.hubs_in_use().as_slice() {
+            [(hub, _)] => format!("The hub at {}", hub.place()),
+            hubs => format!("The {}", count(hubs.len(), "hub")),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Storing a post. A poster's parcels can push out only that poster's own, once those are a day old.
+
+use rusqlite::{Connection, OptionalExtension, Result, params};
+use tideline_core::Key;
+use tideline_mailbox::{
+    limits::QUOTA_BYTES,
+    wire::{MailboxId, Parcel, Refusal, Serial, Wrap, WrappedKey},
+};
+
+use crate::limits;
+
+/// One poster's dealings with one mailbox, inside a transaction.
+pub(super) struct Post<'a> {
+    pub database: &'a Connection,
+    pub mailbox: MailboxId,
+    pub poster: Key,
+    pub now_s: u32,
+}
+
+impl Post<'_> {
+    /// Stores keys and parcels. After a refusal the transaction must be rolled back.
+    pub fn store(
+        &self,
+        keys: &[WrappedKey],
+        parcels: &[Parcel],
+        run: i64,
+    ) -> Result<Result<(), Refusal>> {
+        if parcels.is_empty() {
+            return Ok(Ok(()));
+        }
+        let (mailbox, mut serial) = self.open_mailbox(run)?;
+        for parcel in parcels {
+            let mut bytes = limits::PARCEL_OVERHEAD_BYTES + parcel.label.len() + parcel.body.len();
+            let key =
+                match (self.find_key(mailbox, parcel)?, keys.iter().find(|it| it.id == parcel.key))
+                {
+                    (Some(known), _) => known,
+                    (None, Some(new)) => {
+                        bytes += new.wraps.len() * (size_of::<Wrap>() + size_of::<Key>());
+                        self.store_key(mailbox, new)?
+                    }
+                    (None, None) => return Ok(Err(Refusal::UnknownKey)),
+                };
+            let Some(next) = serial.checked_add(1) else { return Ok(Err(Refusal::NoSpace)) };
+            serial = next;
+            let Parcel { body_hash, signature, label, body, .. } = parcel;
+            self.database
+                .prepare_cached("INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
+                .execute(params![
+                    mailbox,
+                    serial,
+                    key,
+                    self.now_s,
+                    bytes as i64,
+                    body_hash,
+                    signature,
+                    label,
+                    body
+                ])?;
+        }
+        self.database.execute(
+            "UPDATE mailboxes SET last_serial = ? WHERE row = ?",
+            params![serial, mailbox],
+        )?;
+        self.make_room(mailbox)
+    }
+
+    /// How much more the poster could store today.
+    pub fn room_bytes(&self) -> Result<u32> {
+        let recent = self.bytes_since(self.now_s.saturating_sub(limits::PARCEL_TENURE_S))?;
+        Ok(QUOTA_BYTES.saturating_sub(recent).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// The mailbox's row and last serial. It is made if need be, and so is this run's timeline.
+    fn open_mailbox(&self, run: i64) -> Result<(i64, Serial)> {
+        let (database, id) = (self.database, self.mailbox.0);
+        database.execute("INSERT OR IGNORE INTO mailboxes (id) VALUES (?)", [id])?;
+        let find = "SELECT row, last_serial FROM mailboxes WHERE id = ?";
+        let (mailbox, serial): (i64, Serial) =
+            database.query_row(find, [id], |row| row.try_into())?;
+        let timeline = params![mailbox, rand::random::<[u8; 8]>(), run, serial];
+        database.execute("INSERT OR IGNORE INTO timelines VALUES (NULL, ?, ?, ?, ?)", timeline)?;
+        Ok((mailbox, serial))
+    }
+
+    fn find_key(&self, mailbox: i64, parcel: &Parcel) -> Result<Option<i64>> {
+        self.database
+            .prepare_cached("SELECT row FROM keys WHERE mailbox = ? AND poster = ? AND id = ?")?
+            .query_row(params![mailbox, self.poster.0, parcel.key], |row| row.get(0))
+            .optional()
+    }
+
+    fn store_key(
+        &self,
+        mailbox: i64,
+        WrappedKey { id, audience, wraps }: &WrappedKey,
+    ) -> Result<i64> {
+        let row = self
+            .database
+            .prepare_cached("INSERT INTO keys VALUES (NULL, ?, ?, ?, ?)")?
+            .insert(params![mailbox, self.poster.0, id, audience.id()])?;
+        let mut insert = self.database.prepare_cached("INSERT INTO wraps VALUES (?, ?, ?)")?;
+        for (recipient, wrap) in audience.keys().iter().zip(wraps) {
+            insert.execute(params![row, recipient.0, wrap])?;
+        }
+        Ok(row)
+    }
+
+    fn bytes_since(&self, since_s: u32) -> Result<u64> {
+        let mut sum = self.database.prepare_cached(
+            "SELECT coalesce(sum(bytes), 0) FROM mailboxes
+             JOIN keys ON keys.mailbox = mailboxes.row JOIN parcels ON parcels.key = keys.row
+             WHERE mailboxes.id = ? AND poster = ? AND posted_at_s >= ?",
+        )?;
+        sum.query_row(params![self.mailbox.0, self.poster.0, since_s], |row| row.get(0))
+            .map(i64::unsigned_abs)
+    }
+
+    /// Removes the poster's oldest parcels until they are within their quota. A recent one is never
+    /// removed, or a backlog that is larger than the quota would push out its own beginning.
+    fn make_room(&self, mailbox: i64) -> Result<Result<(), Refusal>> {
+        let mut excess = self.bytes_since(0)?.saturating_sub(QUOTA_BYTES);
+        if excess == 0 {
+            return Ok(Ok(()));
+        }
+        let mut old = self.database.prepare_cached(
+            "SELECT serial, bytes FROM keys JOIN parcels ON parcels.key = keys.row
+             WHERE keys.mailbox = ? AND poster = ? AND posted_at_s < ? ORDER BY serial",
+        )?;
+        let before_s = self.now_s.saturating_sub(limits::PARCEL_TENURE_S);
+        let old = old.query_map(params![mailbox, self.poster.0, before_s], |row| row.try_into())?;
+        for (serial, bytes) in old.collect::<Result<Vec<(Serial, u32)>>>()? {
+            let parcel = params![mailbox, serial];
+            self.database
+                .execute("DELETE FROM parcels WHERE mailbox = ? AND serial = ?", parcel)?;
+            self.database.execute(
+                "UPDATE mailboxes SET lost_through = max(lost_through, ?2) WHERE row = ?1",
+                parcel,
+            )?;
+            excess = excess.saturating_sub(bytes.into());
+            if excess == 0 {
+                return Ok(Ok(()));
+            }
+        }
+        Ok(Err(Refusal::OverQuota))
+    }
+}

@@ -1,0 +1,138 @@
+//! The mailboxes on the network. They are an ordinary endpoint under the hub's key, which laptops
+//! reach over UDP on the port after the hub's, or else through the hub's own relay.
+
+use std::{
+    collections::BTreeSet,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use tideline_core::Key;
+use tideline_mailbox::{Request, limits::FRAME_BYTES};
+use tideline_net::{
+    BindError, Config, Connection, Endpoint, FrameReceiver, FrameSender, Hub, Password,
+};
+use tokio::{
+    sync::Semaphore,
+    task::spawn_blocking,
+    time::{interval, timeout},
+};
+
+use super::Store;
+use crate::{identity::Identity, limits, metrics::Metrics};
+
+pub(crate) struct Service {
+    pub endpoint: Endpoint,
+    password: Password,
+    store: Mutex<Store>,
+    /// Bounds the memory of the requests that are being read and answered.
+    places: Semaphore,
+    metrics: Arc<Metrics>,
+}
+
+impl Service {
+    /// Binds the endpoint of the hub at `address`, whose relay is listening at `listen`.
+    pub async fn bind(
+        identity: &Identity,
+        address: &Hub,
+        listen: SocketAddr,
+        store: Store,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, BindError> {
+        let beside = SocketAddr::new(listen.ip(), listen.port().wrapping_add(1));
+        let advertise = address.mailbox_sockets().first().copied();
+        let endpoint = match Endpoint::bind(Config {
+            advertise,
+            ..Config::new(identity.secret, beside)
+        })
+        .await
+        {
+            Ok(endpoint) => endpoint,
+            Err(error) => {
+                tracing::warn!(%error, "laptops will reach the mailboxes through the relay");
+                Endpoint::bind(Config::new(identity.secret, (listen.ip(), 0).into())).await?
+            }
+        };
+        let own_relay =
+            Hub::new(identity.key(), identity.password, vec![from_this_machine(listen)]);
+        endpoint.set_hubs(own_relay.into_iter().map(|hub| (hub, BTreeSet::new())).collect());
+        let (password, places) = (identity.password, Semaphore::new(limits::MAILBOX_REQUESTS));
+        Ok(Self { endpoint, password, store: Mutex::new(store), places, metrics })
+    }
+
+    /// Answers callers until the endpoint is closed.
+    pub async fn serve(self: Arc<Self>) {
+        while let Some(connection) = self.endpoint.accept().await {
+            tokio::spawn(self.clone().serve_caller(connection));
+        }
+    }
+
+    /// Removes expired parcels now and then, for ever.
+    pub async fn expire(self: Arc<Self>) {
+        let mut period = interval(limits::EXPIRY_PERIOD);
+        loop {
+            period.tick().await;
+            _ = self.clone().with_store(|store| store.expire(unix_seconds())).await;
+        }
+    }
+
+    /// Answers one caller's requests in turn, so that each caller holds at most one place.
+    async fn serve_caller(self: Arc<Self>, connection: Connection) {
+        while let Ok(Ok(halves)) = timeout(limits::MAILBOX_IDLE, connection.accept_stream()).await {
+            let answered =
+                timeout(limits::MAILBOX_REQUEST_TIMEOUT, self.clone().answer(&connection, halves));
+            if !matches!(answered.await, Ok(Some(()))) {
+                return connection.close("that was not a whole request with the password");
+            }
+        }
+        connection.close("idle");
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        connection: &Connection,
+        (mut sender, mut receiver): (FrameSender, FrameReceiver),
+    ) -> Option<()> {
+        let shown = receiver.receive(size_of::<Password>()).await.ok()??;
+        // Hashes are compared in constant time.
+        (blake3::hash(&shown) == blake3::hash(&self.password.0)).then(|| connection.admit())?;
+        // Polls and keystrokes are small, and must not queue behind slow uploads.
+        let is_large = receiver.peek_if_longer(limits::SMALL_REQUEST_BYTES).await.ok()?.is_some();
+        let _place = if is_large { Some(self.places.acquire().await.ok()?) } else { None };
+        let request = Request::decode(&receiver.receive(FRAME_BYTES).await.ok()??).ok()?;
+        let caller = Key(connection.remote_key());
+        let reply =
+            self.clone().with_store(move |store| store.answer(caller, &request, unix_seconds()));
+        let reply = reply.await?.encode();
+        self.metrics.mailbox_requests.inc();
+        sender.send(reply).await.ok()
+    }
+
+    async fn with_store<T: Send + 'static>(
+        self: Arc<Self>,
+        work: impl FnOnce(&mut Store) -> T + Send + 'static,
+    ) -> Option<T> {
+        let blocking = move || {
+            let mut store: MutexGuard<Store> =
+                self.store.lock().unwrap_or_else(PoisonError::into_inner);
+            let outcome = work(&mut store);
+            self.metrics.mailbox_bytes.set(store.size_bytes() as i64);
+            outcome
+        };
+        spawn_blocking(blocking).await.ok()
+    }
+}
+
+/// Where a socket that is bound to `listen` is dialled from its own machine.
+fn from_this_machine(listen: SocketAddr) -> SocketAddr {
+    match listen {
+        _ if !listen.ip().is_unspecified() => listen,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, listen.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, listen.port()).into(),
+    }
+}
+
+fn unix_seconds() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs() as u32)
+}

@@ -1,0 +1,188 @@
+//! Every mailbox of one hub, in one SQLite file.
+//!
+//! A post is durable before it is answered. But nothing here is the only copy of anything, so a file
+//! that turns out to be damaged is thrown away, and laptops leave their work again.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use rusqlite::{Connection, ErrorCode, Transaction};
+use tideline_core::Key;
+use tideline_mailbox::wire::{Refusal, Reply, Request};
+
+use super::{listing, posting::Post};
+use crate::limits;
+
+const SCHEMA: &str = "
+    PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON; PRAGMA foreign_keys = ON; PRAGMA cell_size_check = ON;
+    CREATE TABLE IF NOT EXISTS mailboxes (
+        row INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE,
+        last_serial INTEGER NOT NULL DEFAULT 0, lost_through INTEGER NOT NULL DEFAULT 0);
+    CREATE TABLE IF NOT EXISTS timelines (
+        row INTEGER PRIMARY KEY, mailbox INTEGER NOT NULL REFERENCES mailboxes ON DELETE CASCADE,
+        id BLOB NOT NULL, run INTEGER NOT NULL, after_serial INTEGER NOT NULL, UNIQUE (mailbox, run));
+    CREATE TABLE IF NOT EXISTS keys (
+        row INTEGER PRIMARY KEY, mailbox INTEGER NOT NULL, poster BLOB NOT NULL, id BLOB NOT NULL,
+        audience BLOB NOT NULL, UNIQUE (mailbox, poster, id));
+    CREATE TABLE IF NOT EXISTS wraps (
+        key INTEGER NOT NULL REFERENCES keys ON DELETE CASCADE, recipient BLOB NOT NULL,
+        wrap BLOB NOT NULL, PRIMARY KEY (key, recipient)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS parcels (
+        row INTEGER PRIMARY KEY, mailbox INTEGER NOT NULL, serial INTEGER NOT NULL,
+        key INTEGER NOT NULL, posted_at_s INTEGER NOT NULL, bytes INTEGER NOT NULL,
+        body_hash BLOB NOT NULL, signature BLOB NOT NULL, label BLOB NOT NULL, body BLOB NOT NULL,
+        UNIQUE (mailbox, serial));
+    CREATE INDEX IF NOT EXISTS parcels_by_key ON parcels (key, posted_at_s, bytes);";
+
+/// Why the mailboxes could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// SQLite could not open the file.
+    #[error(transparent)]
+    Database(#[from] rusqlite::Error),
+    /// A damaged file could not be removed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Every mailbox of one hub. Each call blocks on the disk.
+pub struct Store {
+    database: Connection,
+    path: Option<PathBuf>,
+    /// Tells this opening of the file from every other, so that each begins new timelines.
+    run: i64,
+    capacity_bytes: u64,
+}
+
+impl Store {
+    /// Opens the file at `path`, or with no path keeps everything in memory. Posts are refused once
+    /// it holds `capacity_bytes`.
+    pub fn open(path: Option<&Path>, capacity_bytes: u64) -> Result<Self, StoreError> {
+        let database = match connect(path) {
+            Err(error) if is_damage(&error) => begin_afresh(path)?,
+            connected => connected?,
+        };
+        Ok(Self { database, path: path.map(Path::to_owned), run: rand::random(), capacity_bytes })
+    }
+
+    /// Answers a request from `caller`, at this time in Unix seconds.
+    pub fn answer(&mut self, caller: Key, request: &Request, now_s: u32) -> Reply {
+        let (run, is_full) = (self.run, self.size_bytes() >= self.capacity_bytes);
+        let answered = self.transact(|database| match request {
+            Request::Fetch { mailbox, serials } => {
+                listing::bodies(database, *mailbox, caller, serials).map(Ok)
+            }
+            Request::Exchange { parcels, .. } if is_full && !parcels.is_empty() => {
+                Ok(Err(Refusal::NoSpace))
+            }
+            Request::Exchange { mailbox, keys, parcels, collect } => {
+                let post = Post { database, mailbox: *mailbox, poster: caller, now_s };
+                if let Err(refusal) = post.store(keys, parcels, run)? {
+                    return Ok(Err(refusal));
+                }
+                let room_bytes = post.room_bytes()?;
+                listing::page(database, *mailbox, caller, collect, room_bytes)
+                    .map(|it| Ok(Reply::Page(it)))
+            }
+        });
+        answered.unwrap_or_else(Reply::Refused)
+    }
+
+    /// Removes the parcels that have expired by this time, and the keys and mailboxes that have none left.
+    pub fn expire(&mut self, now_s: u32) {
+        let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
+        _ = self.transact(|database| {
+            database.execute(
+                "UPDATE mailboxes SET lost_through = max(lost_through, lost.serial)
+                 FROM (SELECT mailbox, max(serial) AS serial FROM parcels WHERE posted_at_s < ?1 GROUP BY mailbox) AS lost
+                 WHERE mailboxes.row = lost.mailbox",
+                [before_s],
+            )?;
+            database.execute("DELETE FROM parcels WHERE posted_at_s < ?1", [before_s])?;
+            database.execute_batch(
+                "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row);
+                 DELETE FROM mailboxes WHERE NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = mailboxes.row);",
+            )?;
+            Ok(Ok(()))
+        });
+    }
+
+    /// The size of the file.
+    pub fn size_bytes(&self) -> u64 {
+        let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+        self.database.query_row(size, [], |row| row.get::<_, i64>(0)).map_or(0, i64::unsigned_abs)
+    }
+
+    /// Does `work` all or not at all. A failure of the disk is a refusal too.
+    fn transact<T>(
+        &mut self,
+        work: impl FnOnce(&Transaction) -> rusqlite::Result<Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let outcome =
+            self.database.transaction().and_then(|transaction| match work(&transaction)? {
+                Ok(done) => transaction.commit().map(|()| Ok(done)),
+                refused => Ok(refused),
+            });
+        outcome.unwrap_or_else(|error| {
+            tracing::warn!(%error, "the mailboxes could not be read or written");
+            if is_damage(&error)
+                && let Err(error) = self.discard()
+            {
+                tracing::error!(%error, "the damaged mailboxes could not be replaced");
+            }
+            Err(Refusal::NoSpace)
+        })
+    }
+
+    fn discard(&mut self) -> Result<(), StoreError> {
+        // The old connection must be closed before its files go. This one has no tables, so if the
+        // rest fails, the next request counts as damage and tries again.
+        self.database = Connection::open_in_memory()?;
+        self.database = begin_afresh(self.path.as_deref())?;
+        Ok(())
+    }
+}
+
+fn connect(path: Option<&Path>) -> rusqlite::Result<Connection> {
+    let database = path.map_or_else(Connection::open_in_memory, Connection::open)?;
+    database.execute_batch(SCHEMA)?;
+    Ok(database)
+}
+
+fn begin_afresh(path: Option<&Path>) -> Result<Connection, StoreError> {
+    tracing::warn!("the mailboxes are damaged, so they begin afresh");
+    for ending in ["-wal", "-shm", ""] {
+        let Some(mut file) = path.map(|path| path.as_os_str().to_owned()) else { break };
+        file.push(ending);
+        match fs::remove_file(file) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Ok(connect(path)?)
+}
+
+/// Whether an error is about what the file holds, rather than a passing state of the disk.
+fn is_damage(error: &rusqlite::Error) -> bool {
+    use ErrorCode::{
+        CannotOpen, DatabaseBusy, DatabaseLocked, DiskFull, OutOfMemory, PermissionDenied,
+        ReadOnly, SystemIoFailure,
+    };
+    let is_passing = |code| {
+        matches!(
+            code,
+            CannotOpen
+                | DatabaseBusy
+                | DatabaseLocked
+                | DiskFull
+                | OutOfMemory
+                | PermissionDenied
+                | ReadOnly
+                | SystemIoFailure
+        )
+    };
+    !error.sqlite_error_code().is_some_and(is_passing)
+}

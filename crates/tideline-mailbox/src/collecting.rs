@@ -1,0 +1,199 @@
+//! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
+
+use tideline_core::{Key, graph::Name};
+use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
+
+use crate::{
+    Mailbox, VisitError,
+    coverage::Recipient,
+    label::{Label, Report, Served},
+    limits,
+    sealer::{Body, BodyKey, Received, Unsealed},
+};
+
+/// A mailbox and its replica, at one moment.
+pub(crate) struct Collector<'a, D> {
+    pub mailbox: &'a mut Mailbox,
+    pub replica: &'a mut Replica<D>,
+    pub now: Millis,
+    pub now_s: u32,
+}
+
+impl<D: Disk> Collector<'_, D> {
+    /// The body of a parcel, if that must be fetched before the parcel can be taken.
+    pub fn wanted_body(&self, Received { poster, contents }: &Received) -> Option<BodyKey> {
+        let contents = contents.as_ref().filter(|_| !self.mailbox.shuns(self.replica, *poster))?;
+        let Body::Absent(key) = contents.body else { return None };
+        let is_wanted = match &contents.label {
+            Label::Notices { .. } => *poster != self.replica.owner(),
+            Label::Pack { served, ends, .. } => {
+                self.serves_user(*poster, served, contents) && !self.lacking(ends).is_empty()
+            }
+            Label::Copy { .. } | Label::Report(_) => false,
+        };
+        is_wanted.then_some(key)
+    }
+
+    /// Holds the notices in a parcel, if it has any whose past is here. It does no harm to repeat this.
+    pub fn take_notices(&mut self, Received { contents, .. }: &Received) {
+        if let Some(Unsealed { label: Label::Notices { .. }, body: Body::Checked(frame), .. }) =
+            contents
+        {
+            self.replica.take_posted_notices(frame, self.now);
+        }
+    }
+
+    /// Takes a parcel, and says whether it shows the first copy to be whole.
+    pub fn take(&mut self, Received { poster, contents }: &Received) -> Result<bool, VisitError> {
+        let poster = *poster;
+        let Some(contents) = contents else {
+            self.note_failure(poster, None);
+            return Ok(false);
+        };
+        if poster == self.replica.owner() && !self.mailbox.posted_keys.contains(&contents.key) {
+            self.mailbox.posted_keys.insert(0, contents.key);
+            self.mailbox.posted_keys.truncate(limits::POSTED_KEYS);
+        }
+        let mut is_whole = false;
+        match &contents.label {
+            Label::Notices { .. } if matches!(contents.body, Body::Bad) => {
+                self.note_failure(poster, None)
+            }
+            Label::Notices { .. } => {}
+            Label::Pack { served, ends, is_needed } => {
+                let is_served = self.serves_user(poster, served, contents);
+                self.take_pack(poster, &contents.body, ends, (*is_needed, is_served))?;
+            }
+            Label::Copy { served, tips } if self.serves_user(poster, served, contents) => {
+                let lacking = self.lacking(tips);
+                is_whole =
+                    lacking.is_empty() && self.is_member(poster) && poster != self.replica.owner();
+                if !lacking.is_empty() && poster != self.replica.owner() {
+                    self.note_failure(poster, Some(lacking));
+                }
+            }
+            Label::Copy { .. } => {}
+            Label::Report(report) => self.take_report(poster, report),
+        }
+        self.credit(poster, contents);
+        Ok(is_whole)
+    }
+
+    fn take_pack(
+        &mut self,
+        poster: Key,
+        body: &Body,
+        ends: &[Name],
+        (is_needed, is_served): (bool, bool),
+    ) -> Result<(), VisitError> {
+        if self.lacking(ends).is_empty() || self.mailbox.shuns(self.replica, poster) {
+            return Ok(());
+        }
+        let is_start = self.replica.dossier().graph().ledger().is_empty();
+        let is_source = is_start || self.mailbox.sources.contains(&poster);
+        let outcome = match body {
+            Body::Checked(frame) => {
+                self.replica.take_posted_pack(poster, frame, is_needed, is_source, self.now)
+            }
+            Body::Absent(_) | Body::Bad => Err(Rejection::Unusable),
+        };
+        let lacking = self.lacking(ends);
+        match outcome {
+            Err(Rejection::Disk) => return Err(VisitError::Disk),
+            Ok(()) if lacking.is_empty() => self.mailbox.sources.extend(is_start.then_some(poster)),
+            _ if !is_served => {}
+            Err(Rejection::Declined) if is_needed && self.is_member(poster) => {
+                self.mailbox.repair.note_missing(lacking)
+            }
+            _ if is_needed => self.note_failure(poster, Some(lacking)),
+            _ => {
+                let ledger = self.replica.dossier().permissions().ledger;
+                self.mailbox.passed_over_at.get_or_insert(ledger.len() as u32);
+                if !self.replica.is_worth_dialling(poster) {
+                    self.mailbox.repair.doubt(poster);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_report(&mut self, poster: Key, report: &Report) {
+        let (me, mailbox) = (self.replica.owner(), &mut *self.mailbox);
+        if poster == me {
+            mailbox.repair.note_reported(self.now_s);
+            mailbox.passed_over_at = None;
+        } else if self.replica.dossier().permissions().roster.standing(poster).is_some() {
+            mailbox.coverage.note_report(self.replica.dossier().graph(), poster, report);
+            mailbox.outsiders_served_at = None;
+            // The hub may have spoilt their wrap, and would go on handing it out.
+            mailbox.generation =
+                mailbox.generation.wrapping_add(report.doubts.contains(&me).into());
+        }
+    }
+
+    /// Notes what a label says that others have been left. Only members are believed.
+    fn credit(&mut self, poster: Key, Unsealed { label, audience, .. }: &Unsealed) {
+        let posters = (poster, self.replica.owner());
+        if poster != self.replica.owner() && !self.is_member(poster) {
+            // A former member who posts must be told their standing, however long ago they left.
+            let has_standing =
+                self.replica.dossier().permissions().roster.standing(poster).is_some();
+            if has_standing && !self.mailbox.coverage.recipients.contains_key(&poster) {
+                self.mailbox.coverage.recipients.insert(poster, Recipient::default());
+                self.mailbox.outsiders_served_at = None;
+            }
+            return;
+        }
+        let (graph, roster) =
+            (self.replica.dossier().graph(), self.replica.dossier().permissions().roster);
+        let is_known = |key: &Key| roster.standing(*key).is_some();
+        let coverage = &mut self.mailbox.coverage;
+        match label {
+            Label::Notices { digest } => {
+                coverage.credit(posters, audience.keys().iter().copied().filter(is_known), |it| {
+                    it.told = *digest
+                });
+            }
+            Label::Pack { served, ends, .. } => {
+                let ends = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
+                coverage.credit(posters, served.keys(audience).filter(is_known), |it| {
+                    ends.iter().for_each(|&end| it.covered.insert(graph, end));
+                });
+            }
+            Label::Copy { served, .. } => {
+                coverage.credit(posters, served.keys(audience).filter(is_known), |it| {
+                    it.has_copy = true
+                });
+            }
+            Label::Report(_) => {}
+        }
+    }
+
+    /// A parcel did not bring what it should have: these operations, or ones that are not known.
+    /// The fault may be the hub's, but a doubt costs an honest poster nothing.
+    fn note_failure(&mut self, poster: Key, lacking: Option<Vec<Name>>) {
+        let repair = &mut self.mailbox.repair;
+        repair.doubt(poster);
+        match lacking {
+            _ if !self.replica.is_worth_dialling(poster) => {}
+            Some(names) => repair.note_missing(names),
+            None => repair.note_unknown_gap(),
+        }
+    }
+
+    /// The user's own parcels serve them too, after a disk has been lost or restored.
+    fn serves_user(&self, poster: Key, served: &Served, contents: &Unsealed) -> bool {
+        let me = self.replica.owner();
+        poster == me || served.keys(&contents.audience).any(|key| key == me)
+    }
+
+    fn is_member(&self, key: Key) -> bool {
+        !self.replica.dossier().graph().ledger().is_empty()
+            && self.replica.access(key) == Access::Member
+    }
+
+    fn lacking(&self, names: &[Name]) -> Vec<Name> {
+        let graph = self.replica.dossier().graph();
+        names.iter().copied().filter(|name| graph.locate(name).is_none()).collect()
+    }
+}

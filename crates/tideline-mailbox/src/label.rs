@@ -1,0 +1,117 @@
+//! The sealed label of a parcel, which says what the parcel does for whom.
+
+use tideline_core::{
+    Key, Malformed,
+    codec::{Put, Reader},
+    graph::{Cut, Graph, Name},
+};
+
+use crate::{limits, wire::Audience};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Label {
+    /// The body holds permission operations, ahead of their content. The digest names the set.
+    Notices { digest: [u8; 32] },
+    /// The body is a pack, with these last operations. `is_needed` is false for excluded work.
+    Pack { served: Served, ends: Vec<Name>, is_needed: bool },
+    /// There is no body. Whoever holds these tips has a complete copy, and those served should.
+    Copy { served: Served, tips: Vec<Name> },
+    /// There is no body. The poster says what they hold, so that others can leave the rest.
+    Report(Report),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Report {
+    pub tips: Vec<Name>,
+    pub is_complete: bool,
+    /// The posters whose parcels did not bring what they claimed to.
+    pub doubts: Vec<Key>,
+}
+
+/// Those of a parcel's audience who have been left all that it builds on: a bit for each.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Served(Vec<u8>);
+
+impl Served {
+    pub fn new(audience: &Audience, is_served: impl Fn(Key) -> bool) -> Self {
+        let byte =
+            |keys: &[Key]| (0..).zip(keys).map(|(bit, &key)| u8::from(is_served(key)) << bit).sum();
+        Self(audience.keys().chunks(8).map(byte).collect())
+    }
+
+    pub fn keys<'a>(&'a self, audience: &'a Audience) -> impl Iterator<Item = Key> + 'a {
+        let is_set =
+            |index: usize| self.0.get(index / 8).is_some_and(|it| it >> (index % 8) & 1 == 1);
+        (0..).zip(audience.keys()).filter(move |&(index, _)| is_set(index)).map(|(_, &key)| key)
+    }
+}
+
+/// The names of the last operations of `cut` on the branches where it goes beyond `base`.
+pub(crate) fn ends_beyond(graph: &Graph, cut: &Cut, base: &Cut) -> Vec<Name> {
+    let grown = cut.branches().filter(|&id| cut.end(id) > base.end(id));
+    let ends = grown.filter_map(|id| cut.last(graph, id)).take(limits::NAMES);
+    ends.map(|op| graph.name(op)).collect()
+}
+
+pub(crate) fn decode_names(from: &mut Reader) -> Result<Vec<Name>, Malformed> {
+    from.list(limits::NAMES, "the names in a label", Name::decode)
+}
+
+pub(crate) fn encode_keys(keys: &[Key], out: &mut Vec<u8>) {
+    out.put_list(keys, |key, out| out.put(&key.0));
+}
+
+impl Label {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let out = &mut bytes;
+        match self {
+            Self::Notices { digest } => {
+                out.put_byte(0);
+                out.put(digest);
+            }
+            Self::Pack { served, ends, is_needed } => {
+                out.put_byte(1);
+                out.put_bytes(&served.0);
+                out.put_list(ends, Name::encode);
+                out.put_byte((*is_needed).into());
+            }
+            Self::Copy { served, tips } => {
+                out.put_byte(2);
+                out.put_bytes(&served.0);
+                out.put_list(tips, Name::encode);
+            }
+            Self::Report(Report { tips, is_complete, doubts }) => {
+                out.put_byte(3);
+                out.put_list(tips, Name::encode);
+                out.put_byte((*is_complete).into());
+                encode_keys(doubts, out);
+            }
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let from = &mut reader;
+        let served = |from: &mut Reader| {
+            from.bytes(limits::RECIPIENTS / 8, "a label").map(|bits| Served(bits.into()))
+        };
+        let label = match from.byte()? {
+            0 => Self::Notices { digest: from.array()? },
+            1 => Self::Pack {
+                served: served(from)?,
+                ends: decode_names(from)?,
+                is_needed: from.flag()?,
+            },
+            2 => Self::Copy { served: served(from)?, tips: decode_names(from)? },
+            3 => Self::Report(Report {
+                tips: decode_names(from)?,
+                is_complete: from.flag()?,
+                doubts: from.list(limits::DOUBTS, "a report", Key::decode)?,
+            }),
+            _ => return Err(Malformed::Unknown("kind of parcel")),
+        };
+        reader.finish().map(|()| label)
+    }
+}

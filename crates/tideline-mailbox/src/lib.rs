@@ -1,0 +1,33 @@
+//! The blind mailbox: a laptop leaves its work at a hub, sealed for the current members, and
+//! collects what others left. There is no I/O here, no clock, and no source of randomness.
+//! `docs/MAILBOX.md` describes the design.
+//!
+//! A [`Mailbox`] is what one laptop knows of one dossier's parcels at one hub. A [`Visit`] brings
+//! that up to date in a few round trips, each of which the host drives like this:
+//!
+//! | The host calls | Which needs | And gives |
+//! |---|---|---|
+//! | [`Visit::poll`], until it says otherwise | the replica | what to ask and post, or that the visit is over |
+//! | [`Sealer::seal`] | only time | a [`Request`] for the hub |
+//! | [`Sealer::open`] | only time | the hub's [`Reply`], decrypted and with its signatures checked |
+//! | [`Visit::handle`] | nothing more | parcels for the next polls to take |
+//!
+//! The hub itself uses only [`wire`], and holds no key that opens anything.
+
+mod cipher;
+mod collecting;
+mod coverage;
+mod key;
+mod label;
+pub mod limits;
+mod mailbox;
+mod posting;
+mod repair;
+mod sealer;
+mod visit;
+pub mod wire;
+
+pub use mailbox::{Bookmark, Mailbox};
+pub use sealer::{Draft, Opened, Sealer};
+pub use visit::{Step, Visit, VisitError};
+pub use wire::{Reply, Request};

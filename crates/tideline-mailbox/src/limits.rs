@@ -1,0 +1,71 @@
+//! Every limit of the mailbox's protocol. Those of a hub's disk are in `tideline-hub`.
+
+use tideline_core::limits::PACK_BYTES;
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+/// The longest request or reply.
+pub const FRAME_BYTES: usize = 16 * MIB;
+/// The longest sealed body: a full pack, with its padding.
+pub const BODY_BYTES: usize = PACK_BYTES + PACK_BYTES / 8;
+/// The longest sealed label, which is room for [`NAMES`] names and [`DOUBTS`] keys.
+pub const LABEL_BYTES: usize = 160 * KIB;
+/// The most recipients of one key.
+pub const RECIPIENTS: usize = 8192;
+/// The most operations that one label names.
+pub(crate) const NAMES: usize = 4096;
+/// The most posters whose parcels one laptop says that it could not use.
+pub(crate) const DOUBTS: usize = 64;
+/// The most posters whose parcels a page passes over and says so.
+pub const SKIPPED_POSTERS: usize = 64;
+
+/// The most parcels in a page, or bodies in a fetch.
+pub const PAGE_PARCELS: usize = 2048;
+/// A page or a fetch ends with the parcel that takes it past this many bytes.
+pub const PAGE_BYTES: usize = 2 * MIB;
+/// A body of at most this size always comes with its label.
+pub const SMALL_BODY_BYTES: usize = 8 * KIB;
+/// Larger bodies come with their labels only if all of a page's together are no more than this.
+/// Otherwise they are probably somebody else's first copy.
+pub const INLINE_BODIES_BYTES: usize = 512 * KIB;
+
+/// A post ends with the pack that takes it past this many bytes before compression. That is a few
+/// seconds of the field link, after which the poster looks again at what others have left.
+pub(crate) const POST_BYTES: usize = MIB;
+/// A parcel of notices ends with the one that takes it past this many bytes.
+pub(crate) const NOTICES_BYTES: usize = 256 * KIB;
+/// The most parcels in a post.
+pub const POST_PARCELS: usize = 64;
+/// What a hub holds for one poster in one mailbox.
+pub const QUOTA_BYTES: u64 = 256 * MIB as u64;
+/// Repairs stop when this much of the quota is left, so that nobody can use it up by asking for them.
+pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
+/// The most, by size, that is posted of what nobody may need, such as someone else's excluded work.
+pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
+/// How many of the latest people to be removed are told so, though they have never used the mailbox.
+pub(crate) const LATEST_REMOVED: usize = 8;
+/// The most round trips in a visit, so that a hub with endless pages cannot keep a laptop busy.
+pub(crate) const VISIT_ROUNDS: u32 = 256;
+/// How many keys a laptop keeps unwrapped for one mailbox.
+pub(crate) const CACHED_KEYS: usize = 1024;
+/// How many of its own keys a laptop remembers that a hub holds.
+pub(crate) const POSTED_KEYS: usize = 8;
+/// How many strangers' first parcels a laptop remembers, in case they turn out to be members.
+pub(crate) const REMEMBERED_STRANGERS: usize = 256;
+/// How many parcels of notices a visit keeps, to try again once their past has come.
+pub(crate) const RETRIED_NOTICES: usize = 64;
+/// A visit ends after this many posts that had room to spare, or it would last as long as the user types.
+pub(crate) const VISIT_POSTS: u32 = 3;
+
+/// A laptop asks for repair this many times without a pause.
+pub(crate) const PROMPT_REQUESTS: u32 = 3;
+/// The pause before each further request then starts at this many seconds, and doubles.
+pub(crate) const REQUEST_PAUSE_SHORTEST_S: u32 = 4;
+/// The most that the pause grows to.
+pub(crate) const REQUEST_PAUSE_LONGEST_S: u32 = 3600;
+/// After this long without a request, the pause and the doubts are forgotten.
+pub(crate) const REQUESTS_FORGOTTEN_S: u32 = 24 * 3600;
+/// A laptop that sees nothing amiss still reports its tips once in this long for each member, so a
+/// mailbox gets about four reports a day. That finds parcels which a hub dropped without a trace.
+pub(crate) const REPORT_PERIOD_S: u32 = 6 * 3600;

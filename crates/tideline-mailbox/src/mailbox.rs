@@ -1,0 +1,231 @@
+//! What one laptop knows of one dossier's parcels at one hub.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{
+    Digest, Key, Malformed, OpId,
+    codec::{Put, Reader},
+    graph::Cut,
+};
+use tideline_sync::{Access, Disk, Replica};
+
+use crate::{
+    coverage::Coverage,
+    label::encode_keys,
+    limits,
+    repair::Repair,
+    wire::{
+        Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request, Serial,
+        poster_hint,
+    },
+};
+
+const WHAT: &str = "a mailbox's record";
+
+/// What one laptop knows of one dossier's parcels at one hub. It belongs with one loaded replica,
+/// and a host saves it after each visit. Losing it costs only a longer visit.
+#[derive(Clone, Debug, Default)]
+pub struct Mailbox {
+    pub(crate) cursor: Cursor,
+    /// The posters who were strangers when their parcels went by, each with the first of those.
+    pub(crate) skipped: BTreeMap<PosterHint, Serial>,
+    pub(crate) coverage: Coverage,
+    pub(crate) repair: Repair,
+    /// Counts the times that the user's parcel keys were replaced because someone doubted them.
+    pub(crate) generation: u32,
+    /// The user's latest parcel keys that the hub was seen to hold.
+    pub(crate) posted_keys: Vec<KeyId>,
+    /// Those who are trusted with the first copy: the ticket's peers, and whoever brought its start.
+    pub(crate) sources: Vec<Key>,
+    /// If excluded work was passed over: the size of the ledger then. More permissions may make it count.
+    pub(crate) passed_over_at: Option<u32>,
+    /// The size of the ledger when no former member was owed anything. It is not saved.
+    pub(crate) outsiders_served_at: Option<usize>,
+    /// The digest of the replica's tips when a visit last found nothing to post.
+    pub(crate) settled: Option<Digest>,
+}
+
+impl Mailbox {
+    /// Takes up what was saved. If that is missing or unreadable, or the replica has lost operations
+    /// since, the next visit reads the mailbox from its beginning.
+    pub fn restore<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Self {
+        let mut mailbox = Self::decode(saved, replica).unwrap_or_default();
+        if !replica.is_complete() || replica.is_damaged() {
+            mailbox.cursor.serial = 0;
+        }
+        if replica.is_damaged() {
+            mailbox.repair.note_unknown_gap();
+        }
+        mailbox
+    }
+
+    /// Says who is on the ticket with which the user is joining.
+    pub fn trust_for_first_copy(&mut self, peers: impl IntoIterator<Item = Key>) {
+        self.sources = peers.into_iter().collect();
+    }
+
+    /// The operations that every other member holds or can collect here. There is no answer for a
+    /// dossier with no other member.
+    pub fn left<D: Disk>(&self, replica: &Replica<D>) -> Option<Cut> {
+        let covered = |key| self.coverage.recipients.get(&key).map(|it| it.covered.clone());
+        colleagues(replica).map(|key| covered(key).unwrap_or_default()).reduce(|mut all, one| {
+            all.intersect(&one);
+            all
+        })
+    }
+
+    /// Whether some parcels were lost or spoilt, so that colleagues must leave their work again.
+    pub fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        let ledger = replica.dossier().permissions().ledger;
+        self.repair.has_gap(replica.dossier().graph())
+            || self.passed_over_at.is_some_and(|size| size as usize != ledger.len())
+    }
+
+    /// Notes what a page says besides its parcels.
+    pub(crate) fn begin_page(&mut self, page: &Page) {
+        if page.is_restart {
+            self.forget_contents();
+        }
+        if page.has_lost {
+            self.repair.note_unknown_gap();
+        }
+        let room = limits::REMEMBERED_STRANGERS.saturating_sub(self.skipped.len());
+        for &(hint, serial) in page.skipped.iter().take(room) {
+            self.skipped.entry(hint).or_insert(serial);
+        }
+    }
+
+    /// Forgets all that was believed to be at the hub, which has lost some of it.
+    fn forget_contents(&mut self) {
+        // The records stay, since they say which former members have used this mailbox.
+        self.coverage.recipients.values_mut().for_each(|it| *it = Default::default());
+        self.skipped.clear();
+        self.posted_keys.clear();
+        self.outsiders_served_at = None;
+        self.repair.forget_reports();
+    }
+
+    /// When the user's tips are next to be reported, in Unix seconds.
+    pub(crate) fn report_due_at_s<D: Disk>(&self, replica: &Replica<D>) -> u32 {
+        let awaits_copy = !replica.is_complete() && !self.repair.has_reported();
+        self.repair.due_at_s(awaits_copy || self.has_gap(replica), colleagues(replica).count() + 1)
+    }
+
+    /// Whose parcels to collect. Half a first copy cannot tell, and collects anyone's.
+    pub(crate) fn posters<D: Disk>(&self, replica: &Replica<D>) -> BTreeSet<PosterHint> {
+        let people = replica.dossier().permissions().roster.people().map(|(key, _)| key);
+        let heard = people.filter(|&key| replica.is_complete() && !self.shuns(replica, key));
+        heard.take(limits::RECIPIENTS).map(poster_hint).collect()
+    }
+
+    /// Whether someone is finally removed, and has posted what could not be used.
+    pub(crate) fn shuns<D: Disk>(&self, replica: &Replica<D>, poster: Key) -> bool {
+        poster != replica.owner()
+            && self.repair.doubts.contains(&poster)
+            && !replica.is_worth_dialling(poster)
+    }
+
+    /// Goes back to the first parcel of anyone who was a stranger and is not now. Says whether it did.
+    pub(crate) fn rewind<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
+        let posters = self.posters(replica);
+        let first =
+            self.skipped.extract_if(.., |hint, _| posters.contains(hint)).map(|(_, it)| it).min();
+        first
+            .map(|first| self.cursor.serial = self.cursor.serial.min(first.saturating_sub(1)))
+            .is_some()
+    }
+
+    pub(crate) fn collect<D: Disk>(&self, replica: &Replica<D>) -> Collect {
+        let posters = self.posters(replica).into_iter().collect();
+        Collect { cursor: self.cursor, posters, known_audience: audience(replica).id() }
+    }
+
+    /// The bytes for [`Mailbox::restore`] and [`Bookmark::decode`]. They hold no secret.
+    pub fn encode<D: Disk>(&self, replica: &Replica<D>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let out = &mut bytes;
+        self.cursor.encode(out);
+        out.put_list(&Vec::from_iter(self.posters(replica)), |hint, out| out.put(hint));
+        out.put_option(self.settled, |digest, out| out.put(&digest.0));
+        out.put_number(self.report_due_at_s(replica));
+        out.put_list(&Vec::from_iter(&self.skipped), |&(hint, &serial), out| {
+            out.put(hint);
+            out.put_number(serial);
+        });
+        self.coverage.encode(replica.dossier().graph(), out);
+        self.repair.encode(out);
+        out.put_number(self.generation);
+        out.put_list(&self.posted_keys, |id, out| out.put(id));
+        encode_keys(&self.sources, out);
+        out.put_option(self.passed_over_at, |size, out| out.put_number(size));
+        bytes
+    }
+
+    fn decode<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Result<Self, Malformed> {
+        let from = &mut Reader::new(saved);
+        let Bookmark { cursor, settled, .. } = Bookmark::read(from)?;
+        let skipped = |from: &mut Reader| Ok::<_, Malformed>((from.array()?, from.number()?));
+        Ok(Self {
+            cursor,
+            settled,
+            skipped: from.list(usize::MAX, WHAT, skipped)?.into_iter().collect(),
+            coverage: Coverage::decode(replica.dossier().graph(), from)?,
+            repair: Repair::decode(from)?,
+            generation: from.number()?,
+            posted_keys: from.list(usize::MAX, WHAT, Reader::array)?,
+            sources: from.list(usize::MAX, WHAT, Key::decode)?,
+            passed_over_at: from.option(Reader::number)?,
+            outsiders_served_at: None,
+        })
+    }
+}
+
+/// The other members, by the access roster.
+pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
+    let members = replica.dossier().permissions().roster.members().map(|(key, _)| key);
+    members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
+}
+
+/// Whom text is sealed for: the other members, and the user, who may come back with an empty disk.
+pub(crate) fn audience<D: Disk>(replica: &Replica<D>) -> Audience {
+    Audience::new(colleagues(replica).take(limits::RECIPIENTS - 1).chain([replica.owner()]))
+}
+
+/// As much of a saved [`Mailbox`] as it takes to look for news without loading the dossier.
+#[derive(Clone, Debug)]
+pub struct Bookmark {
+    cursor: Cursor,
+    posters: Vec<PosterHint>,
+    settled: Option<Digest>,
+    report_due_at_s: u32,
+}
+
+impl Bookmark {
+    /// Reads the beginning of what [`Mailbox::encode`] wrote.
+    pub fn decode(saved: &[u8]) -> Option<Self> {
+        Self::read(&mut Reader::new(saved)).ok()
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            cursor: Cursor::decode(from)?,
+            posters: from.list(limits::RECIPIENTS, WHAT, Reader::array)?,
+            settled: from.option(|from| from.array().map(Digest))?,
+            report_due_at_s: from.number()?,
+        })
+    }
+
+    /// A request for news, if a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
+    pub fn peek(self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
+        let collect = Collect { cursor: self.cursor, posters: self.posters, ..Collect::default() };
+        let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
+        (self.settled == Some(digest) && now_s < self.report_due_at_s)
+            .then_some(Request::Exchange { mailbox, keys, parcels, collect })
+    }
+
+    /// Whether the reply to a peek shows that a visit would change nothing.
+    pub fn is_quiet(reply: &Reply) -> bool {
+        matches!(reply, Reply::Page(page)
+            if page.parcels.is_empty() && !page.is_restart && !page.has_lost && !page.has_more)
+    }
+}

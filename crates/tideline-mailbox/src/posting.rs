@@ -1,0 +1,257 @@
+//! Choosing what to post. The packs and their audience are taken from one state of the replica, so
+//! nothing that follows a removal is ever sealed for the person removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{
+    Digest, Key, Notice, Op, Permissions,
+    graph::{Cut, Graph},
+};
+use tideline_sync::{Access, Disk, Message, Replica};
+
+use crate::{
+    Mailbox,
+    label::{Label, Report, Served, ends_beyond},
+    limits,
+    mailbox::{audience, colleagues},
+    wire::Audience,
+};
+
+/// A parcel before it is sealed.
+#[derive(Debug)]
+pub(crate) struct Outgoing {
+    pub audience: Audience,
+    pub label: Label,
+    pub body: Option<Message>,
+}
+
+/// The parcels of one request.
+pub(crate) struct Post<'a, D> {
+    replica: &'a Replica<D>,
+    members: Audience,
+    /// What each other member will have been left, once these parcels are.
+    covered: BTreeMap<Key, Cut>,
+    bytes: usize,
+    pub parcels: Vec<Outgoing>,
+}
+
+impl<'a, D: Disk> Post<'a, D> {
+    /// The next post: notices, then new work, then what only some lack, and last the user's report.
+    /// Repairs are left out unless the hub has `room_bytes` to spare.
+    pub fn choose(
+        mailbox: &mut Mailbox,
+        replica: &'a Replica<D>,
+        room_bytes: u64,
+        now_s: u32,
+    ) -> Self {
+        let covered = |key| mailbox.coverage.recipients.get(&key).map(|it| it.covered.clone());
+        let members = audience(replica);
+        let others = colleagues(replica).filter(|&key| members.position(key).is_some());
+        let covered = others.map(|key| (key, covered(key).unwrap_or_default())).collect();
+        let mut post = Self { replica, members, covered, bytes: 0, parcels: Vec::new() };
+        // Half a first copy lists people whose removal is in the other half, so it posts no work.
+        if replica.is_complete() {
+            post.add_work(mailbox, room_bytes > limits::RESERVED_BYTES);
+        }
+        if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
+            post.add_report(mailbox);
+        }
+        post
+    }
+
+    /// Whether there may be more to post than this.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= limits::POST_BYTES || self.parcels.len() >= limits::POST_PARCELS
+    }
+
+    fn graph(&self) -> &'a Graph {
+        self.replica.dossier().graph()
+    }
+
+    fn add_work(&mut self, mailbox: &mut Mailbox, may_repair: bool) {
+        if let Some(usual) = self.usual_coverage() {
+            let told = |key| mailbox.coverage.recipients.get(key).map(|it| it.told);
+            let notices = self.replica.notices_for_members(&usual);
+            let digest = self.digest(&notices);
+            if self.covered.keys().any(|key| told(key) != Some(digest)) {
+                self.add_notices(self.members.clone(), notices);
+            }
+            // Today's edits must not wait behind one newcomer's first copy.
+            self.add_packs_beyond(usual);
+        }
+        if may_repair {
+            self.add_outsiders(mailbox);
+            let least = self.covered.values().cloned().reduce(|mut least, one| {
+                least.intersect(&one);
+                least
+            });
+            least.into_iter().for_each(|least| self.add_packs_beyond(least));
+        }
+        self.add_copy(mailbox);
+    }
+
+    /// What the median member has been left.
+    fn usual_coverage(&self) -> Option<Cut> {
+        let mut cuts = Vec::from_iter(self.covered.values());
+        cuts.sort_by_cached_key(|cut| cut.count(self.graph()));
+        cuts.get(cuts.len() / 2).copied().cloned()
+    }
+
+    /// Adds what counts and its past, and then excluded work, one author at a time so that a
+    /// recipient can decline one person's flood.
+    fn add_packs_beyond(&mut self, mut have: Cut) {
+        let graph = self.graph();
+        let mut want = have.clone();
+        graph.add_provable_history(&mut want, self.replica.essentials().tips(graph));
+        self.add_packs(&mut have, &want, true);
+
+        let mut spare = BTreeMap::<Key, Vec<Op>>::new();
+        for (_, branch) in graph.branches().filter(|(id, it)| want.end(*id) < it.seqs.end) {
+            spare.entry(branch.author).or_default().push(branch.tip());
+        }
+        for (author, tips) in spare {
+            let mut want = have.clone();
+            graph.add_provable_history(&mut want, tips);
+            if author == self.replica.owner() || is_small(graph, &have, &want) {
+                self.add_packs(&mut have, &want, false);
+            }
+        }
+    }
+
+    fn add_packs(&mut self, have: &mut Cut, want: &Cut, is_needed: bool) {
+        while !self.is_full() {
+            let base = have.clone();
+            let Ok(Some(pack)) = self.graph().next_pack(have, want) else { return };
+            let served = Served::new(&self.members, |key| self.is_covered(key, &base));
+            for key in served.keys(&self.members) {
+                self.covered.entry(key).or_default().merge(have);
+            }
+            let label =
+                Label::Pack { served, ends: ends_beyond(self.graph(), have, &base), is_needed };
+            self.add_pack(self.members.clone(), label, pack);
+        }
+    }
+
+    fn is_covered(&self, key: Key, cut: &Cut) -> bool {
+        self.covered.get(&key).is_some_and(|covered| covered.covers(cut))
+    }
+
+    /// Tells those who have now been left a whole copy for the first time that it is whole.
+    fn add_copy(&mut self, mailbox: &Mailbox) {
+        let essentials = self.replica.essentials();
+        let has_copy = |key| mailbox.coverage.recipients.get(&key).is_some_and(|it| it.has_copy);
+        let served =
+            Served::new(&self.members, |key| !has_copy(key) && self.is_covered(key, essentials));
+        let can_vouch = !self.replica.is_damaged()
+            && self.replica.access(self.replica.owner()) == Access::Member;
+        if can_vouch && !self.is_full() && served.keys(&self.members).next().is_some() {
+            let label = Label::Copy {
+                served,
+                tips: ends_beyond(self.graph(), essentials, &Cut::default()),
+            };
+            self.parcels.push(Outgoing { audience: self.members.clone(), label, body: None });
+        }
+    }
+
+    /// Adds, for each former member what a live session would send them.
+    /// Those parcels are sealed for that one person, so no other member can see that it has been done.
+    fn add_outsiders(&mut self, mailbox: &mut Mailbox) {
+        let (replica, graph) = (self.replica, self.graph());
+        let (ledger_size, before) =
+            (replica.dossier().permissions().ledger.len(), self.parcels.len());
+        if mailbox.outsiders_served_at == Some(ledger_size) {
+            return;
+        }
+        for key in outsiders(mailbox, replica) {
+            let Some(mut owed) = replica.owed_to_outsider(key) else { continue };
+            let recipient = mailbox.coverage.recipients.get(&key).cloned().unwrap_or_default();
+            let audience = Audience::new([key, replica.owner()]);
+            if recipient.told != self.digest(&owed.notices) {
+                self.add_notices(audience.clone(), std::mem::take(&mut owed.notices));
+            }
+            let mut have = recipient.covered;
+            have.intersect(owed.operations());
+            // Someone of whom nothing is known probably has their past, and is not sent a long one.
+            let is_worth_sending =
+                have.branches().next().is_some() || is_small(graph, &have, owed.operations());
+            while is_worth_sending && !self.is_full() {
+                let base = have.clone();
+                let Some(pack) = owed.next_pack(graph, &mut have) else { break };
+                let (served, ends) =
+                    (Served::new(&audience, |it| it == key), ends_beyond(graph, &have, &base));
+                self.add_pack(
+                    audience.clone(),
+                    Label::Pack { served, ends, is_needed: true },
+                    pack,
+                );
+            }
+        }
+        if self.parcels.len() == before && !self.is_full() {
+            mailbox.outsiders_served_at = Some(ledger_size);
+        }
+    }
+
+    fn add_report(&mut self, mailbox: &Mailbox) {
+        let (graph, is_complete) = (self.graph(), self.replica.is_complete());
+        let mut tips = ends_beyond(graph, self.replica.essentials(), &Cut::default());
+        tips.extend(ends_beyond(graph, &graph.whole(), self.replica.essentials()));
+        tips.truncate(limits::NAMES);
+        let audience = match is_complete {
+            true => self.members.clone(),
+            false => Audience::new(mailbox.sources.iter().copied().chain([self.replica.owner()])),
+        };
+        if audience.keys().len() > 1 {
+            let label =
+                Label::Report(Report { tips, is_complete, doubts: mailbox.repair.doubts.clone() });
+            self.parcels.push(Outgoing { audience, label, body: None });
+        }
+    }
+
+    /// Adds as many of `notices` as the post has room for, ancestors first.
+    fn add_notices(&mut self, audience: Audience, notices: Vec<Notice>) {
+        let digest = self.digest(&notices);
+        let mut notices = notices.into_iter().peekable();
+        while notices.peek().is_some() && !self.is_full() {
+            let (mut frame, start) = (Vec::new(), self.bytes);
+            while let Some(notice) = notices.next_if(|_| self.bytes - start < limits::NOTICES_BYTES)
+            {
+                self.bytes += notice.size_bytes();
+                frame.push(notice);
+            }
+            let (label, body) = (Label::Notices { digest }, Some(Message::Notices(frame)));
+            self.parcels.push(Outgoing { audience: audience.clone(), label, body });
+        }
+    }
+
+    fn add_pack(&mut self, audience: Audience, label: Label, bytes: Vec<u8>) {
+        self.bytes += bytes.len();
+        let body = Some(Message::Pack { epoch: 0, spare: None, bytes });
+        self.parcels.push(Outgoing { audience, label, body });
+    }
+
+    fn digest(&self, notices: &[Notice]) -> [u8; 32] {
+        let ids = notices.iter().map(|it| it.permission.id(self.replica.dossier().id()));
+        Digest::of_set(ids).0
+    }
+}
+
+/// The former members who have used this mailbox, and those who were removed last.
+fn outsiders<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> BTreeSet<Key> {
+    let Permissions { ledger, roster, .. } = replica.dossier().permissions();
+    let is_outsider =
+        |key: &Key| *key != replica.owner() && replica.access(*key) == Access::Outsider;
+    let standing =
+        ledger.entries().rev().filter(|&it| ledger.is_revocation(it) && roster.stands(it));
+    let latest = standing.filter_map(|it| ledger.get(it).who()).filter(is_outsider);
+    let known = mailbox.coverage.recipients.keys().copied().filter(is_outsider);
+    latest.take(limits::LATEST_REMOVED).chain(known).collect()
+}
+
+/// Whether the operations that `want` has beyond `have` are few enough to post in case they help.
+fn is_small(graph: &Graph, have: &Cut, want: &Cut) -> bool {
+    let mut size = 0;
+    graph.pieces_between(have, want).all(|piece| {
+        size += piece.size();
+        size <= limits::OPTIONAL_SIZE
+    })
+}

@@ -1,0 +1,106 @@
+//! When a laptop reports its tips, which asks its colleagues to leave whatever it lacks.
+
+use tideline_core::{
+    Key, Malformed,
+    codec::{Put, Reader},
+    graph::{Graph, Name},
+};
+
+use crate::{
+    label::{decode_names, encode_keys},
+    limits,
+};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Repair {
+    /// Operations that parcels promised and did not bring. A later parcel or a peer may yet.
+    missing: Vec<Name>,
+    /// Whether something was lost of which not even the names are known.
+    has_unknown_gap: bool,
+    /// The posters whose parcels could not be used.
+    pub doubts: Vec<Key>,
+    /// When the last report was posted, or else the first visit made, in Unix seconds.
+    reported_at_s: u32,
+    /// How many reports have followed each other closely.
+    reports: u32,
+}
+
+impl Repair {
+    pub fn note_missing(&mut self, names: impl IntoIterator<Item = Name>) {
+        self.missing.extend(names);
+        if self.missing.len() > limits::NAMES {
+            self.missing.clear();
+            self.note_unknown_gap();
+        }
+    }
+
+    pub fn note_unknown_gap(&mut self) {
+        self.has_unknown_gap = true;
+    }
+
+    pub fn doubt(&mut self, poster: Key) {
+        if !self.doubts.contains(&poster) && self.doubts.len() < limits::DOUBTS {
+            self.doubts.push(poster);
+        }
+    }
+
+    /// Whether parcels were lost or spoilt, and no report has said so yet.
+    pub fn has_gap(&self, graph: &Graph) -> bool {
+        self.has_unknown_gap || self.missing.iter().any(|name| graph.locate(name).is_none())
+    }
+
+    pub fn has_reported(&self) -> bool {
+        self.reports > 0
+    }
+
+    /// The hub has lost the reports, so that a first copy must be asked for again.
+    pub fn forget_reports(&mut self) {
+        self.reports = 0;
+    }
+
+    /// When the next report is due, in a dossier with so many members.
+    pub fn due_at_s(&self, has_gap: bool, members: usize) -> u32 {
+        let pause_s = match self.reports.checked_sub(limits::PROMPT_REQUESTS) {
+            _ if !has_gap => limits::REPORT_PERIOD_S.saturating_mul(members.max(1) as u32),
+            None => 0,
+            Some(more) => limits::REQUEST_PAUSE_LONGEST_S
+                .min(limits::REQUEST_PAUSE_SHORTEST_S << more.min(16)),
+        };
+        self.reported_at_s.saturating_add(pause_s)
+    }
+
+    /// Starts the clock at the first visit, and again if it has been set back.
+    pub fn note_time(&mut self, now_s: u32) {
+        if self.reported_at_s == 0 || self.reported_at_s > now_s {
+            self.reported_at_s = now_s;
+        }
+    }
+
+    /// A report has been read back from the hub, so the next colleague who visits will see it.
+    pub fn note_reported(&mut self, now_s: u32) {
+        let is_lone = now_s.saturating_sub(self.reported_at_s) > limits::REQUESTS_FORGOTTEN_S;
+        let (reports, doubts) = match is_lone {
+            true => (1, Vec::new()),
+            false => (self.reports.saturating_add(1), std::mem::take(&mut self.doubts)),
+        };
+        *self = Self { reported_at_s: now_s, reports, doubts, ..Self::default() };
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_list(&self.missing, Name::encode);
+        out.put_byte(self.has_unknown_gap.into());
+        encode_keys(&self.doubts, out);
+        out.put_number(self.reported_at_s);
+        out.put_number(self.reports);
+    }
+
+    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            missing: decode_names(from)?,
+            has_unknown_gap: from.flag()?,
+            doubts: from.list(limits::DOUBTS, "a list of posters", Key::decode)?,
+            reported_at_s: from.number()?,
+            reports: from.number()?,
+        })
+    }
+}

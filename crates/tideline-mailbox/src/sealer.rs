@@ -1,0 +1,276 @@
+//! The slow part of a visit, which needs no replica: compressing, sealing and signing what goes,
+//! and checking and opening what comes.
+
+use std::collections::BTreeMap;
+
+use tideline_core::{Key, OpId, Signature, Signer, verify, verify_all};
+use tideline_sync::Incoming;
+
+use crate::{
+    cipher::{self, Entropy, Part},
+    key::ParcelKey,
+    label::Label,
+    limits,
+    posting::Outgoing,
+    wire::{
+        Audience, Collect, KeyId, Listed, ListedKey, MailboxId, Page, Parcel, Refusal, Reply,
+        Request, Serial,
+    },
+};
+
+/// A request that is not yet sealed.
+#[derive(Debug)]
+pub struct Draft(pub(crate) Drafted);
+
+#[derive(Debug)]
+pub(crate) enum Drafted {
+    Exchange {
+        parcels: Vec<Outgoing>,
+        generation: u32,
+        /// The keys whose wraps need not be sent.
+        posted_keys: Vec<KeyId>,
+        collect: Collect,
+        /// The audience that `collect` says is known.
+        members: Audience,
+    },
+    Fetch(Vec<BodyKey>),
+}
+
+/// A reply that has been opened.
+#[derive(Debug)]
+pub struct Opened(pub(crate) Contents);
+
+#[derive(Debug)]
+pub(crate) enum Contents {
+    /// A page, with its parcels taken out and opened.
+    Page(Page, Vec<Received>),
+    Bodies(Vec<(Serial, Body)>),
+    Refused(Refusal),
+}
+
+/// A parcel from a page.
+#[derive(Debug)]
+pub(crate) struct Received {
+    /// Who the hub says posted it, which is proven if there are `contents`.
+    pub poster: Key,
+    /// There are none if its signature, its wrap or its label was bad.
+    pub contents: Option<Unsealed>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Unsealed {
+    pub key: KeyId,
+    pub audience: Audience,
+    pub label: Label,
+    pub body: Body,
+    /// Whether this is the last parcel of the user's latest post.
+    pub is_receipt: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum Body {
+    /// It is still at the hub.
+    Absent(BodyKey),
+    Checked(Incoming),
+    /// There was none, or it was gone, altered or malformed.
+    Bad,
+}
+
+/// What it takes to fetch a body and open it.
+#[derive(Clone, Copy)]
+pub(crate) struct BodyKey {
+    pub serial: Serial,
+    secret: [u8; 32],
+    hash: [u8; 32],
+}
+
+impl std::fmt::Debug for BodyKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "BodyKey({})", self.serial)
+    }
+}
+
+/// Seals one laptop's requests to one mailbox, and opens the replies.
+pub struct Sealer {
+    seed: [u8; 32],
+    signer: Signer,
+    dossier: OpId,
+    /// The keys that have been unwrapped, by poster and id.
+    keys: BTreeMap<(Key, KeyId), (ParcelKey, Audience)>,
+    /// The audience that the last request said it knew.
+    members: Audience,
+    /// The bodies that the last request asked for.
+    fetching: Vec<BodyKey>,
+    /// The signature of the last parcel that was posted.
+    last_posted: Option<Signature>,
+}
+
+impl Sealer {
+    /// The sealer of the person whose secret key is `seed`.
+    pub fn new(seed: [u8; 32], dossier: OpId) -> Self {
+        let (signer, members) = (Signer::from_seed(seed), Audience::new([]));
+        Self {
+            seed,
+            signer,
+            dossier,
+            keys: BTreeMap::new(),
+            members,
+            fetching: Vec::new(),
+            last_posted: None,
+        }
+    }
+
+    /// Seals a draft. `random` must be secret, and drawn afresh for each call.
+    pub fn seal(&mut self, draft: Draft, random: &[u8; 32]) -> Request {
+        let (mailbox, entropy) = (MailboxId::of(self.dossier), &mut Entropy::new(random));
+        match draft.0 {
+            Drafted::Fetch(bodies) => {
+                self.fetching = bodies;
+                Request::Fetch {
+                    mailbox,
+                    serials: self.fetching.iter().map(|it| it.serial).collect(),
+                }
+            }
+            Drafted::Exchange {
+                parcels: outgoing,
+                generation,
+                mut posted_keys,
+                collect,
+                members,
+            } => {
+                let (mut keys, mut parcels) = (Vec::new(), Vec::new());
+                for Outgoing { audience, label, body } in outgoing {
+                    let key = ParcelKey::derive(
+                        (self.signer.key(), &self.seed),
+                        mailbox,
+                        &audience,
+                        generation,
+                    );
+                    if !posted_keys.contains(&key.id) {
+                        posted_keys.push(key.id);
+                        keys.push(key.wrap(&audience, entropy));
+                    }
+                    parcels.push(self.seal_parcel(
+                        &key,
+                        &label,
+                        body.map(|it| it.encode()),
+                        entropy,
+                    ));
+                }
+                self.last_posted = parcels.last().map(|it| it.signature).or(self.last_posted);
+                self.members = members;
+                Request::Exchange { mailbox, keys, parcels, collect }
+            }
+        }
+    }
+
+    fn seal_parcel(
+        &self,
+        key: &ParcelKey,
+        label: &Label,
+        frame: Option<Vec<u8>>,
+        entropy: &mut Entropy,
+    ) -> Parcel {
+        let body =
+            frame.map(|it| cipher::seal(&key.secret, Part::Body, &it, entropy)).unwrap_or_default();
+        let label = cipher::seal(&key.secret, Part::Label, &label.encode(), entropy);
+        let mut parcel = Parcel {
+            key: key.id,
+            label,
+            body_hash: blake3::hash(&body).into(),
+            signature: [0; 64],
+            body,
+        };
+        parcel.signature = self.signer.sign(&parcel.message());
+        parcel
+    }
+
+    /// Opens the reply to the last request. Whatever is wrong with one parcel spoils no other.
+    pub fn open(&mut self, reply: Reply) -> Opened {
+        Opened(match reply {
+            Reply::Refused(refusal) => Contents::Refused(refusal),
+            Reply::Bodies(bodies) => {
+                let pairs = self.fetching.iter().zip(bodies);
+                Contents::Bodies(
+                    pairs.map(|(key, body)| (key.serial, self.open_body(key, &body))).collect(),
+                )
+            }
+            Reply::Page(mut page) => {
+                let parcels = self.open_parcels(std::mem::take(&mut page.parcels), &page);
+                Contents::Page(page, parcels)
+            }
+        })
+    }
+
+    fn open_parcels(&mut self, listed: Vec<Listed>, page: &Page) -> Vec<Received> {
+        let keys = Vec::from_iter(page.keys.iter().map(|key| (key.poster, self.unwrap(key, page))));
+        let with_key = |it: Listed| Some((keys.get(it.key_index as usize)?, it));
+        let listed = Vec::from_iter(listed.into_iter().filter_map(with_key));
+        let are_all_genuine = verify_all(
+            listed
+                .iter()
+                .map(|((poster, _), it)| (*poster, it.parcel.message(), it.parcel.signature)),
+        );
+        let open = |(&(poster, ref key), Listed { serial, parcel, .. })| {
+            let is_genuine =
+                are_all_genuine || verify(poster, &parcel.message(), &parcel.signature);
+            let key: Option<&(ParcelKey, Audience)> = Option::as_ref(key).filter(|_| is_genuine);
+            Received {
+                poster,
+                contents: key.and_then(|key| self.open_parcel(serial, &parcel, key)),
+            }
+        };
+        listed.into_iter().map(open).collect()
+    }
+
+    fn unwrap(&mut self, listed: &ListedKey, page: &Page) -> Option<(ParcelKey, Audience)> {
+        let &ListedKey { id, poster, audience, ref wrap } = listed;
+        if let Some(known) = self.keys.get(&(poster, id)) {
+            return Some(known.clone());
+        }
+        let audience =
+            page.audiences.iter().chain([&self.members]).find(|it| it.id() == audience)?;
+        let key = ParcelKey::unwrap(
+            wrap,
+            &self.seed,
+            id,
+            (MailboxId::of(self.dossier), poster, audience),
+        )?;
+        if self.keys.len() >= limits::CACHED_KEYS {
+            self.keys.clear();
+        }
+        Some(self.keys.entry((poster, id)).or_insert((key, audience.clone())).clone())
+    }
+
+    fn open_parcel(
+        &self,
+        serial: Serial,
+        parcel: &Parcel,
+        (key, audience): &(ParcelKey, Audience),
+    ) -> Option<Unsealed> {
+        let label = cipher::open(&key.secret, Part::Label, &parcel.label)
+            .filter(|_| parcel.key == key.id)?;
+        let body_key = BodyKey { serial, secret: key.secret, hash: parcel.body_hash };
+        let body = if parcel.body.is_empty() {
+            Body::Absent(body_key)
+        } else {
+            self.open_body(&body_key, &parcel.body)
+        };
+        let is_receipt = self.last_posted == Some(parcel.signature);
+        Some(Unsealed {
+            key: key.id,
+            audience: audience.clone(),
+            label: Label::decode(&label).ok()?,
+            body,
+            is_receipt,
+        })
+    }
+
+    fn open_body(&self, key: &BodyKey, sealed: &[u8]) -> Body {
+        let frame = cipher::open(&key.secret, Part::Body, sealed)
+            .filter(|_| blake3::hash(sealed) == key.hash);
+        frame
+            .and_then(|it| Incoming::check(self.dossier, &it).ok())
+            .map_or(Body::Bad, Body::Checked)
+    }
+}

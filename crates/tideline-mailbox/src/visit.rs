@@ -1,0 +1,229 @@
+//! One visit to a mailbox: collect everything, and only then post. So a revocation that was left
+//! there is enforced before anything new is sealed.
+
+use std::collections::VecDeque;
+
+use tideline_sync::{Access, Disk, Millis, Replica};
+
+use crate::{
+    Draft, Mailbox, Opened,
+    collecting::Collector,
+    label::Label,
+    limits,
+    mailbox::audience,
+    posting::{Outgoing, Post},
+    sealer::{Body, Contents, Drafted, Received},
+    wire::{Cursor, Refusal, Serial},
+};
+
+/// Why a visit ended early. Whatever was collected until then is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VisitError {
+    /// The hub would not take a post.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The hub took a post, and then did not list it.
+    #[error("it does not keep what is left there")]
+    Dropped,
+    /// The hub's reply was not an answer to the request.
+    #[error("it does not follow the protocol")]
+    OutOfTurn,
+    /// What was collected could not be stored, and will be collected again.
+    #[error("what it holds could not be saved on this disk")]
+    Disk,
+}
+
+/// What the host is to do next.
+#[derive(Debug)]
+pub enum Step {
+    /// Poll again, after doing anything more urgent.
+    Again,
+    /// Seal and send this, and give the reply to [`Visit::handle`].
+    Send(Draft),
+    /// Save the mailbox. The visit is over.
+    Over,
+}
+
+#[derive(Debug, Default)]
+enum Phase {
+    /// It asks for a page.
+    #[default]
+    Listing,
+    /// It takes a page's parcels in order, fetching the bodies that it needs.
+    Taking { parcels: VecDeque<Received>, end: Cursor, has_more: bool },
+    /// It has read everything, and posts what is lacking.
+    Posting,
+}
+
+/// One visit to a mailbox. The [crate's page](crate) says how to drive it.
+#[derive(Debug, Default)]
+pub struct Visit {
+    phase: Phase,
+    /// The parcels of notices, which are tried again once the packs that they build on have come.
+    notices: Vec<Received>,
+    /// Whether a member has said that what is here is a whole copy.
+    has_whole_copy: bool,
+    /// Whether the latest post has yet to be seen in a page.
+    awaits_receipt: bool,
+    /// Whether everything that was waiting at the start has been taken.
+    has_collected: bool,
+    /// Whether a reply has come since the waiting parcels were last searched for notices.
+    has_new_notices: bool,
+    is_settled: bool,
+    room_bytes: u64,
+    rounds: u32,
+    short_posts: u32,
+}
+
+impl Visit {
+    /// Whether everything that was waiting at the start has been taken, revocations included.
+    pub fn has_collected(&self) -> bool {
+        self.has_collected
+    }
+
+    /// Whether the visit ended with nothing left to collect or post. If not, another should follow soon.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// Takes the reply to the last request.
+    pub fn handle(&mut self, mailbox: &mut Mailbox, reply: Opened) -> Result<(), VisitError> {
+        match (reply.0, &mut self.phase) {
+            (Contents::Refused(Refusal::UnknownKey), _) if !mailbox.posted_keys.is_empty() => {
+                mailbox.posted_keys.clear();
+                self.awaits_receipt = false;
+            }
+            (Contents::Refused(refusal), _) => return Err(VisitError::Refused(refusal)),
+            (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
+                mailbox.begin_page(&page);
+                self.room_bytes = page.room_bytes.into();
+                self.phase = Phase::Taking {
+                    parcels: parcels.into(),
+                    end: page.cursor,
+                    has_more: page.has_more,
+                };
+            }
+            (Contents::Bodies(bodies), Phase::Taking { parcels, .. }) if !bodies.is_empty() => {
+                bodies.into_iter().for_each(|(serial, body)| fill_in(parcels, serial, body));
+            }
+            _ => return Err(VisitError::OutOfTurn),
+        }
+        self.has_new_notices = true;
+        Ok(())
+    }
+
+    /// Takes one parcel, or else says what to do next. The time is given on the replica's clock and
+    /// in Unix seconds. Afterwards the host should act on the replica's events.
+    pub fn poll<D: Disk>(
+        &mut self,
+        mailbox: &mut Mailbox,
+        replica: &mut Replica<D>,
+        now: Millis,
+        now_s: u32,
+    ) -> Result<Step, VisitError> {
+        mailbox.repair.note_time(now_s);
+        mailbox.settled = None;
+        let draft = match self.phase {
+            Phase::Listing => Some(exchange(mailbox, replica, Vec::new())),
+            Phase::Taking { .. } => {
+                match self.take_parcel(Collector { mailbox, replica, now, now_s })? {
+                    None => return Ok(Step::Again),
+                    fetch => fetch,
+                }
+            }
+            Phase::Posting => {
+                self.next_post(mailbox, replica, now_s).map(|it| exchange(mailbox, replica, it))
+            }
+        };
+        self.rounds += 1;
+        Ok(draft
+            .filter(|_| self.rounds <= limits::VISIT_ROUNDS)
+            .map_or(Step::Over, |it| Step::Send(Draft(it))))
+    }
+
+    fn next_post<D: Disk>(
+        &mut self,
+        mailbox: &mut Mailbox,
+        replica: &Replica<D>,
+        now_s: u32,
+    ) -> Option<Vec<Outgoing>> {
+        let post = Post::choose(mailbox, replica, self.room_bytes, now_s);
+        if post.parcels.is_empty() {
+            (mailbox.settled, self.is_settled) = (replica.hello().digest, true);
+            return None;
+        }
+        self.short_posts += u32::from(!post.is_full());
+        self.awaits_receipt = true;
+        (self.short_posts <= limits::VISIT_POSTS).then_some(post.parcels)
+    }
+
+    /// Takes the notices that are at hand, and then the next parcel, unless bodies must be fetched first.
+    fn take_parcel<D: Disk>(
+        &mut self,
+        mut collector: Collector<D>,
+    ) -> Result<Option<Drafted>, VisitError> {
+        let Phase::Taking { parcels, end, has_more } = &mut self.phase else { return Ok(None) };
+        if std::mem::take(&mut self.has_new_notices) {
+            parcels.iter().for_each(|parcel| collector.take_notices(parcel));
+        }
+        if parcels.front().is_some_and(|parcel| collector.wanted_body(parcel).is_some()) {
+            let (notices, packs): (Vec<_>, Vec<_>) =
+                parcels.iter().partition(|it| holds_notices(it));
+            let bodies =
+                notices.into_iter().chain(packs).filter_map(|it| collector.wanted_body(it));
+            return Ok(Some(Drafted::Fetch(bodies.collect())));
+        }
+        let Some(parcel) = parcels.pop_front() else {
+            collector.mailbox.cursor = *end;
+            let has_more = *has_more;
+            return self.end_page(collector, has_more).map(|()| None);
+        };
+        self.has_whole_copy |= collector.take(&parcel)?;
+        self.awaits_receipt &= !parcel.contents.as_ref().is_some_and(|it| it.is_receipt);
+        if holds_notices(&parcel) && self.notices.len() < limits::RETRIED_NOTICES {
+            self.notices.push(parcel);
+        }
+        Ok(None)
+    }
+
+    fn end_page<D: Disk>(
+        &mut self,
+        mut collector: Collector<D>,
+        has_more: bool,
+    ) -> Result<(), VisitError> {
+        self.notices.iter().for_each(|parcel| collector.take_notices(parcel));
+        let Collector { mailbox, replica, .. } = collector;
+        // Someone who is back with an empty disk must not sign before all their own work is here.
+        if !has_more && self.has_whole_copy && replica.access(replica.owner()) == Access::Member {
+            replica.complete();
+        }
+        if mailbox.rewind(replica) || has_more {
+            self.phase = Phase::Listing;
+            return Ok(());
+        }
+        (self.phase, self.has_collected) = (Phase::Posting, true);
+        self.notices.clear();
+        if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
+    }
+}
+
+fn exchange<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>, parcels: Vec<Outgoing>) -> Drafted {
+    Drafted::Exchange {
+        parcels,
+        generation: mailbox.generation,
+        posted_keys: mailbox.posted_keys.clone(),
+        collect: mailbox.collect(replica),
+        members: audience(replica),
+    }
+}
+
+fn holds_notices(parcel: &Received) -> bool {
+    parcel.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Notices { .. }))
+}
+
+fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body) {
+    let mut bodies = parcels.iter_mut().filter_map(|it| Some(&mut it.contents.as_mut()?.body));
+    if let Some(place) = bodies.find(|it| matches!(it, Body::Absent(key) if key.serial == serial)) {
+        *place = body;
+    }
+}

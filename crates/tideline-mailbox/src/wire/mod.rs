@@ -1,0 +1,11 @@
+//! What a laptop and a hub say to each other. Nothing here can open a parcel.
+//!
+//! Each request has a stream of its own: the hub's password, a [`Request`], and then a [`Reply`].
+
+mod parcel;
+mod reply;
+mod request;
+
+pub use parcel::{Audience, KeyId, MailboxId, Parcel, Wrap, WrappedKey};
+pub use reply::{Listed, ListedKey, Page, Refusal, Reply};
+pub use request::{Collect, Cursor, PosterHint, Request, Serial, poster_hint};

@@ -1,0 +1,170 @@
+//! What a hub answers. A laptop believes none of it that a member has not signed.
+
+use tideline_core::{
+    Key, Malformed,
+    codec::{Put, Reader},
+};
+
+use super::{Audience, Cursor, KeyId, Parcel, PosterHint, Serial, Wrap};
+use crate::limits;
+
+/// The answer to a [`Request`](super::Request).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The post is durable, and these parcels are waiting.
+    Page(Page),
+    /// The bodies of the first few parcels that were asked for. One that is gone is empty.
+    Bodies(Vec<Vec<u8>>),
+    /// Nothing was done.
+    Refused(Refusal),
+}
+
+/// Why a hub did not do as it was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A parcel names a key that the hub does not hold, perhaps because that has expired.
+    #[error("it no longer holds the key of a parcel")]
+    UnknownKey,
+    /// The poster has left too much in this mailbox within the last day.
+    #[error("you have left as much there as it takes from one person in a day")]
+    OverQuota,
+    /// The hub's disk is full, or is failing.
+    #[error("its disk is full or failing")]
+    NoSpace,
+}
+
+/// Some of the parcels that are addressed to the caller, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// Where the next page begins.
+    pub cursor: Cursor,
+    /// The hub did not know the caller's cursor, so this page begins at the beginning.
+    pub is_restart: bool,
+    /// Some parcels after the caller's cursor have expired.
+    pub has_lost: bool,
+    /// There is a next page already.
+    pub has_more: bool,
+    /// How many more bytes the caller may post.
+    pub room_bytes: u32,
+    /// The posters who were not asked for, each with their first parcel that was passed over.
+    pub skipped: Vec<(PosterHint, Serial)>,
+    /// The audiences of `keys`, but for the one that the caller knows.
+    pub audiences: Vec<Audience>,
+    /// The keys of `parcels`.
+    pub keys: Vec<ListedKey>,
+    /// The parcels.
+    pub parcels: Vec<Listed>,
+}
+
+/// A parcel key, as one recipient is shown it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedKey {
+    /// Which key it is.
+    pub id: KeyId,
+    /// Who made it.
+    pub poster: Key,
+    /// The id of its audience.
+    pub audience: [u8; 32],
+    /// The caller's own wrap.
+    pub wrap: Wrap,
+}
+
+/// A parcel in a page.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// Its place in the mailbox.
+    pub serial: Serial,
+    /// The place of its key among the page's.
+    pub key_index: u32,
+    /// The parcel, perhaps without its body.
+    pub parcel: Parcel,
+}
+
+impl Reply {
+    /// The frame.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        let out = &mut frame;
+        match self {
+            Self::Page(page) => {
+                out.put_byte(0);
+                page.encode(out);
+            }
+            Self::Bodies(bodies) => {
+                out.put_byte(1);
+                out.put_list(bodies, |body, out| out.put_bytes(body));
+            }
+            Self::Refused(refusal) => out.put(&[2, *refusal as u8]),
+        }
+        frame
+    }
+
+    /// Reads what [`Reply::encode`] wrote.
+    pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(frame);
+        let from = &mut reader;
+        let body = |from: &mut Reader| from.bytes(limits::BODY_BYTES, "a parcel").map(Vec::from);
+        let reply = match from.byte()? {
+            0 => Self::Page(Page::decode(from)?),
+            1 => Self::Bodies(from.list(limits::PAGE_PARCELS, "a fetch", body)?),
+            2 => Self::Refused(match from.byte()? {
+                0 => Refusal::UnknownKey,
+                1 => Refusal::OverQuota,
+                2 => Refusal::NoSpace,
+                _ => return Err(Malformed::Unknown("refusal by a mailbox")),
+            }),
+            _ => return Err(Malformed::Unknown("reply from a mailbox")),
+        };
+        reader.finish().map(|()| reply)
+    }
+}
+
+impl Page {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.cursor.encode(out);
+        out.put(&[self.is_restart, self.has_lost, self.has_more].map(u8::from));
+        out.put_number(self.room_bytes);
+        out.put_list(&self.skipped, |(hint, serial), out| {
+            out.put(hint);
+            out.put_number(*serial);
+        });
+        out.put_list(&self.audiences, Audience::encode);
+        out.put_list(&self.keys, |key, out| {
+            out.put([key.id, key.poster.0, key.audience].as_flattened());
+            out.put(&key.wrap);
+        });
+        out.put_list(&self.parcels, |listed, out| {
+            out.put_number(listed.serial);
+            out.put_number(listed.key_index);
+            listed.parcel.encode(out);
+        });
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        let skipped = |from: &mut Reader| Ok::<_, Malformed>((from.array()?, from.number()?));
+        let key = |from: &mut Reader| {
+            let (id, poster) = (from.array()?, Key::decode(from)?);
+            Ok::<_, Malformed>(ListedKey {
+                id,
+                poster,
+                audience: from.array()?,
+                wrap: from.array()?,
+            })
+        };
+        let listed = |from: &mut Reader| {
+            let (serial, key_index) = (from.number()?, from.number()?);
+            Ok::<_, Malformed>(Listed { serial, key_index, parcel: Parcel::decode(from)? })
+        };
+        Ok(Self {
+            cursor: Cursor::decode(from)?,
+            is_restart: from.flag()?,
+            has_lost: from.flag()?,
+            has_more: from.flag()?,
+            room_bytes: from.number()?,
+            skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,
+            audiences: from.list(limits::PAGE_PARCELS, "a page", Audience::decode)?,
+            keys: from.list(limits::PAGE_PARCELS, "a page", key)?,
+            parcels: from.list(limits::PAGE_PARCELS, "a page", listed)?,
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! What a laptop asks of a hub. The transport has proven whose laptop it is.
+
+use tideline_core::{
+    Key, Malformed,
+    codec::{Put, Reader},
+};
+
+use super::{MailboxId, Parcel, WrappedKey};
+use crate::limits;
+
+/// A parcel's place in its mailbox. The first is 1.
+pub type Serial = u32;
+/// The beginning of a poster's key.
+pub type PosterHint = [u8; 8];
+
+/// The hint that stands for `key`.
+pub fn poster_hint(key: Key) -> PosterHint {
+    std::array::from_fn(|index| key.0[index])
+}
+
+/// How far a laptop has read in a mailbox. The default is the beginning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cursor {
+    /// A random number that the hub gave to a stretch of the mailbox's history. A hub that was
+    /// restored from an old disk does not know a later one, and so can say that it has lost parcels.
+    pub timeline: [u8; 8],
+    /// The last parcel that was read.
+    pub serial: Serial,
+}
+
+impl Cursor {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        out.put(&self.timeline);
+        out.put_number(self.serial);
+    }
+
+    pub(crate) fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { timeline: from.array()?, serial: from.number()? })
+    }
+}
+
+/// Which parcels to list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Collect {
+    /// Only those after this.
+    pub cursor: Cursor,
+    /// Only those from these posters, unless this is empty.
+    pub posters: Vec<PosterHint>,
+    /// The id of an audience that the page need not spell out.
+    pub known_audience: [u8; 32],
+}
+
+/// A request about one mailbox.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Stores these keys and parcels, all or none, and then lists what is addressed to the caller.
+    Exchange {
+        /// Where.
+        mailbox: MailboxId,
+        /// The keys of `parcels` that the hub is not known to hold.
+        keys: Vec<WrappedKey>,
+        /// What to store.
+        parcels: Vec<Parcel>,
+        /// What to list.
+        collect: Collect,
+    },
+    /// Sends the bodies that a page left out.
+    Fetch {
+        /// From where.
+        mailbox: MailboxId,
+        /// Of which parcels.
+        serials: Vec<Serial>,
+    },
+}
+
+impl Request {
+    /// The frame.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        let out = &mut frame;
+        match self {
+            Self::Exchange { mailbox, keys, parcels, collect } => {
+                out.put_byte(0);
+                out.put(&mailbox.0);
+                out.put_list(keys, WrappedKey::encode);
+                out.put_list(parcels, Parcel::encode);
+                collect.cursor.encode(out);
+                out.put_list(&collect.posters, |hint, out| out.put(hint));
+                out.put(&collect.known_audience);
+            }
+            Self::Fetch { mailbox, serials } => {
+                out.put_byte(1);
+                out.put(&mailbox.0);
+                out.put_list(serials, |&serial, out| out.put_number(serial));
+            }
+        }
+        frame
+    }
+
+    /// Reads what [`Request::encode`] wrote.
+    pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(frame);
+        let from = &mut reader;
+        let request = match from.byte()? {
+            0 => Self::Exchange {
+                mailbox: MailboxId(from.array()?),
+                keys: from.list(limits::POST_PARCELS, "a post", WrappedKey::decode)?,
+                parcels: from.list(limits::POST_PARCELS, "a post", Parcel::decode)?,
+                collect: Collect {
+                    cursor: Cursor::decode(from)?,
+                    posters: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,
+                    known_audience: from.array()?,
+                },
+            },
+            1 => Self::Fetch {
+                mailbox: MailboxId(from.array()?),
+                serials: from.list(limits::PAGE_PARCELS, "a fetch", Reader::number)?,
+            },
+            _ => return Err(Malformed::Unknown("request to a mailbox")),
+        };
+        reader.finish().map(|()| request)
+    }
+}

@@ -1,0 +1,94 @@
+//! An open dossier's knowledge of its mailboxes, and the part of a visit that runs on its thread.
+
+use std::collections::BTreeMap;
+
+use tideline_core::{Key, graph::Cut};
+use tideline_mailbox::{Mailbox, Opened, Step, Visit, VisitError};
+use tideline_net::Hub;
+use tideline_store::{Durability, Records};
+use tideline_sync::Replica;
+
+use super::disk::LogDisk;
+use crate::{OpenDossier, peer::unix_seconds};
+
+/// What is waiting for a dossier's other members at one hub, as of the last visit.
+#[derive(Clone, Debug)]
+pub struct Deposit {
+    /// The hub.
+    pub hub: Hub,
+    /// The operations that each of them holds or can collect there, if there is anyone else.
+    pub left: Option<Cut>,
+    /// Whether parcels there were lost or spoilt, and colleagues have yet to be asked for them again.
+    pub has_gap: bool,
+}
+
+/// The mailboxes that have been read from their records, by the key of their hub.
+#[derive(Default)]
+pub(crate) struct Mailboxes(BTreeMap<Key, Mailbox>);
+
+impl Mailboxes {
+    fn get(&mut self, hub: Key, records: &Records, replica: &Replica<LogDisk>) -> &mut Mailbox {
+        self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
+    }
+}
+
+/// The record of the mailbox at the hub with this key, or nothing.
+pub(crate) fn saved_mailbox(records: &Records, hub: Key) -> Vec<u8> {
+    records.get(&record_name(hub)).ok().flatten().unwrap_or_default()
+}
+
+fn record_name(hub: Key) -> String {
+    format!("mailbox-{hub:.16}")
+}
+
+impl OpenDossier {
+    /// What is waiting at each of the dossier's hubs that has a mailbox.
+    pub fn deposits(&mut self) -> Vec<Deposit> {
+        let (records, hubs) = (self.records(), self.peer.state().mailbox_hubs(self.dossier().id()));
+        let deposit = |(key, hub)| {
+            let mailbox = self.mailboxes.get(key, &records, &self.replica);
+            Deposit {
+                hub,
+                left: mailbox.left(&self.replica),
+                has_gap: mailbox.has_gap(&self.replica),
+            }
+        };
+        hubs.into_iter().map(deposit).collect()
+    }
+
+    pub(crate) fn trust_for_first_copy(&mut self, hub: Key, peers: Vec<Key>) {
+        self.mailboxes.get(hub, &self.records(), &self.replica).trust_for_first_copy(peers);
+    }
+
+    /// Gives a visit the hub's reply, if there is one, and polls it for as long as `may_go_on`.
+    pub(crate) fn advance_visit(
+        &mut self,
+        hub: Key,
+        visit: &mut Visit,
+        reply: Option<Opened>,
+        may_go_on: impl Fn() -> bool,
+    ) -> Result<Step, VisitError> {
+        let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+        reply.map_or(Ok(()), |reply| visit.handle(mailbox, reply))?;
+        loop {
+            let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+            let step = visit.poll(mailbox, &mut self.replica, self.peer.now(), unix_seconds());
+            // A pack may make set-aside work count, and the next may build on that.
+            self.publish();
+            if !matches!(step, Ok(Step::Again)) || !may_go_on() {
+                return step;
+            }
+        }
+    }
+
+    /// Saves what a visit has learned. The cursor must not pass notices that a crash would lose.
+    pub(crate) fn save_mailbox(&mut self, hub: Key) {
+        self.keep_notices();
+        let records = self.records();
+        let bytes = self.mailboxes.get(hub, &records, &self.replica).encode(&self.replica);
+        let has_log = self.dossier().graph().end().0 > 0;
+        if has_log && !self.replica.disk().is_full && saved_mailbox(&records, hub) != bytes {
+            _ = records.put(&record_name(hub), &bytes, Durability::Cache);
+        }
+    }
+}

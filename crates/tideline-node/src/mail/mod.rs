@@ -1,0 +1,12 @@
+//! Visiting the mailboxes of a dossier's hubs. `tideline-mailbox` decides what is said, and this
+//! decides when, and carries it.
+
+mod client;
+mod route;
+mod schedule;
+mod visiting;
+
+pub use client::MailError;
+pub use route::LastVisit;
+pub(crate) use route::Mail;
+pub(crate) use schedule::keep_routes;

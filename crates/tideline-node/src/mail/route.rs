@@ -1,0 +1,99 @@
+//! A running peer's dealings with one dossier's mailbox at one hub.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tideline_core::{Key, OpId};
+use tideline_mailbox::Sealer;
+use tideline_net::Hub;
+use tokio::sync::{Mutex, watch};
+
+use super::client::{Client, MailError};
+use crate::{Peer, peer::State};
+
+/// How the latest visit to a mailbox ended.
+#[derive(Clone, Copy, Debug)]
+pub struct LastVisit {
+    /// When it began.
+    pub began: Instant,
+    /// What went wrong, if anything did.
+    pub failure: Option<MailError>,
+}
+
+/// Every route that has been used, and the clients that they share.
+#[derive(Default)]
+pub(crate) struct Mail {
+    pub(super) routes: BTreeMap<(OpId, Hub), Arc<Route>>,
+    pub(super) clients: BTreeMap<Hub, Arc<Client>>,
+}
+
+pub(super) struct Route {
+    pub dossier: OpId,
+    pub hub: Hub,
+    pub hub_key: Key,
+    pub client: Arc<Client>,
+    /// Held for the whole of a visit, so that there is one at a time.
+    pub sealer: Arc<Mutex<Sealer>>,
+    /// When to visit for the sake of news on this side, if there is any.
+    pub due: watch::Sender<Option<Instant>>,
+    pub progress: watch::Sender<Progress>,
+}
+
+/// How far visits have got. Each time is that at which a visit began.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// The latest visit that the hub has answered.
+    pub answered: Option<Instant>,
+    /// The latest that has taken all that was waiting, or has failed to.
+    pub collected: Option<Instant>,
+    pub last: Option<LastVisit>,
+}
+
+impl Route {
+    /// Asks for a visit within `delay`.
+    pub fn hasten(&self, delay: Duration) {
+        let due = Instant::now() + delay;
+        self.due.send_if_modified(|old| {
+            old.is_none_or(|old| due < old).then(|| *old = Some(due)).is_some()
+        });
+    }
+}
+
+impl State {
+    /// A dossier's listed hubs that have mailboxes, each with its key. A plain relay has neither.
+    pub(crate) fn mailbox_hubs(&self, id: OpId) -> Vec<(Key, Hub)> {
+        let summary = self.summary(id);
+        let hubs = summary.iter().flat_map(|summary| &summary.hubs);
+        hubs.filter_map(|hub| Some((Key(hub.key()?), hub.clone()))).collect()
+    }
+}
+
+impl Peer {
+    /// How the latest visit to a dossier's mailbox at `hub` ended, if one has since this peer started.
+    pub fn last_visit(&self, id: OpId, hub: &Hub) -> Option<LastVisit> {
+        self.state().mail.routes.get(&(id, hub.clone()))?.progress.borrow().last
+    }
+
+    /// The routes to a dossier's listed hubs.
+    pub(super) fn routes(&self, id: OpId) -> Vec<Arc<Route>> {
+        let hubs = self.state().mailbox_hubs(id);
+        hubs.into_iter().filter_map(|(_, hub)| self.route(id, hub)).collect()
+    }
+
+    pub(super) fn route(&self, dossier: OpId, hub: Hub) -> Option<Arc<Route>> {
+        let (hub_key, Mail { routes, clients }) = (Key(hub.key()?), &mut self.state().mail);
+        let new = || Route {
+            dossier,
+            hub: hub.clone(),
+            hub_key,
+            client: clients.entry(hub.clone()).or_default().clone(),
+            sealer: Arc::new(Mutex::new(Sealer::new(self.0.seed, dossier))),
+            due: watch::Sender::new(Some(Instant::now())),
+            progress: watch::Sender::default(),
+        };
+        Some(routes.entry((dossier, hub.clone())).or_insert_with(|| Arc::new({ new }())).clone())
+    }
+}

@@ -1,0 +1,164 @@
+//! When mailboxes are visited: on coming online, soon after the user signs something, a while after
+//! a colleague's work arrives, once a minute, and on the way out.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use rand::Rng;
+use tideline_core::OpId;
+use tideline_net::{Change, Endpoint, HubState};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout, timeout_at},
+};
+
+use super::route::Route;
+use crate::{Peer, limits};
+
+/// Keeps a task for each listed mailbox, until the peer shuts down.
+pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
+    let (mut tasks, mut changes) = (BTreeMap::<_, JoinSet<()>>::new(), endpoint.changes());
+    while !peer.state().is_shutting_down {
+        let mut running = std::mem::take(&mut tasks);
+        for route in peer.automatic_routes() {
+            let key = (route.dossier, route.hub_key);
+            let start =
+                || JoinSet::from_iter([keep_visiting(peer.clone(), endpoint.clone(), route)]);
+            tasks.insert(key, running.remove(&key).unwrap_or_else(start));
+        }
+        drop(running);
+        tokio::select! {
+            () = peer.0.routes_changed.notified() => {}
+            // Visits that began on the last network would only wait for its silence to be noticed.
+            Ok(Change::Network) = changes.recv() => {
+                tasks.clear();
+                peer.state().mail.clients.values().for_each(|client| client.hang_up());
+            }
+        }
+    }
+}
+
+async fn keep_visiting(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
+    let mut pause = limits::MAIL_PAUSE;
+    loop {
+        let outcome = if peer.is_copying_from_a_peer(route.dossier) {
+            Ok(false)
+        } else {
+            peer.visit(&route).await
+        };
+        if let Err(why) = outcome {
+            tracing::debug!(%why, hub = route.hub.place(), "a mailbox could not be visited");
+            _ = timeout(pause, reconnection(&endpoint, &route)).await;
+            pause = limits::MAIL_POLL.min(2 * pause);
+            continue;
+        }
+        pause = limits::MAIL_PAUSE;
+        if outcome == Ok(false) {
+            route.hasten(Duration::ZERO);
+        }
+        sleep(pause).await;
+        // Laptops that started together must not poll together.
+        let poll = Instant::now() + limits::MAIL_POLL.mul_f64(rand::rng().random_range(0.5..1.5));
+        let mut due = route.due.subscribe();
+        loop {
+            let next = due.borrow_and_update().map_or(poll, |due| due.min(poll));
+            if timeout_at(next.into(), due.changed()).await.is_err() {
+                break;
+            }
+        }
+    }
+}
+
+/// Resolves when the link to a route's hub, which is down now or goes down, is up again.
+async fn reconnection(endpoint: &Endpoint, route: &Route) {
+    let mut changes = endpoint.changes();
+    let is_up = || endpoint.hubs().contains(&(route.hub.clone(), HubState::Connected));
+    for is_awaited in [false, true] {
+        while is_up() != is_awaited {
+            _ = changes.recv().await;
+        }
+    }
+}
+
+impl Peer {
+    /// The user has added to a dossier, so its mailboxes are visited almost at once.
+    pub(crate) fn post_soon(&self, id: OpId) {
+        self.routes(id).iter().for_each(|route| route.hasten(limits::MAIL_OWN_DELAY));
+    }
+
+    /// Someone else's work has come. Its author has probably left it at the hubs already, and if not,
+    /// one member is enough to. So each waits for a random time that grows with their number.
+    pub(crate) fn post_later(&self, id: OpId) {
+        for route in self.routes(id).iter().filter(|route| route.due.borrow().is_none()) {
+            let members = self.state().summary(id).map_or(0, |summary| summary.members.len());
+            let spread = limits::MAIL_SPREAD.mul_f64(members as f64 * rand::rng().random::<f64>());
+            route.hasten(limits::MAIL_OTHERS_DELAY + spread);
+        }
+    }
+
+    /// Leaves whatever is still to be left, if that can be done in a moment.
+    pub(crate) async fn post_before_leaving(&self) {
+        let mut visits = JoinSet::new();
+        for route in self.automatic_routes() {
+            let peer = self.clone();
+            visits.spawn(async move {
+                let has_failed =
+                    || route.progress.borrow().last.is_some_and(|it| it.failure.is_some());
+                if !has_failed() {
+                    // A visit that is under way may be enough.
+                    drop(route.sealer.lock().await);
+                    if route.due.borrow().is_some() {
+                        _ = peer.visit(&route).await;
+                    }
+                }
+            });
+        }
+        _ = timeout(limits::MAIL_FAREWELL, visits.join_all()).await;
+    }
+
+    /// Waits until a dossier's mailboxes have been read on this network, so that a revocation which
+    /// was left there is enforced before any peer is sent anything. A slow hub is not waited for long.
+    pub(crate) async fn await_mail(&self, id: OpId) {
+        while self.is_mail_awaited(id) {
+            sleep(limits::MAIL_REVIEW).await;
+        }
+    }
+
+    fn is_mail_awaited(&self, id: OpId) -> bool {
+        let (since, summary) = {
+            let state = self.state();
+            (state.network_since.filter(|_| !state.is_manual), state.summary(id))
+        };
+        let Some(since) = since.filter(|since| since.elapsed() < limits::MAIL_COLLECTION_PATIENCE)
+        else {
+            return false;
+        };
+        let is_early = since.elapsed() < limits::MAIL_ANSWER_PATIENCE;
+        let Some(summary) = summary else { return is_early };
+        let is_awaited = |route: &Arc<Route>| {
+            let progress = *route.progress.borrow();
+            let is_down =
+                |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
+            progress.collected < Some(since)
+                && (progress.answered >= Some(since)
+                    || (is_early && !self.hubs().iter().any(is_down)))
+        };
+        summary.complete && self.routes(id).iter().any(is_awaited)
+    }
+
+    /// The routes of every dossier, unless this peer is offline or dials only when told to.
+    fn automatic_routes(&self) -> Vec<Arc<Route>> {
+        let is_automatic = self.0.endpoint.get().is_some() && !self.state().is_manual;
+        let ids = Vec::from_iter(self.state().dossiers.keys().copied().filter(|_| is_automatic));
+        ids.into_iter().flat_map(|id| self.routes(id)).collect()
+    }
+
+    fn is_copying_from_a_peer(&self, id: OpId) -> bool {
+        let state = self.state();
+        let is_partial = state.summary(id).is_some_and(|summary| !summary.complete);
+        is_partial && state.dossiers.get(&id).is_some_and(|slot| !slot.streams.is_empty())
+    }
+}

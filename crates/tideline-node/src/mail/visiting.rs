@@ -1,0 +1,184 @@
+//! Carrying out one visit. The dossier's thread chooses and takes, other threads seal and open, and
+//! this task waits for the hub.
+
+use std::{sync::Arc, time::Instant};
+
+use tideline_core::{Key, OpId};
+use tideline_mailbox::{Bookmark, Opened, Sealer, Step, Visit};
+use tideline_net::Endpoint;
+use tokio::{
+    sync::{OwnedMutexGuard, oneshot},
+    task::{JoinSet, spawn_blocking},
+};
+
+use super::{LastVisit, MailError, route::Route};
+use crate::{
+    Error, OpenDossier, Peer, Ticket,
+    dossier::{mailboxes::saved_mailbox, worker::Worker},
+    limits,
+    peer::{Slot, unix_seconds},
+};
+
+impl Peer {
+    /// Collects what is waiting for a dossier at each of its hubs, and leaves there what its other
+    /// members lack. It is enough that one hub does both.
+    pub async fn visit_hubs(&self, id: OpId) -> Result<(), Error> {
+        // A dossier that was not closed properly must be loaded to say which hubs it has.
+        self.with(id, |_| ()).await?;
+        self.visit_all(self.routes(id)).await
+    }
+
+    /// Fetches a first copy from the mailboxes on a ticket, or else leaves a request for one there.
+    pub(crate) async fn join_by_mail(&self, ticket: &Ticket) -> Result<(), Error> {
+        let (id, peers) = (ticket.dossier, Vec::from_iter(ticket.peers.iter().map(|it| it.key)));
+        let routes =
+            Vec::from_iter(ticket.hubs.iter().filter_map(|hub| self.route(id, hub.clone())));
+        let hubs = Vec::from_iter(routes.iter().map(|route| route.hub_key));
+        if hubs.is_empty() {
+            return Err(Error::NoMailbox);
+        }
+        self.expect(id);
+        self.with(id, move |open| {
+            hubs.into_iter().for_each(|hub| open.trust_for_first_copy(hub, peers.clone()))
+        })
+        .await?;
+        let visited = self.visit_all(routes);
+        tokio::select! {
+            biased;
+            completed = self.until(id, |open| open.is_complete().then_some(())) => completed,
+            visited = visited => match self.with(id, |open| open.is_complete()).await? {
+                true => Ok(()),
+                false => visited.and(Err(Error::NoCopyYet)),
+            },
+        }
+    }
+
+    async fn visit_all(&self, routes: Vec<Arc<Route>>) -> Result<(), Error> {
+        let mut visits = JoinSet::new();
+        for route in routes {
+            let peer = self.clone();
+            visits.spawn(async move {
+                let mut outcome = peer.visit(&route).await;
+                for _ in 1..limits::MAIL_SYNC_VISITS {
+                    if outcome == Ok(false) {
+                        outcome = peer.visit(&route).await;
+                    }
+                }
+                outcome.map(drop).map_err(|why| Error::Mailbox { hub: route.hub.place(), why })
+            });
+        }
+        visits.join_all().await.into_iter().reduce(Result::or).unwrap_or(Err(Error::NoMailbox))
+    }
+
+    /// Visits a mailbox, and says whether that left nothing more to collect or post.
+    pub(super) async fn visit(&self, route: &Route) -> Result<bool, MailError> {
+        let endpoint = self.0.endpoint.get().ok_or(MailError::NoAnswer)?;
+        let sealer = route.sealer.clone().lock_owned().await;
+        let began = Instant::now();
+        route.due.send_replace(None);
+        let trip = Trip { peer: self, endpoint, route, began };
+        let outcome = match trip.peek().await {
+            Ok(false) => trip.converse(sealer).await,
+            peeked => peeked,
+        };
+        route.progress.send_modify(|progress| {
+            progress.collected = Some(began);
+            progress.last = Some(LastVisit { began, failure: outcome.err() });
+        });
+        outcome
+    }
+}
+
+/// One visit, as its task sees it.
+struct Trip<'a> {
+    peer: &'a Peer,
+    endpoint: &'a Endpoint,
+    route: &'a Route,
+    began: Instant,
+}
+
+impl Trip<'_> {
+    /// Says whether a closed dossier can stay closed, because neither side has news.
+    async fn peek(&self) -> Result<bool, MailError> {
+        let Route { dossier, hub, hub_key, client, .. } = self.route;
+        let summary = self.peer.state().dossiers.get(dossier).and_then(Slot::dormant);
+        let request = summary.and_then(|summary| {
+            let saved = saved_mailbox(&self.peer.home().dossier_records(&dossier.0), *hub_key);
+            Bookmark::decode(&saved)?.peek(*dossier, summary.hello.digest?, unix_seconds())
+        });
+        let Some(request) = request else { return Ok(false) };
+        Ok(Bookmark::is_quiet(&client.ask(self.endpoint, hub, &request).await?))
+    }
+
+    async fn converse(&self, sealer: OwnedMutexGuard<Sealer>) -> Result<bool, MailError> {
+        let worker = self.peer.background_worker(self.route.dossier).await;
+        let (worker, hub) = (worker.map_err(|_| MailError::Interrupted)?, self.route.hub_key);
+        let outcome = self.take_turns(&worker, sealer).await;
+        on_thread(&worker, move |open| open.save_mailbox(hub)).await?;
+        outcome
+    }
+
+    async fn take_turns(
+        &self,
+        worker: &Worker,
+        mut sealer: OwnedMutexGuard<Sealer>,
+    ) -> Result<bool, MailError> {
+        let (mut visit, mut reply) = (Visit::default(), None);
+        loop {
+            let step;
+            (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
+            if visit.has_collected() {
+                self.route.progress.send_modify(|progress| progress.collected = Some(self.began));
+            }
+            let draft = match step {
+                Step::Again => continue,
+                Step::Send(draft) => draft,
+                Step::Over => return Ok(visit.is_settled()),
+            };
+            let (request, opened);
+            (sealer, request) = aside(sealer, |it| it.seal(draft, &rand::random())).await?;
+            let answer = self.route.client.ask(self.endpoint, &self.route.hub, &request).await?;
+            self.route.progress.send_modify(|progress| progress.answered = Some(self.began));
+            (sealer, opened) = aside(sealer, |it| it.open(answer)).await?;
+            reply = Some(opened);
+        }
+    }
+}
+
+/// Polls a visit on the dossier's thread, until it needs the hub or the thread is needed elsewhere.
+async fn advance(
+    worker: &Worker,
+    hub: Key,
+    mut visit: Visit,
+    reply: Option<Opened>,
+) -> Result<(Visit, Step), MailError> {
+    let own = worker.clone();
+    let work = move |open: &mut OpenDossier| {
+        let start = Instant::now();
+        let may_go_on = || !own.is_user_waiting() && start.elapsed() < limits::MAIL_TIME_SLICE;
+        open.advance_visit(hub, &mut visit, reply, may_go_on).map(|step| (visit, step))
+    };
+    Ok(on_thread(worker, work).await??)
+}
+
+/// Runs `work` on the network's behalf, which unlike [`Peer::with`] does not keep the dossier open.
+async fn on_thread<T: Send + 'static>(
+    worker: &Worker,
+    work: impl FnOnce(&mut OpenDossier) -> T + Send + 'static,
+) -> Result<T, MailError> {
+    let (answer, answered) = oneshot::channel();
+    worker.post(move |open| _ = answer.send(work(open)));
+    answered.await.map_err(|_| MailError::Interrupted)
+}
+
+/// Lends the sealer to a thread that may block.
+async fn aside<T: Send + 'static>(
+    mut sealer: OwnedMutexGuard<Sealer>,
+    work: impl FnOnce(&mut Sealer) -> T + Send + 'static,
+) -> Result<(OwnedMutexGuard<Sealer>, T), MailError> {
+    let blocking = move || {
+        let outcome = work(&mut sealer);
+        (sealer, outcome)
+    };
+    spawn_blocking(blocking).await.map_err(|_| MailError::Interrupted)
+}

@@ -1,0 +1,122 @@
+//! Exchanging operations with no session, as through a mailbox. A poster is admitted, and a former
+//! member is served, exactly as they would be on a stream.
+
+use tideline_core::{
+    Key, Notice, Op, Role,
+    graph::{Cut, Graph},
+};
+
+use crate::{
+    Decline, Disk, Event, Incoming, Message, Millis, Replica,
+    incoming::Content,
+    notice::NoticeInbox,
+    replica::{Delivery, NotTaken, Origin},
+    session::{next_outsider_pack, outsider_entitlement, urgent_entries},
+};
+
+/// Why a posted pack was not taken. Nothing has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It is no pack, is not acceptable, or lacks an ancestor.
+    Unusable,
+    /// It is beyond some budget, for now or for good.
+    Declined,
+    /// It could not be stored.
+    Disk,
+}
+
+/// All that someone who is no member may be sent.
+#[derive(Debug)]
+pub struct Owed {
+    /// The permission operations that decide their standing and the user's, ancestors first.
+    pub notices: Vec<Notice>,
+    operations: Cut,
+    segment_start: Op,
+}
+
+impl Owed {
+    /// Their readable past, and the deciding operations that need no more than that.
+    pub fn operations(&self) -> &Cut {
+        &self.operations
+    }
+
+    /// The next pack of those for someone who holds `held`, which grows by it.
+    pub fn next_pack(&mut self, graph: &Graph, held: &mut Cut) -> Option<Vec<u8>> {
+        next_outsider_pack(graph, held, &self.operations, &mut self.segment_start)
+    }
+}
+
+impl<D: Disk> Replica<D> {
+    /// What every member must hold.
+    pub fn essentials(&self) -> &Cut {
+        &self.essentials.cut
+    }
+
+    /// The permission operations that should go ahead of their content to a member who holds `held`,
+    /// with their past, ancestors first.
+    pub fn notices_for_members(&self, held: &Cut) -> Vec<Notice> {
+        let permissions = self.dossier.permissions();
+        let is_held =
+            |entry| permissions.op_of(entry).is_some_and(|op| held.contains(permissions.graph, op));
+        let entries = permissions.with_past(urgent_entries(permissions), is_held);
+        entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect()
+    }
+
+    /// What to leave for someone who is no member. Not everyone need do it, so there is an answer
+    /// only if the user is an admin or had a part in deciding their standing.
+    pub fn owed_to_outsider(&self, who: Key) -> Option<Owed> {
+        let (local, me) = (self.local(0), self.signer.key());
+        let (notices, operations) = outsider_entitlement(local, who);
+        let has_a_part = notices.iter().any(|notice| notice.permission.author == me);
+        let is_admin = local.permissions.roster.role(me) == Some(Role::Admin);
+        (has_a_part || is_admin).then_some(Owed { notices, operations, segment_start: Op(0) })
+    }
+
+    /// Takes a pack at the expense of `poster`, who says whether it `is_needed` by work that counts.
+    /// If the poster `is_source` of a first copy that is not yet complete, no quota applies.
+    pub fn take_posted_pack(
+        &mut self,
+        poster: Key,
+        frame: &Incoming,
+        is_needed: bool,
+        is_source: bool,
+        now: Millis,
+    ) -> Result<(), Rejection> {
+        let Content::Pack { pack, .. } = &frame.content else { return Err(Rejection::Unusable) };
+        let origin = Origin::Peer { sender: poster, needed: is_needed };
+        let delivery = Delivery { is_first_copy: is_source && !self.is_complete, ..origin.into() };
+        match self.take(pack, delivery, &|| false, now) {
+            Ok(_) => self.release_held(now),
+            Err(NotTaken::Refused(_)) => return Err(Rejection::Unusable),
+            Err(NotTaken::Declined(Decline::Disk) | NotTaken::Disk(_)) => {
+                return Err(Rejection::Disk);
+            }
+            Err(NotTaken::Declined(_)) => return Err(Rejection::Declined),
+        }
+        Ok(())
+    }
+
+    /// Holds and enforces those of a frame's notices that live keys signed, with their past.
+    pub fn take_posted_notices(&mut self, frame: &Incoming, now: Millis) {
+        let Content::Other(Message::Notices(notices)) = &frame.content else { return };
+        if self.dossier.graph().ledger().is_empty() {
+            return;
+        }
+        let (mut inbox, mut is_news) = (NoticeInbox::default(), false);
+        notices.iter().for_each(|it| inbox.insert(it.permission.id(self.dossier.id()), it.clone()));
+        loop {
+            let permissions = self.dossier.permissions();
+            let is_held = |id| permissions.ledger.find(id).is_some();
+            let ready = inbox.take_ready(permissions, is_held, &mut self.notice_pacer, now);
+            if ready.is_empty() {
+                break;
+            }
+            self.dossier.hold_notices(ready);
+            is_news = true;
+        }
+        if is_news {
+            self.events.push_back(Event::NoticesChanged);
+            self.review_access(now);
+        }
+    }
+}
