@@ -12,12 +12,14 @@ mod greeting;
 pub mod junk;
 mod receipts;
 mod talk;
+mod thief;
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 use armoury::Armoury;
 use talk::Talk;
+pub use thief::Loot;
 use tideline_core::{Dossier, Key, Signer, graph::Cut};
 use tideline_sync::Millis;
 

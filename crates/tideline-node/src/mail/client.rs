@@ -46,10 +46,10 @@ impl Client {
         Ok(reply)
     }
 
-    /// Drops the idle connection, which belongs to a network that is gone.
+    /// Closes the connection, unless a request is using it.
     pub fn hang_up(&self) {
         if let Some(connection) = self.0.try_lock().ok().and_then(|mut idle| idle.take()) {
-            connection.close("the network changed");
+            connection.close("no longer needed");
         }
     }
 }

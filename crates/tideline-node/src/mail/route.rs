@@ -27,7 +27,14 @@ pub struct LastVisit {
 #[derive(Default)]
 pub(crate) struct Mail {
     pub(super) routes: BTreeMap<(OpId, Hub), Arc<Route>>,
-    pub(super) clients: BTreeMap<Hub, Arc<Client>>,
+    clients: BTreeMap<Hub, Arc<Client>>,
+}
+
+impl Mail {
+    /// Closes every idle connection to a mailbox.
+    pub fn hang_up(&self) {
+        self.clients.values().for_each(|client| client.hang_up());
+    }
 }
 
 pub(super) struct Route {

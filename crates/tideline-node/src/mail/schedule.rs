@@ -35,7 +35,7 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
             // Visits that began on the last network would only wait for its silence to be noticed.
             Ok(Change::Network) = changes.recv() => {
                 tasks.clear();
-                peer.state().mail.clients.values().for_each(|client| client.hang_up());
+                peer.state().mail.hang_up();
             }
         }
     }

@@ -142,6 +142,7 @@ impl Peer {
     /// Closes every connection.
     pub fn disconnect_all(&self) {
         let mut state = self.state();
+        state.mail.hang_up();
         state
             .contacts
             .values_mut()

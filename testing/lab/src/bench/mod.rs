@@ -42,6 +42,10 @@ enum Benchmark {
     CatchUp(peers::catch_up::Arguments),
     /// The main job on real networks: a laptop gets online behind a router, and catches up unasked
     GetOnline(peers::get_online::Arguments),
+    /// The same catch-up, from a real hub's mailbox, with no colleague awake
+    Mailbox(peers::mailbox::CatchUpArguments),
+    /// What a change of members costs a laptop that uses a mailbox, and the hub
+    MailboxMembers(peers::mailbox::MembersArguments),
     /// A real peer joins, and fetches and verifies everything
     FirstCopy(peers::first_copy::Arguments),
     /// A real peer starts and shows the text: time, memory and disk
@@ -77,6 +81,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Packs(history) => engine::packs::run(history),
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
         Benchmark::GetOnline(arguments) => peers::get_online::run(arguments),
+        Benchmark::Mailbox(arguments) => peers::mailbox::catch_up(arguments),
+        Benchmark::MailboxMembers(arguments) => peers::mailbox::members(arguments),
         Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
         Benchmark::Start(arguments) => peers::start::run(arguments),
         Benchmark::Removal(arguments) => peers::removal::run(arguments),

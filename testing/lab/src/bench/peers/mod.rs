@@ -7,6 +7,7 @@ mod floor;
 pub mod get_online;
 pub mod import;
 mod laptops;
+pub mod mailbox;
 
 mod race;
 pub mod removal;

@@ -1,0 +1,114 @@
+//! Hubs that lie, and members who post what cannot be used.
+
+use anyhow::Result;
+use tideline_core::Role;
+use tideline_mailbox::VisitError;
+
+use crate::office::{DAY_S, Lie, Office, Sabotage, key, seed};
+
+#[test]
+fn a_member_who_always_gets_in_first_with_spoilt_parcels_costs_one_visit_by_each_side() -> Result<()>
+{
+    for sabotage in [Sabotage::Garbage, Sabotage::BadWraps(key("ben"))] {
+        let mut office = Office::of_editors(&["ben", "mal"])?;
+        office.person("mal")?.sabotage = Some(sabotage);
+        office.write("ann", "Urgent")?;
+        office.hand_over("ann", "mal")?;
+        _ = office.visit("mal");
+        office.visits(&["ann", "ben"])?;
+        assert_eq!(office.text("ben"), "", "{sabotage:?} did not fool Ann");
+
+        _ = office.visit("mal");
+        office.visits(&["ann", "ben"])?;
+        assert_eq!(office.text("ben"), "Urgent", "{sabotage:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_parcel_that_the_hub_spoilt_is_asked_for_again() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", "Urgent")?;
+    office.visits(&["ann"])?;
+    office.lie = Some(Lie::Misattributes);
+    _ = office.visit("ben");
+    assert_eq!(office.text("ben"), "");
+    office.lie = None;
+    office.visits(&["ben", "ann", "ben"])?;
+    assert_eq!(office.text("ben"), "Urgent");
+    Ok(())
+}
+
+#[test]
+fn work_that_the_hub_dropped_is_not_said_to_be_left() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.write("ann", "Urgent")?;
+    office.lie = Some(Lie::Drops);
+    assert_eq!(office.visit("ann"), Err(VisitError::Dropped));
+    let ann = office.person("ann")?;
+    let left = ann.mailbox.left(&ann.laptop.replica);
+    assert!(left.is_some_and(|left| !left.covers(ann.laptop.replica.essentials())));
+    office.lie = None;
+    office.visits(&["ann", "ben"])?;
+    assert_eq!(office.text("ben"), "Urgent");
+    Ok(())
+}
+
+#[test]
+fn a_last_parcel_that_was_hidden_without_a_trace_is_found_by_the_periodic_report() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    let mut written = 0;
+    // The hub hides parcels at random, so Ann writes until it has hidden one.
+    while office.text("ben").len() == written {
+        office.write("ann", "x")?;
+        written += 1;
+        office.lie = None;
+        office.visits(&["ann"])?;
+        office.lie = Some(Lie::Hides);
+        office.visits(&["ben"])?;
+    }
+    office.lie = None;
+    office.visits(&["ben", "ann", "ben"])?;
+    assert_ne!(office.text("ben"), office.text("ann"));
+    office.now_s += DAY_S;
+    office.visits(&["ben", "ann", "ben"])?;
+    assert_eq!(office.text("ben"), office.text("ann"));
+    Ok(())
+}
+
+#[test]
+fn what_follows_a_removal_is_not_sealed_for_its_subject_even_by_someone_who_relays_it() -> Result<()>
+{
+    let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
+    office.write("ann", "Before. ")?;
+    office.visits(&["ann"])?;
+    office.remove("ann", "mal")?;
+    office.write("ann", "After. ")?;
+    office.hand_over("ann", "ben")?;
+    office.visits(&["ben", "mal", "cy", "ann", "mal"])?;
+    // A first copy brings everything again, under keys that must be new too.
+    office.invite("ann", "dee", Role::Reader)?;
+    office.visits(&["ann", "dee"])?;
+
+    assert_eq!(office.text("dee"), "After. Before. ");
+    let stolen = office.loot.read_with(&seed("mal"));
+    assert!(stolen.contains("Before") && !stolen.contains("After"), "{stolen}");
+    assert!(office.loot.read_with(&seed("cy")).contains("After"));
+    assert_eq!(office.loot.read_with(&seed("a stranger")), "");
+    Ok(())
+}
+
+#[test]
+fn a_newcomers_parcels_are_passed_over_until_their_grant_comes_and_then_collected() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.invite("ann", "cy", Role::Editor)?;
+    office.hand_over("ann", "cy")?;
+    office.person("cy")?.laptop.replica.complete();
+    office.write("cy", "New here")?;
+    office.visits(&["cy", "ben"])?;
+    assert_eq!(office.text("ben"), "");
+    office.hand_over("ann", "ben")?;
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), "New here");
+    Ok(())
+}

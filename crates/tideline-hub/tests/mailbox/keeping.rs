@@ -1,0 +1,105 @@
+//! What a hub keeps, for how long, and at whose expense.
+
+use anyhow::Result;
+use rand::{Rng, distr::Alphanumeric};
+use tideline_core::Role;
+use tideline_hub::Store;
+use tideline_mailbox::{
+    Reply, Request, VisitError,
+    limits::{BODY_BYTES, QUOTA_BYTES},
+    wire::{Audience, Collect, MailboxId, Parcel, Refusal, WrappedKey},
+};
+
+use crate::office::{DAY_S, Office, key};
+
+/// Posts a parcel with a body of this size, addressed to Ben, and lists the poster's own.
+fn post(store: &mut Store, poster: &str, bytes: usize, now_s: u32) -> Reply {
+    let (audience, body) = (Audience::new([key("ben")]), vec![0; bytes]);
+    let request = Request::Exchange {
+        mailbox: MailboxId([1; 32]),
+        keys: vec![WrappedKey { id: [2; 32], audience, wraps: vec![[0; 80]] }],
+        parcels: vec![Parcel {
+            key: [2; 32],
+            label: Vec::new(),
+            body_hash: [0; 32],
+            signature: [0; 64],
+            body,
+        }],
+        collect: Collect::default(),
+    };
+    store.answer(key(poster), &request, now_s)
+}
+
+fn body_size(store: &mut Store, caller: &str, serial: u32) -> usize {
+    let request = Request::Fetch { mailbox: MailboxId([1; 32]), serials: vec![serial] };
+    match store.answer(key(caller), &request, 0) {
+        Reply::Bodies(bodies) => bodies[0].len(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_flood_is_refused_for_a_day_and_then_pushes_out_only_its_posters_own_parcels() -> Result<()> {
+    let store = &mut Store::open(None, u64::MAX)?;
+    post(store, "ann", 100, DAY_S);
+    let taken =
+        (0..).take_while(|_| matches!(post(store, "mal", BODY_BYTES, DAY_S), Reply::Page(_)));
+    assert_eq!(taken.count() as u64, QUOTA_BYTES / BODY_BYTES as u64);
+    assert_eq!(post(store, "mal", BODY_BYTES, DAY_S), Reply::Refused(Refusal::OverQuota));
+    assert!(matches!(post(store, "ann", 100, DAY_S), Reply::Page(_)));
+
+    assert!(matches!(post(store, "mal", BODY_BYTES, 3 * DAY_S), Reply::Page(_)));
+    assert_eq!([1, 2, 3].map(|serial| body_size(store, "ben", serial)), [100, 0, BODY_BYTES]);
+    assert_eq!(body_size(store, "someone else", 1), 0);
+    Ok(())
+}
+
+#[test]
+fn a_full_hub_refuses_posts_and_still_hands_out_what_it_has() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    office.store = Store::open(None, office.store.size_bytes() + 20_000)?;
+    let text =
+        String::from_iter(rand::rng().sample_iter(Alphanumeric).take(100_000).map(char::from));
+    office.write("ann", &text)?;
+    office.visits(&["ann"])?;
+    office.write("ann", "More")?;
+    assert_eq!(office.visit("ann"), Err(VisitError::Refused(Refusal::NoSpace)));
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), text);
+    Ok(())
+}
+
+#[test]
+fn someone_whose_parcels_expired_while_they_were_away_asks_for_them_again() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy"])?;
+    office.write("ann", "Old. ")?;
+    office.visits(&["ann", "cy"])?;
+    office.now_s += 20 * DAY_S;
+    office.visits(&["cy"])?;
+    office.now_s += 11 * DAY_S;
+    office.store.expire(office.now_s);
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), "");
+    office.visits(&["cy", "ben"])?;
+    assert_eq!(office.text("ben"), "Old. ");
+    Ok(())
+}
+
+#[test]
+fn work_is_posted_once_and_nobody_downloads_somebody_elses_first_copy() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy"])?;
+    let text =
+        String::from_iter(rand::rng().sample_iter(Alphanumeric).take(1_500_000).map(char::from));
+    office.write("ann", &text)?;
+    office.visits(&["ann", "ben", "cy"])?;
+    office.invite("ann", "dee", Role::Reader)?;
+    office.visits(&["ann"])?;
+
+    let (parcels, replied_bytes) = (office.loot.bodies.len(), office.replied_bytes);
+    office.visits(&["ben", "cy", "ann"])?;
+    assert_eq!(office.loot.bodies.len(), parcels);
+    assert!(office.replied_bytes - replied_bytes < 50_000);
+    office.visits(&["dee"])?;
+    assert!(office.people["dee"].laptop.replica.is_complete() && office.text("dee") == text);
+    Ok(())
+}

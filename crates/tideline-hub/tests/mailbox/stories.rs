@@ -1,0 +1,130 @@
+//! Random weeks of work, removals, lies and sabotage. `SEEDS=100` tries a hundred times as many.
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, seq::IndexedRandom};
+use tideline_core::{Dossier, Role};
+use tideline_hub::Store;
+
+use crate::office::{DAY_S, Lie, Office, Sabotage, key, seed};
+
+const LIES: [Lie; 6] =
+    [Lie::Hides, Lie::Corrupts, Lie::Shuffles, Lie::Misattributes, Lie::Drops, Lie::Replays];
+const FOUNDED_WITH: [(&str, Role); 4] =
+    [("ben", Role::Admin), ("cy", Role::Editor), ("dee", Role::Editor), ("mal", Role::Editor)];
+
+struct Story {
+    office: Office,
+    /// Each text, with someone whose removal by Ann its author had applied when writing it.
+    secrets: Vec<(String, &'static str)>,
+}
+
+impl Story {
+    fn names(&self) -> Vec<&'static str> {
+        self.office.people.keys().copied().collect()
+    }
+
+    /// Whatever a person may not do, or a hub will not, simply does not happen.
+    fn step(&mut self, number: u32) -> Result<()> {
+        let names = self.names();
+        let random = &mut self.office.random;
+        let [name, other] = [(); 2].map(|()| names[random.random_range(0..names.len())]);
+        let admin = if random.random() { "ann" } else { "ben" };
+        match random.random_range(0..100) {
+            0..30 => self.write(name, format!("<{number}>")),
+            30..80 => {
+                self.office.lie =
+                    LIES.choose(random).copied().filter(|_| random.random_ratio(1, 3));
+                _ = self.office.visit(name);
+            }
+            80..83 if other != "ann" && other != admin => _ = self.office.remove(admin, other),
+            83..87 => {
+                if let Some(newcomer) = ["eve", "fay"].into_iter().find(|it| !names.contains(it)) {
+                    _ = self.office.invite(admin, newcomer, Role::Editor);
+                }
+            }
+            87..91 if self.serves(name, other) => self.office.hand_over(name, other)?,
+            91..96 => self.office.restart(name)?,
+            96 => self.office.store = Store::open(None, u64::MAX)?,
+            97 => {
+                self.office.now_s += 20 * DAY_S;
+                self.office.store.expire(self.office.now_s);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn serves(&self, name: &str, other: &str) -> bool {
+        let replica = &self.office.people[name].laptop.replica;
+        replica.is_complete() && replica.dossier().permissions().roster.role(key(other)).is_some()
+    }
+
+    fn write(&mut self, name: &str, text: String) {
+        let ledger = self.office.people[name].laptop.dossier().graph().ledger();
+        let is_removed = |other: &&str| {
+            ledger.revocations_of(key(other)).iter().any(|&it| ledger.get(it).author == key("ann"))
+        };
+        let removed = Vec::from_iter(self.names().into_iter().filter(is_removed));
+        if !removed.contains(&name) && self.office.write(name, &text).is_ok() {
+            self.secrets.extend(removed.into_iter().map(|other| (text.clone(), other)));
+        }
+    }
+
+    /// The hub stops lying, and Mal does not stop. Everyone visits a few times on each of a few days.
+    fn heal(&mut self) {
+        self.office.lie = None;
+        for round in 0..9 {
+            self.office.now_s += if round % 3 == 0 { 3 * DAY_S } else { 0 };
+            for name in ["mal"].into_iter().chain(self.names()) {
+                _ = self.office.visit(name);
+            }
+        }
+    }
+
+    /// The honest members must show what a replica shows that is given all that any of them holds.
+    fn check(&self) -> Result<()> {
+        let people = &self.office.people;
+        let roster = people["ann"].laptop.dossier().roster();
+        let is_honest_member = |name: &&str| *name != "mal" && roster.role(key(name)).is_some();
+        let members = Vec::from_iter(self.names().into_iter().filter(is_honest_member));
+        let mut pooled = Dossier::new(people["ann"].laptop.dossier().id());
+        for graph in members.iter().map(|name| people[name].laptop.dossier().graph()) {
+            for pack in graph.packs(&mut Default::default(), &graph.whole())? {
+                pooled.receive(&pack)?;
+            }
+        }
+        for name in members {
+            let laptop = &people[name].laptop;
+            ensure!(laptop.replica.is_complete(), "{name} has no whole copy");
+            ensure!(laptop.dossier().now().digest() == pooled.now().digest(), "{name} differs");
+        }
+        for name in
+            self.names().into_iter().filter(|name| self.secrets.iter().any(|it| it.1 == *name))
+        {
+            let stolen = self.office.loot.read_with(&seed(name));
+            let leaked =
+                self.secrets.iter().find(|(text, from)| *from == name && stolen.contains(text));
+            ensure!(leaked.is_none(), "this was read: {leaked:?}");
+        }
+        Ok(())
+    }
+}
+
+/// Plays one story, and returns how many texts it had to keep from someone.
+fn play(random_seed: u64) -> Result<usize> {
+    let mut office = Office::with(&FOUNDED_WITH, random_seed)?;
+    let sabotage = [Sabotage::Garbage, Sabotage::BadWraps(key("cy"))][random_seed as usize % 2];
+    office.person("mal")?.sabotage = Some(sabotage);
+    let mut story = Story { office, secrets: Vec::new() };
+    (0..120).try_for_each(|number| story.step(number))?;
+    story.heal();
+    story.check().map(|()| story.secrets.len())
+}
+
+#[test]
+fn honest_members_converge_and_the_removed_read_nothing_new_whatever_the_hub_did() -> Result<()> {
+    let times = std::env::var("SEEDS").ok().and_then(|it| it.parse().ok()).unwrap_or(1);
+    let stories = (0..20 * times).map(|it| play(it).with_context(|| format!("seed {it}")));
+    ensure!(stories.sum::<Result<usize>>()? > 0, "no story had a secret to keep");
+    Ok(())
+}
