@@ -1,6 +1,6 @@
 //! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
 
-use tideline_core::{Key, graph::Name};
+use tideline_core::{Key, Permissions, graph::Name};
 use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
 
 use crate::{
@@ -131,41 +131,34 @@ impl<D: Disk> Collector<'_, D> {
         }
     }
 
-    /// Notes what a label says that others have been left. Only members are believed.
+    /// Notes what a label says that its poster holds, and that others have been left. Only members
+    /// are believed about others.
     fn credit(&mut self, poster: Key, Unsealed { label, audience, .. }: &Unsealed) {
-        let posters = (poster, self.replica.owner());
-        if poster != self.replica.owner() && !self.is_member(poster) {
-            // A former member who posts must be told their standing, however long ago they left.
-            let has_standing =
-                self.replica.dossier().permissions().roster.standing(poster).is_some();
-            if has_standing && !self.mailbox.coverage.recipients.contains_key(&poster) {
-                self.mailbox.coverage.recipients.insert(poster, Recipient::default());
+        let (me, is_believed) = (self.replica.owner(), self.is_member(poster));
+        let Permissions { graph, roster, .. } = self.replica.dossier().permissions();
+        let (named, ends) = match label {
+            Label::Notices { .. } => (audience.keys().to_vec(), &[][..]),
+            Label::Pack { served, ends, .. } => (served.keys(audience).collect(), &ends[..]),
+            Label::Copy { served, tips } => (served.keys(audience).collect(), &tips[..]),
+            Label::Report(_) => return,
+        };
+        let ends = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
+        let others = named.into_iter().filter(|_| is_believed || poster == me);
+        for key in others.chain([poster]).filter(|&key| key != me && roster.standing(key).is_some())
+        {
+            let recipient = self.mailbox.coverage.recipients.entry(key).or_insert_with(|| {
+                // A former member who posts must be told their standing, however long ago they left.
                 self.mailbox.outsiders_served_at = None;
+                Recipient::default()
+            });
+            // The user's own parcels always count, or a repair would be posted for ever.
+            if poster == me || !recipient.doubts.contains(&poster) {
+                ends.iter().for_each(|&end| recipient.covered.insert(graph, end));
+                recipient.has_copy |= key == poster || matches!(label, Label::Copy { .. });
+                if let Label::Notices { digest } = label {
+                    recipient.told = *digest;
+                }
             }
-            return;
-        }
-        let (graph, roster) =
-            (self.replica.dossier().graph(), self.replica.dossier().permissions().roster);
-        let is_known = |key: &Key| roster.standing(*key).is_some();
-        let coverage = &mut self.mailbox.coverage;
-        match label {
-            Label::Notices { digest } => {
-                coverage.credit(posters, audience.keys().iter().copied().filter(is_known), |it| {
-                    it.told = *digest
-                });
-            }
-            Label::Pack { served, ends, .. } => {
-                let ends = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
-                coverage.credit(posters, served.keys(audience).filter(is_known), |it| {
-                    ends.iter().for_each(|&end| it.covered.insert(graph, end));
-                });
-            }
-            Label::Copy { served, .. } => {
-                coverage.credit(posters, served.keys(audience).filter(is_known), |it| {
-                    it.has_copy = true
-                });
-            }
-            Label::Report(_) => {}
         }
     }
 

@@ -37,22 +37,7 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    /// Changes the record of each of `keys`, unless they doubt `poster`. The user never doubts the
-    /// user, or a repair would be posted for ever.
-    pub fn credit(
-        &mut self,
-        (poster, me): (Key, Key),
-        keys: impl Iterator<Item = Key>,
-        mut change: impl FnMut(&mut Recipient),
-    ) {
-        for key in keys.filter(|&key| key != me) {
-            let recipient = self.recipients.entry(key).or_default();
-            if poster == me || !recipient.doubts.contains(&poster) {
-                change(recipient);
-            }
-        }
-    }
-
+    /// Replaces all that was believed of a report's poster.
     pub fn note_report(&mut self, graph: &Graph, poster: Key, report: &Report) {
         let mut covered = graph.cut_of(report.tips.iter().filter_map(|name| graph.locate(name)));
         // A tip that is further along than our whole log is presumed to extend it. If it is on a

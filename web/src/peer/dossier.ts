@@ -192,7 +192,7 @@ export class Dossier {
     if (!this.isWritingInVain.value) this.writesAnyway.value = false;
   };
 
-  private readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);
+  readonly refreshStatus = coalesce(this.readStatus, STATUS_PAUSE_MS);
 
   private readonly refreshReview = coalesce(() => this.readReview(), REVIEW_PAUSE_MS);
 

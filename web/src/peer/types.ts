@@ -927,8 +927,8 @@ export interface paths {
         get?: never;
         put?: never;
         /**
-         * Syncs with one peer, and answers once both are done. Given the whole id of a dossier that is not
-         *     here, it fetches a first copy.
+         * Syncs with one peer, or with the mailboxes of the hubs, and answers once that is done. Given a peer
+         *     and the whole id of a dossier that is not here, it fetches a first copy.
          */
         post: operations["sync"];
         delete?: never;
@@ -1845,6 +1845,20 @@ export interface components {
             document: string;
             text: string;
         };
+        /** @description One of a dossier's hubs. */
+        HubStatus: {
+            /** @description Whether this peer is connected to it now. */
+            connected: boolean;
+            /** @description Where it is. */
+            place: string;
+            /** @description Why it cannot be reached, or why its mailbox could not be used. */
+            problem?: string | null;
+            /**
+             * @description How many of the operations that count are not yet there for every other member to collect.
+             *     Nothing is said of a plain relay, or of a dossier with nobody else in it.
+             */
+            unposted?: number | null;
+        };
         /** @description The hubs that a dossier's admins have listed. */
         Hubs: {
             /** @description Their addresses. Whoever has one can use that hub. */
@@ -1919,6 +1933,20 @@ export interface components {
             /** @description The dossier, its hubs, and some members' addresses. */
             ticket: string;
         };
+        /** @description Why no colleague is connected. */
+        Isolation: {
+            /** @description The cause, for programs. */
+            cause: components["schemas"]["IsolationCause"];
+            /** @description What to do about it, in a sentence. */
+            hint: string;
+            /** @description The cause, in a sentence. */
+            message: string;
+        };
+        /**
+         * @description The first reason that applies.
+         * @enum {string}
+         */
+        IsolationCause: "alone" | "not_running" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "nobody_online";
         /**
          * @description A class of failure.
          * @enum {string}
@@ -2184,6 +2212,8 @@ export interface components {
              * @description How many new operations it has sent.
              */
             received: number;
+            /** @description Whether its packets pass through a hub, for want of a direct path. */
+            relayed: boolean;
             /**
              * Format: int32
              * @description How many requests it has taken.
@@ -2333,6 +2363,8 @@ export interface components {
             awaited: number;
             /** @description How many other members are known to hold it. */
             holders: number;
+            /** @description Whether it is at a hub for every other member to collect. That is not yet delivery. */
+            left_at_hub: boolean;
         };
         /** @description The key of a home, as words. */
         RecoveryPhrase: {
@@ -2511,6 +2543,9 @@ export interface components {
             excluded: number;
             /** @description How many more are held, and not applied, for want of an ancestor. */
             held: number;
+            /** @description The hubs that its admins have listed. */
+            hubs: components["schemas"]["HubStatus"][];
+            isolation?: components["schemas"]["Isolation"] | null;
             moved?: components["schemas"]["Moved"] | null;
             /** @description Its name. */
             name?: string | null;
@@ -2600,12 +2635,15 @@ export interface components {
         SyncWith: {
             /** @description Whether to take all that the peer sends, even beyond its authors' daily quotas. */
             force?: boolean;
-            /** @description `KEY@IP:PORT`, or just the key of a peer whose address is known. */
-            with: string;
+            /**
+             * @description `KEY@IP:PORT`, or just the key of a peer whose address is known. With none, work
+             *     is collected from the dossier's hubs and left there.
+             */
+            with?: string | null;
         };
         /** @description Each peer has stored all that the other had for it. */
         Synced: {
-            /** @description What excluded work stays with its author, if the other side would keep no more of it. */
+            /** @description What was achieved, if that is less than both sides having everything. */
             caveat?: string | null;
             damage?: components["schemas"]["Damage"] | null;
             /** @description This peer's digest, unless it was not asked for. */
@@ -2814,6 +2852,7 @@ export type Grant = components['schemas']['Grant'];
 export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];
 export type Hit = components['schemas']['Hit'];
+export type HubStatus = components['schemas']['HubStatus'];
 export type Hubs = components['schemas']['Hubs'];
 export type Identity = components['schemas']['Identity'];
 export type IdentityCheck = components['schemas']['IdentityCheck'];
@@ -2821,6 +2860,8 @@ export type Import = components['schemas']['Import'];
 export type Imported = components['schemas']['Imported'];
 export type Intention = components['schemas']['Intention'];
 export type Invitation = components['schemas']['Invitation'];
+export type Isolation = components['schemas']['Isolation'];
+export type IsolationCause = components['schemas']['IsolationCause'];
 export type Kind = components['schemas']['Kind'];
 export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];

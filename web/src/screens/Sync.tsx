@@ -1,14 +1,22 @@
 // Who is connected, how far along each is, and why anything is stuck.
 
+import { useEffect } from "preact/hooks";
 import { Field, Form } from "../parts/Form";
 import { Avatar, Name } from "../parts/Name";
 import { post } from "../peer/client";
-import type { Partner, Status } from "../peer/types";
+import type { HubStatus, Partner, Status } from "../peer/types";
 import { count } from "../words";
 import { Hubs } from "./Hubs";
 import type { Within } from "./Shell";
 
+/** A hub that comes or goes, or a path that becomes direct, changes nothing in the dossier. */
+const NETWORK_REVIEW_MS = 2000;
+
 export function Sync({ dossier }: Within) {
+  useEffect(() => {
+    const timer = setInterval(dossier.refreshStatus, NETWORK_REVIEW_MS);
+    return () => clearInterval(timer);
+  }, [dossier]);
   const status = dossier.status.value;
   if (!status) return null;
   const isReachable = dossier.isReachable.value;
@@ -36,6 +44,11 @@ export function Sync({ dossier }: Within) {
             "Carry on writing: your work is saved here, and goes out by itself when a colleague can be reached."}
         </p>
       )}
+      {isReachable && status.isolation && (
+        <p class="note" aria-label="Why nobody is connected">
+          {status.isolation.message} {status.isolation.hint}
+        </p>
+      )}
       <ul class="rows" aria-label="Connected colleagues">
         {peers.map((peer) => (
           <Row key={peer.person.key} {...peer} />
@@ -47,11 +60,12 @@ export function Sync({ dossier }: Within) {
         </p>
       )}
       {isReachable && <Hubs dossier={dossier} />}
+      {isReachable && status.hubs.map((hub) => <AtHub key={hub.place} {...hub} />)}
       <details>
         <summary>A colleague is online, but does not appear</summary>
         <p class="soft">
-          Their computer may have moved to another network. Ask any admin for the dossier’s
-          invitation, which carries their present address.
+          On different networks, you both need a hub. If an admin added one since you last synced,
+          this computer has not heard of it. Ask them for the dossier’s invitation, which names it.
         </p>
         <Form action="Connect" submit={({ ticket }) => post("join", { ticket: ticket.trim() })}>
           <Field label="Invitation">
@@ -74,7 +88,24 @@ function obstacles({ complete, disk_full, held }: Status, isReachable: boolean):
   ].filter((obstacle) => typeof obstacle === "string");
 }
 
-function Row({ person, state, lacks, received, expected, stuck }: Partner) {
+function AtHub({ place, problem, unposted }: HubStatus) {
+  if (problem)
+    return (
+      <p class="note warning">
+        There is trouble with the hub at {place}: {problem}.
+      </p>
+    );
+  if (typeof unposted !== "number") return null;
+  return (
+    <p class="soft">
+      {unposted
+        ? `${count(unposted, "edit")} not yet left at the hub at ${place}.`
+        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away. That does not mean that they have it.`}
+    </p>
+  );
+}
+
+function Row({ person, state, relayed, lacks, received, expected, stuck }: Partner) {
   const moving = [
     expected > 0 && `about ${count(expected, "edit")} to come`,
     lacks > 0 && `${count(lacks, "edit")} to send`,
@@ -91,6 +122,7 @@ function Row({ person, state, lacks, received, expected, stuck }: Partner) {
       <div>
         <Name person={person} withKey />
         <small>{words}</small>
+        <small>{relayed ? "Connected through a hub" : "Connected directly"}</small>
         {state === "syncing" && expected > 0 && (
           <progress aria-label="Received" value={received} max={received + expected} />
         )}

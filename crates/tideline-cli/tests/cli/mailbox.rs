@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tideline_attacks::Loot;
+use tideline_core::{Key, OpId};
 use tideline_harness::{HubProcess, Laptop, Sandbox};
+use tideline_store::Home;
 
 use crate::{await_digest, count, founder, refusal};
 
@@ -71,6 +74,17 @@ fn await_status(laptop: &Laptop, pointer: &str, value: &Value) -> Result<()> {
     Ok(())
 }
 
+/// Every wrap and every body in a hub's home.
+fn seize(home: &Path) -> Result<Loot> {
+    let database = rusqlite::Connection::open(home.join("mailboxes.db"))?;
+    let mut wraps = database.prepare("SELECT id, wrap FROM keys JOIN wraps ON key = row")?;
+    let mut bodies = database.prepare("SELECT body FROM parcels")?;
+    Ok(Loot {
+        wraps: wraps.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?,
+        bodies: bodies.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?,
+    })
+}
+
 fn copy_mailboxes(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     for name in ["mailboxes.db", "mailboxes.db-wal", "mailboxes.db-shm"] {
@@ -108,8 +122,8 @@ fn running_peers_that_never_meet_converge_unasked_and_the_hub_holds_no_text() ->
         .map(|it| fs::read(sandbox.path().join("hub").join(it)));
     let disk = files.into_iter().flatten().collect::<Vec<_>>().concat();
     let holds = |bytes: &[u8]| disk.windows(bytes.len()).any(|it| it == bytes);
-    assert!(holds(&ann.key.parse::<tideline_core::Key>()?.0), "these are not the hub's files");
-    let id: tideline_core::OpId = ann.field("status d", "dossier")?.parse()?;
+    assert!(holds(&ann.key.parse::<Key>()?.0), "these are not the hub's files");
+    let id: OpId = ann.field("status d", "dossier")?.parse()?;
     assert!(![&b"harbourmaster"[..], b"The tide", b"notes", &id.0].into_iter().any(holds));
     Ok(())
 }
@@ -133,6 +147,8 @@ fn a_removal_in_mid_edit_reaches_everyone_and_its_subject_reads_nothing_after() 
     assert_eq!((count(&ann, "excluded")?, count(&ben, "excluded")?), (2, 2));
     assert_eq!(cy.json("members d")?["removed"][&cy.key], "final");
     assert_eq!(cy.run("cat d notes")?, "The tide");
+    let stolen = seize(&sandbox.path().join("hub"))?.read_with(&Home::open(cy.home())?.seed()?);
+    assert!(stolen.contains("Unseen") && !stolen.contains("Secret"), "{stolen}");
     Ok(())
 }
 
