@@ -30,8 +30,8 @@ mod moving;
 mod network;
 mod permissions;
 mod problem;
-mod sealing;
 mod reachability;
+mod sealing;
 mod server;
 mod service;
 mod sharing;
@@ -72,8 +72,8 @@ pub use permissions::{
     people::{Members, People, Profile},
 };
 pub use problem::{Kind, Problem};
-pub use sealing::{RecoveryPhrase, Seal, check_passphrase};
 pub use reachability::{HubStatus, Isolation, IsolationCause};
+pub use sealing::{RecoveryPhrase, Seal, check_passphrase};
 pub use server::{Server, description, router};
 pub use service::{Service, Signed, spell};
 pub use status::{Partner, Review, Status, SyncState};

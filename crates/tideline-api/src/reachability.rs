@@ -100,7 +100,7 @@ impl Reachability<'_> {
         let cause = self.cause();
         let (message, hint) = match cause {
             IsolationCause::Alone => ("Nobody else is in this dossier.".into(), "An admin can invite a colleague."),
-            IsolationCause::NotRunning => ("You are offline.".into(), "`tideline up` connects you."),
+            IsolationCause::NotRunning => ("Your peer is not running, so you are offline.".into(), "`tideline up` connects you."),
             IsolationCause::Manual => (
                 "This peer connects only when it is told to.".into(),
                 "Use `tideline sync`, or start `tideline up` without --manual.",

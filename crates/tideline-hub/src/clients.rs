@@ -8,7 +8,9 @@ use std::{
 use hyper::{HeaderMap, header::HeaderValue};
 use iroh_base::EndpointId;
 use iroh_relay::server::{Access, AccessControl, ClientRequest, ConnectionId};
+use prometheus_client::metrics::counter::Counter;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tideline_net::Key;
 
 use crate::{limits, sockets::Host};
 
@@ -19,6 +21,10 @@ const HOST_HEADER: &str = "tideline-host";
 pub(crate) struct Clients {
     /// The most that are served at once.
     pub capacity: usize,
+    /// How many connections have been admitted.
+    pub admitted: Counter,
+    /// The key of the hub's own mailboxes, which connect like a client but are not counted as one.
+    own_key: Key,
     table: Mutex<Table>,
 }
 
@@ -30,12 +36,17 @@ struct Table {
 
 impl Clients {
     /// Raises this process's limit on open files as far as it may, since each client takes one.
-    pub fn new() -> Self {
+    pub fn new(own_key: Key) -> Self {
         let maximum = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let capacity = files.saturating_sub(limits::RESERVED_FILES).max(files / 2);
-        Self { capacity: capacity.min(limits::CLIENTS), table: Mutex::default() }
+        Self {
+            capacity: capacity.min(limits::CLIENTS),
+            admitted: Counter::default(),
+            own_key,
+            table: Mutex::default(),
+        }
     }
 
     /// Notes in a request where it came from, in place of whatever its sender claimed.
@@ -61,6 +72,9 @@ impl Clients {
 
 impl AccessControl for Clients {
     async fn on_connect(&self, request: &ClientRequest) -> Access {
+        if *request.endpoint_id().as_bytes() == self.own_key {
+            return Access::Allow;
+        }
         let label = request.headers().get(HOST_HEADER);
         let host = label.and_then(|label| label.to_str().ok()?.parse().ok()).map(Host);
         let mut table = self.table();
@@ -69,6 +83,7 @@ impl AccessControl for Clients {
         };
         table.hosts.insert(request.connection_id(), host);
         *table.counts.entry(host).or_default() += 1;
+        self.admitted.inc();
         Access::Allow
     }
 

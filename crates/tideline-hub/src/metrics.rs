@@ -51,7 +51,7 @@ impl Metrics {
         registry.register("mailbox_bytes", "The size of the mailboxes", self.mailbox_bytes.clone());
         let relay = &self.relay;
         for (name, help, value) in [
-            ("connections", "Connections that were admitted", relay.accepts.get()),
+            ("connections", "Connections that were admitted", self.clients.admitted.get()),
             ("turned_away", "Callers that showed no password in time", self.turned_away.get()),
             ("received_bytes", "Bytes that peers sent for others", relay.bytes_recv.get()),
             ("sent_bytes", "Bytes that were passed on", relay.bytes_sent.get()),

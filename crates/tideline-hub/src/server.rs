@@ -74,7 +74,7 @@ impl Server {
         let address = Hub::new(identity.key(), identity.password, advertise)
             .map_err(|_| StartError::Advertise)?;
 
-        let metrics = Arc::new(Metrics::new(Clients::new()));
+        let metrics = Arc::new(Metrics::new(Clients::new(identity.key())));
         let relay = Arc::new(Relay::new(tls, identity.password, metrics.clone()));
         let mut tasks = JoinSet::new();
         tasks.spawn(relay.clone().serve(tcp));

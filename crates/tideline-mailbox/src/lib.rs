@@ -29,5 +29,5 @@ pub mod wire;
 
 pub use mailbox::{Bookmark, Mailbox};
 pub use sealer::{Draft, Opened, Sealer};
-pub use visit::{Step, Visit, VisitError};
+pub use visit::{Outcome, Step, Visit, VisitError};
 pub use wire::{Reply, Request};

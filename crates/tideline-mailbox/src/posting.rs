@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Notice, Op, Permissions,
-    graph::{Cut, Graph},
+    Digest, Key, Notice, Op, Permissions, Role,
+    graph::{Cut, Graph, Piece},
 };
 use tideline_sync::{Access, Disk, Message, Replica};
 
@@ -32,6 +32,10 @@ pub(crate) struct Post<'a, D> {
     /// What each other member will have been left, once these parcels are.
     covered: BTreeMap<Key, Cut>,
     bytes: usize,
+    /// Whether a large backlog of other people's work is to be left to someone else.
+    defers: bool,
+    /// Whether one was.
+    pub has_deferred: bool,
     pub parcels: Vec<Outgoing>,
 }
 
@@ -42,13 +46,24 @@ impl<'a, D: Disk> Post<'a, D> {
         mailbox: &mut Mailbox,
         replica: &'a Replica<D>,
         room_bytes: u64,
+        is_volunteer: bool,
         now_s: u32,
     ) -> Self {
         let covered = |key| mailbox.coverage.recipients.get(&key).map(|it| it.covered.clone());
         let members = audience(replica);
         let others = colleagues(replica).filter(|&key| members.position(key).is_some());
         let covered = others.map(|key| (key, covered(key).unwrap_or_default())).collect();
-        let mut post = Self { replica, members, covered, bytes: 0, parcels: Vec::new() };
+        let role = replica.dossier().permissions().roster.role(replica.owner());
+        let defers = !is_volunteer && role != Some(Role::Admin);
+        let mut post = Self {
+            replica,
+            members,
+            covered,
+            bytes: 0,
+            defers,
+            has_deferred: false,
+            parcels: Vec::new(),
+        };
         // Half a first copy lists people whose removal is in the other half, so it posts no work.
         if replica.is_complete() {
             post.add_work(mailbox, room_bytes > limits::RESERVED_BYTES);
@@ -103,6 +118,12 @@ impl<'a, D: Disk> Post<'a, D> {
         let graph = self.graph();
         let mut want = have.clone();
         graph.add_provable_history(&mut want, self.replica.essentials().tips(graph));
+        let is_anothers =
+            |piece: &Piece| graph.branch(piece.branch()).author != self.replica.owner();
+        if self.defers && !is_small(graph.pieces_between(&have, &want).filter(is_anothers)) {
+            self.has_deferred = true;
+            return;
+        }
         self.add_packs(&mut have, &want, true);
 
         let mut spare = BTreeMap::<Key, Vec<Op>>::new();
@@ -112,7 +133,7 @@ impl<'a, D: Disk> Post<'a, D> {
         for (author, tips) in spare {
             let mut want = have.clone();
             graph.add_provable_history(&mut want, tips);
-            if author == self.replica.owner() || is_small(graph, &have, &want) {
+            if author == self.replica.owner() || is_small(graph.pieces_between(&have, &want)) {
                 self.add_packs(&mut have, &want, false);
             }
         }
@@ -172,8 +193,8 @@ impl<'a, D: Disk> Post<'a, D> {
             let mut have = recipient.covered;
             have.intersect(owed.operations());
             // Someone of whom nothing is known probably has their past, and is not sent a long one.
-            let is_worth_sending =
-                have.branches().next().is_some() || is_small(graph, &have, owed.operations());
+            let is_worth_sending = have.branches().next().is_some()
+                || is_small(graph.pieces_between(&have, owed.operations()));
             while is_worth_sending && !self.is_full() {
                 let base = have.clone();
                 let Some(pack) = owed.next_pack(graph, &mut have) else { break };
@@ -247,10 +268,10 @@ fn outsiders<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> BTreeSet<Key> 
     latest.take(limits::LATEST_REMOVED).chain(known).collect()
 }
 
-/// Whether the operations that `want` has beyond `have` are few enough to post in case they help.
-fn is_small(graph: &Graph, have: &Cut, want: &Cut) -> bool {
+/// Whether some operations are few enough to post though they may not be needed.
+fn is_small<'a>(mut pieces: impl Iterator<Item = Piece<'a>>) -> bool {
     let mut size = 0;
-    graph.pieces_between(have, want).all(|piece| {
+    pieces.all(|piece| {
         size += piece.size();
         size <= limits::OPTIONAL_SIZE
     })

@@ -41,7 +41,19 @@ pub enum Step {
     /// Seal and send this, and give the reply to [`Visit::handle`].
     Send(Draft),
     /// Save the mailbox. The visit is over.
-    Over,
+    Over(Outcome),
+}
+
+/// How a visit ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Outcome {
+    /// There is nothing more to collect or post.
+    Settled,
+    /// There is, and another visit should follow soon.
+    #[default]
+    Unfinished,
+    /// A large backlog of other people's work is left to post. A later visit should volunteer.
+    Deferred,
 }
 
 #[derive(Debug, Default)]
@@ -69,21 +81,23 @@ pub struct Visit {
     has_collected: bool,
     /// Whether a reply has come since the waiting parcels were last searched for notices.
     has_new_notices: bool,
-    is_settled: bool,
+    is_volunteer: bool,
+    outcome: Outcome,
     room_bytes: u64,
     rounds: u32,
     short_posts: u32,
 }
 
 impl Visit {
+    /// A visit that posts a large backlog of other people's work only if the user is an admin, or
+    /// it `is_volunteer`. Otherwise 300 members would all upload each newcomer's first copy at once.
+    pub fn new(is_volunteer: bool) -> Self {
+        Self { is_volunteer, ..Self::default() }
+    }
+
     /// Whether everything that was waiting at the start has been taken, revocations included.
     pub fn has_collected(&self) -> bool {
         self.has_collected
-    }
-
-    /// Whether the visit ended with nothing left to collect or post. If not, another should follow soon.
-    pub fn is_settled(&self) -> bool {
-        self.is_settled
     }
 
     /// Takes the reply to the last request.
@@ -138,7 +152,7 @@ impl Visit {
         self.rounds += 1;
         Ok(draft
             .filter(|_| self.rounds <= limits::VISIT_ROUNDS)
-            .map_or(Step::Over, |it| Step::Send(Draft(it))))
+            .map_or(Step::Over(self.outcome), |it| Step::Send(Draft(it))))
     }
 
     fn next_post<D: Disk>(
@@ -147,9 +161,10 @@ impl Visit {
         replica: &Replica<D>,
         now_s: u32,
     ) -> Option<Vec<Outgoing>> {
-        let post = Post::choose(mailbox, replica, self.room_bytes, now_s);
+        let post = Post::choose(mailbox, replica, self.room_bytes, self.is_volunteer, now_s);
         if post.parcels.is_empty() {
-            (mailbox.settled, self.is_settled) = (replica.hello().digest, true);
+            self.outcome = if post.has_deferred { Outcome::Deferred } else { Outcome::Settled };
+            mailbox.settled = replica.hello().digest.filter(|_| !post.has_deferred);
             return None;
         }
         self.short_posts += u32::from(!post.is_full());

@@ -93,7 +93,13 @@ fn work_is_posted_once_and_nobody_downloads_somebody_elses_first_copy() -> Resul
     office.write("ann", &text)?;
     office.visits(&["ann", "ben", "cy"])?;
     office.invite("ann", "dee", Role::Reader)?;
+    // Ben hears of the grant first, and leaves the copy to the admin.
+    office.hand_over("ann", "ben")?;
+    office.volunteers = false;
+    office.visits(&["ben", "dee"])?;
+    assert_eq!(office.text("dee"), "");
     office.visits(&["ann"])?;
+    office.volunteers = true;
 
     let (parcels, replied_bytes) = (office.loot.bodies.len(), office.replied_bytes);
     office.visits(&["ben", "cy", "ann"])?;

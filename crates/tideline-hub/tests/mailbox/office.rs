@@ -57,6 +57,8 @@ pub struct Office {
     pub people: BTreeMap<&'static str, Person>,
     pub store: Store,
     pub lie: Option<Lie>,
+    /// Whether visitors post large backlogs that they could leave to others.
+    pub volunteers: bool,
     pub now_s: u32,
     /// All that the hub was ever sent.
     pub loot: Loot,
@@ -78,6 +80,7 @@ impl Office {
                 .into(),
             store: Store::open(None, u64::MAX)?,
             lie: None,
+            volunteers: true,
             now_s: 1000 * DAY_S,
             loot: Loot::default(),
             replied_bytes: 0,
@@ -145,14 +148,15 @@ impl Office {
     }
 
     pub fn visit(&mut self, name: &str) -> Result<(), VisitError> {
-        let (mut visit, mut sealer) = (Visit::default(), Sealer::new(seed(name), self.dossier));
+        let (mut visit, mut sealer) =
+            (Visit::new(self.volunteers), Sealer::new(seed(name), self.dossier));
         let (name, mut person) = self.people.remove_entry(name).expect("the visitor has a laptop");
         self.now_s += 60;
         let mut converse = || loop {
             let Person { laptop, mailbox, sabotage } = &mut person;
             match visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)? {
                 Step::Again => {}
-                Step::Over => return Ok(()),
+                Step::Over(_) => return Ok(()),
                 Step::Send(draft) => {
                     let mut request = sealer.seal(draft, &self.random.random());
                     sabotage.inspect(|it| it.spoil(&mut request, &laptop.signer));

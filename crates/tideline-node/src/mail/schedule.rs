@@ -9,6 +9,7 @@ use std::{
 
 use rand::Rng;
 use tideline_core::OpId;
+use tideline_mailbox::Outcome;
 use tideline_net::{Change, Endpoint, HubState};
 use tokio::{
     task::JoinSet,
@@ -42,32 +43,43 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
 }
 
 async fn keep_visiting(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
-    let mut pause = limits::MAIL_PAUSE;
+    let (mut pause, mut volunteer_at) = (limits::MAIL_PAUSE, None::<Instant>);
     loop {
-        let outcome = if peer.is_copying_from_a_peer(route.dossier) {
-            Ok(false)
-        } else {
-            peer.visit(&route).await
+        let is_volunteer = volunteer_at.is_some_and(|at| at <= Instant::now());
+        let outcome = match peer.is_copying_from_a_peer(route.dossier) {
+            true => Ok(Outcome::Unfinished),
+            false => peer.visit(&route, is_volunteer).await,
         };
-        if let Err(why) = outcome {
-            tracing::debug!(%why, hub = route.hub.place(), "a mailbox could not be visited");
-            _ = timeout(pause, reconnection(&endpoint, &route)).await;
-            pause = limits::MAIL_POLL.min(2 * pause);
-            continue;
+        match outcome {
+            Ok(Outcome::Settled) => volunteer_at = None,
+            Ok(Outcome::Unfinished) => route.hasten(Duration::ZERO),
+            Ok(Outcome::Deferred) => {
+                let at =
+                    volunteer_at.get_or_insert(Instant::now() + peer.random_wait(route.dossier));
+                route.hasten(at.saturating_duration_since(Instant::now()));
+            }
+            Err(why) => {
+                tracing::debug!(%why, hub = route.hub.place(), "a mailbox could not be visited");
+                _ = timeout(pause, reconnection(&endpoint, &route)).await;
+                pause = limits::MAIL_POLL.min(2 * pause);
+                continue;
+            }
         }
         pause = limits::MAIL_PAUSE;
-        if outcome == Ok(false) {
-            route.hasten(Duration::ZERO);
-        }
         sleep(pause).await;
-        // Laptops that started together must not poll together.
-        let poll = Instant::now() + limits::MAIL_POLL.mul_f64(rand::rng().random_range(0.5..1.5));
-        let mut due = route.due.subscribe();
-        loop {
-            let next = due.borrow_and_update().map_or(poll, |due| due.min(poll));
-            if timeout_at(next.into(), due.changed()).await.is_err() {
-                break;
-            }
+        next_visit(&route).await;
+    }
+}
+
+/// Resolves when news on this side calls for a visit, or it is time to look for others' news.
+async fn next_visit(route: &Route) {
+    // Laptops that started together must not poll together.
+    let poll = Instant::now() + limits::MAIL_POLL.mul_f64(rand::rng().random_range(0.5..1.5));
+    let mut due = route.due.subscribe();
+    loop {
+        let next = due.borrow_and_update().map_or(poll, |due| due.min(poll));
+        if timeout_at(next.into(), due.changed()).await.is_err() {
+            return;
         }
     }
 }
@@ -89,14 +101,17 @@ impl Peer {
         self.routes(id).iter().for_each(|route| route.hasten(limits::MAIL_OWN_DELAY));
     }
 
-    /// Someone else's work has come. Its author has probably left it at the hubs already, and if not,
-    /// one member is enough to. So each waits for a random time that grows with their number.
+    /// Someone else's work has come. Its author has probably left it at the hubs already.
     pub(crate) fn post_later(&self, id: OpId) {
         for route in self.routes(id).iter().filter(|route| route.due.borrow().is_none()) {
-            let members = self.state().summary(id).map_or(0, |summary| summary.members.len());
-            let spread = limits::MAIL_SPREAD.mul_f64(members as f64 * rand::rng().random::<f64>());
-            route.hasten(limits::MAIL_OTHERS_DELAY + spread);
+            route.hasten(limits::MAIL_OTHERS_DELAY + self.random_wait(id));
         }
+    }
+
+    /// How long to wait before doing what any one member could. It grows with their number.
+    fn random_wait(&self, id: OpId) -> Duration {
+        let members = self.state().summary(id).map_or(0, |summary| summary.members.len());
+        limits::MAIL_SPREAD.mul_f64(members as f64 * rand::rng().random::<f64>())
     }
 
     /// Leaves whatever is still to be left, if that can be done in a moment.
@@ -111,7 +126,7 @@ impl Peer {
                     // A visit that is under way may be enough.
                     drop(route.sealer.lock().await);
                     if route.due.borrow().is_some() {
-                        _ = peer.visit(&route).await;
+                        _ = peer.visit(&route, true).await;
                     }
                 }
             });

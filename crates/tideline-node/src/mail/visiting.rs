@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Instant};
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::{Bookmark, Opened, Sealer, Step, Visit};
+use tideline_mailbox::{Bookmark, Opened, Outcome, Sealer, Step, Visit};
 use tideline_net::Endpoint;
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
@@ -58,10 +58,10 @@ impl Peer {
         for route in routes {
             let peer = self.clone();
             visits.spawn(async move {
-                let mut outcome = peer.visit(&route).await;
+                let mut outcome = peer.visit(&route, true).await;
                 for _ in 1..limits::MAIL_SYNC_VISITS {
-                    if outcome == Ok(false) {
-                        outcome = peer.visit(&route).await;
+                    if outcome == Ok(Outcome::Unfinished) {
+                        outcome = peer.visit(&route, true).await;
                     }
                 }
                 outcome.map(drop).map_err(|why| Error::Mailbox { hub: route.hub.place(), why })
@@ -70,16 +70,20 @@ impl Peer {
         visits.join_all().await.into_iter().reduce(Result::or).unwrap_or(Err(Error::NoMailbox))
     }
 
-    /// Visits a mailbox, and says whether that left nothing more to collect or post.
-    pub(super) async fn visit(&self, route: &Route) -> Result<bool, MailError> {
+    /// Makes one [visit](Visit::new) to a mailbox.
+    pub(super) async fn visit(
+        &self,
+        route: &Route,
+        is_volunteer: bool,
+    ) -> Result<Outcome, MailError> {
         let endpoint = self.0.endpoint.get().ok_or(MailError::NoAnswer)?;
         let sealer = route.sealer.clone().lock_owned().await;
         let began = Instant::now();
         route.due.send_replace(None);
-        let trip = Trip { peer: self, endpoint, route, began };
+        let trip = Trip { peer: self, endpoint, route, began, is_volunteer };
         let outcome = match trip.peek().await {
             Ok(false) => trip.converse(sealer).await,
-            peeked => peeked,
+            peeked => peeked.map(|_| Outcome::Settled),
         };
         route.progress.send_modify(|progress| {
             progress.collected = Some(began);
@@ -95,6 +99,7 @@ struct Trip<'a> {
     endpoint: &'a Endpoint,
     route: &'a Route,
     began: Instant,
+    is_volunteer: bool,
 }
 
 impl Trip<'_> {
@@ -110,7 +115,7 @@ impl Trip<'_> {
         Ok(Bookmark::is_quiet(&client.ask(self.endpoint, hub, &request).await?))
     }
 
-    async fn converse(&self, sealer: OwnedMutexGuard<Sealer>) -> Result<bool, MailError> {
+    async fn converse(&self, sealer: OwnedMutexGuard<Sealer>) -> Result<Outcome, MailError> {
         let worker = self.peer.background_worker(self.route.dossier).await;
         let (worker, hub) = (worker.map_err(|_| MailError::Interrupted)?, self.route.hub_key);
         let outcome = self.take_turns(&worker, sealer).await;
@@ -122,8 +127,8 @@ impl Trip<'_> {
         &self,
         worker: &Worker,
         mut sealer: OwnedMutexGuard<Sealer>,
-    ) -> Result<bool, MailError> {
-        let (mut visit, mut reply) = (Visit::default(), None);
+    ) -> Result<Outcome, MailError> {
+        let (mut visit, mut reply) = (Visit::new(self.is_volunteer), None);
         loop {
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
@@ -133,7 +138,7 @@ impl Trip<'_> {
             let draft = match step {
                 Step::Again => continue,
                 Step::Send(draft) => draft,
-                Step::Over => return Ok(visit.is_settled()),
+                Step::Over(outcome) => return Ok(outcome),
             };
             let (request, opened);
             (sealer, request) = aside(sealer, |it| it.seal(draft, &rand::random())).await?;
