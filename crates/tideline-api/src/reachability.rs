@@ -36,10 +36,10 @@ pub struct Isolation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum IsolationCause {
-    /// The dossier has no other member.
-    Alone,
     /// No peer is running on this home.
     NotRunning,
+    /// The dossier has no other member.
+    Alone,
     /// The peer dials only when told to.
     Manual,
     /// The computer has no address on any network.
@@ -134,10 +134,10 @@ impl Reachability<'_> {
         let is_colleague = |(key, _): (Key, _)| key != self.peer.key();
         let states = Vec::from_iter(self.hubs_in_use().into_iter().map(|(_, state)| state));
         match () {
+            () if !self.is_online => IsolationCause::NotRunning,
             () if !self.view.permissions().roster.members().any(is_colleague) => {
                 IsolationCause::Alone
             }
-            () if !self.is_online => IsolationCause::NotRunning,
             () if !self.peer.is_roaming() => IsolationCause::Manual,
             () if states.contains(&HubState::Connected) => IsolationCause::NobodyOnline,
             () if self.peer.addresses().is_empty() => IsolationCause::NoNetwork,
