@@ -59,8 +59,8 @@ export function Sync({ dossier }: Within) {
           You connect to a few colleagues at a time, and they pass your work on to the rest.
         </p>
       )}
-      {isReachable && <Hubs dossier={dossier} />}
       {isReachable && status.hubs.map((hub) => <AtHub key={hub.place} {...hub} />)}
+      {isReachable && <Hubs dossier={dossier} />}
       <details>
         <summary>A colleague is online, but does not appear</summary>
         <p class="soft">

@@ -4,6 +4,7 @@
 use std::{
     fs,
     path::Path,
+    process::Stdio,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -204,7 +205,12 @@ fn a_hub_that_is_killed_rolled_back_wiped_or_damaged_costs_only_visits() -> Resu
     write(&ann, "Killed. ")?;
     visit(&[&ann])?;
     drop(hub);
+    let rejoining = ben
+        .command(&format!("join {}", ann.field("ticket d", "ticket")?))?
+        .stderr(Stdio::null())
+        .spawn();
     assert!(refusal(&ann, "sync d")?.contains("does not answer"));
+    assert!(!rejoining?.wait()?.success(), "Ben joined again though he reached nobody");
     copy_mailboxes(&home, &backup)?;
     let mut hub = HubProcess::start(&sandbox, "hub")?;
     visit(&[&ben, &cy])?;

@@ -25,7 +25,8 @@ impl Peer {
     pub async fn visit_hubs(&self, id: OpId) -> Result<(), Error> {
         // A dossier that was not closed properly must be loaded to say which hubs it has.
         self.with(id, |_| ()).await?;
-        self.visit_all(self.routes(id)).await
+        let outcomes = self.visit_each(self.routes(id)).join_all().await;
+        outcomes.into_iter().reduce(Result::or).unwrap_or(Err(Error::NoMailbox))
     }
 
     /// Fetches a first copy from the mailboxes on a ticket, or else leaves a request for one there.
@@ -38,22 +39,25 @@ impl Peer {
             return Err(Error::NoMailbox);
         }
         self.expect(id);
-        self.with(id, move |open| {
-            hubs.into_iter().for_each(|hub| open.trust_for_first_copy(hub, peers.clone()))
-        })
-        .await?;
-        let visited = self.visit_all(routes);
-        tokio::select! {
-            biased;
-            completed = self.until(id, |open| open.is_complete().then_some(())) => completed,
-            visited = visited => match self.with(id, |open| open.is_complete()).await? {
-                true => Ok(()),
-                false => visited.and(Err(Error::NoCopyYet)),
-            },
+        let prepare = move |open: &mut OpenDossier| {
+            hubs.into_iter().for_each(|hub| open.trust_for_first_copy(hub, peers.clone()));
+            open.is_complete()
+        };
+        let was_complete = self.with(id, prepare).await?;
+        let (mut visits, mut outcome) = (self.visit_each(routes), Err(Error::NoMailbox));
+        while let Some(Ok(visited)) = visits.join_next().await {
+            // Someone who has a copy, and joins again to find their colleagues, needs a visit to succeed.
+            if (visited.is_ok() || !was_complete)
+                && self.with(id, |open| open.is_complete()).await?
+            {
+                return Ok(());
+            }
+            outcome = outcome.or(visited);
         }
+        outcome.and(Err(Error::NoCopyYet))
     }
 
-    async fn visit_all(&self, routes: Vec<Arc<Route>>) -> Result<(), Error> {
+    fn visit_each(&self, routes: Vec<Arc<Route>>) -> JoinSet<Result<(), Error>> {
         let mut visits = JoinSet::new();
         for route in routes {
             let peer = self.clone();
@@ -67,7 +71,7 @@ impl Peer {
                 outcome.map(drop).map_err(|why| Error::Mailbox { hub: route.hub.place(), why })
             });
         }
-        visits.join_all().await.into_iter().reduce(Result::or).unwrap_or(Err(Error::NoMailbox))
+        visits
     }
 
     /// Makes one [visit](Visit::new) to a mailbox.
