@@ -1946,7 +1946,7 @@ export interface components {
          * @description The first reason that applies.
          * @enum {string}
          */
-        IsolationCause: "alone" | "not_running" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "nobody_online";
+        IsolationCause: "not_running" | "alone" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "nobody_online";
         /**
          * @description A class of failure.
          * @enum {string}
