@@ -38,6 +38,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Authors record what they had seen of a sentence, so every peer can ask whether anyone saw it as it reads |
 | [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest |
+| [What changed](what-changed.md) | A bookmark is a version, and nothing is read until its reader says so |
 | [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |
 | [Unaltered evidence](unaltered-evidence.md) | Formatting hides no character, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |

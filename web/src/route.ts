@@ -2,7 +2,7 @@
 
 import { signal } from "@preact/signals";
 
-export type Page = "write" | "history" | "search" | "people" | "excluded" | "sync";
+export type Page = "write" | "history" | "changes" | "search" | "people" | "excluded" | "sync";
 
 export interface Route {
   dossier?: string;

@@ -95,6 +95,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("choose", json!({"collision": "", "wording": 0})),
         ("unfinished", json!({"who": attacker})),
         ("unchoose", json!({"choice": ""})),
+        ("unread", json!({"version": latest_name(history)})),
         ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
         ("contest", json!({})),
@@ -178,7 +179,14 @@ fn argument(name: &str, history: &History) -> Result<String> {
         "from" => (operations / 2).to_string(),
         // The present would need no version to be worked out.
         "to" | "version" => (operations - 1).to_string(),
+        "until" => latest_name(history),
         "words" => "nowhere".into(),
         _ => bail!("the parameter {name} needs a value in routes.rs"),
     })
+}
+
+/// The name of the last operation, by which the API knows the present version.
+fn latest_name(history: &History) -> String {
+    let graph = history.dossier.graph();
+    tideline_api::spell(&graph.name(tideline_core::Op(graph.end().0 - 1)))
 }

@@ -13,7 +13,17 @@ import {
   type Trailing,
   unhandled,
 } from "./routes";
-import type { Collision, Deed, Document, Notice, People, Person, Status, Thread } from "./types";
+import type {
+  Collision,
+  Deed,
+  Document,
+  Notice,
+  People,
+  Person,
+  Status,
+  Thread,
+  Unread,
+} from "./types";
 
 const STATUS_PAUSE_MS = 400;
 /** Finding what waits for review reads all the excluded work, so it is done less often. */
@@ -37,6 +47,7 @@ export class Dossier {
   readonly threads = signal<Thread[]>([]);
   readonly deeds = signal<Deed[]>([]);
   readonly collisions = signal<Collision[]>([]);
+  readonly unread = signal<Unread | null>(null);
   /** How many excluded passages are neither restored nor dismissed. */
   readonly excludedPassages = signal(0);
   private readonly limit = signal(LISTED_AT_FIRST);
@@ -149,14 +160,16 @@ export class Dossier {
   /** Reads what is waiting for a person. Of two readings that overlap, the later one stands. */
   async readReview() {
     const reading = ++this.readings;
-    const [{ listed }, { passages }] = await Promise.all([
+    const [{ listed }, { passages }, unread] = await Promise.all([
       this.get("collisions"),
       this.get("excluded/waiting"),
+      this.get("unread"),
     ]);
     if (reading !== this.readings) return;
     batch(() => {
       this.collisions.value = listed;
       this.excludedPassages.value = passages;
+      this.unread.value = unread;
     });
   }
 

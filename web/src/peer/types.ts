@@ -1040,6 +1040,41 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/unread": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The documents that have changed since they were last marked as read. */
+        get: operations["unread"];
+        put?: never;
+        /** Marks one document, or all, as read up to a version. */
+        post: operations["mark_read"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/unread/{document}/{until}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** How one document has changed, from when it was last marked as read until a version. */
+        get: operations["unread_changes"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/verify": {
         parameters: {
             query?: never;
@@ -2017,6 +2052,12 @@ export interface components {
             id: string;
             prev?: string | null;
         };
+        MarkRead: {
+            /** @description The id of the one document that was. By default, all. */
+            document?: string | null;
+            /** @description The `version` that was read. */
+            version: string;
+        };
         Marks: {
             /** @description The keys that spans refer to by index. */
             authors: string[];
@@ -2713,6 +2754,38 @@ export interface components {
             /** @description All this, in words. */
             message: string;
         };
+        Unread: {
+            /** @description By name. */
+            documents: components["schemas"]["UnreadDocument"][];
+            /** @description Names the version that this describes, so that nothing later is marked as read unseen. */
+            version: string;
+        };
+        UnreadDocument: {
+            /** @description Those whose work in it has begun to count. */
+            authors: components["schemas"]["Person"][];
+            /** @description Those whose work in it has ceased to count. */
+            excluded: components["schemas"]["Person"][];
+            /** @description What it was called, if that has changed. */
+            former_name?: string | null;
+            id: string;
+            /** @description Whether it is no longer listed. */
+            is_deleted: boolean;
+            /** @description Whether this person has never marked it as read, and did not make it. */
+            is_new: boolean;
+            name: string;
+            /** @description The new comments and replies, with those that mention this person first. */
+            remarks: components["schemas"]["UnreadRemark"][];
+        };
+        UnreadRemark: {
+            /**
+             * Format: int32
+             * @description Where its thread is in the present text.
+             */
+            at: number;
+            author: components["schemas"]["Person"];
+            mentions_you: boolean;
+            text: string;
+        };
         /** @description A history in which every hash and signature is good. */
         Verified: {
             /** @description Who signed them. */
@@ -2867,6 +2940,7 @@ export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
 export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];
+export type MarkRead = components['schemas']['MarkRead'];
 export type Marks = components['schemas']['Marks'];
 export type Members = components['schemas']['Members'];
 export type Moment = components['schemas']['Moment'];
@@ -2928,6 +3002,9 @@ export type Token = components['schemas']['Token'];
 export type Trustees = components['schemas']['Trustees'];
 export type Unchoose = components['schemas']['Unchoose'];
 export type Unfinished = components['schemas']['Unfinished'];
+export type Unread = components['schemas']['Unread'];
+export type UnreadDocument = components['schemas']['UnreadDocument'];
+export type UnreadRemark = components['schemas']['UnreadRemark'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
 export type Vote = components['schemas']['Vote'];
@@ -5056,6 +5133,100 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Signed"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    unread: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Unread"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    mark_read: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["MarkRead"];
+            };
+        };
+        responses: {
+            204: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    unread_changes: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+                document: string;
+                until: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Comparison"];
                 };
             };
             /** @description Why it failed, and what to try */

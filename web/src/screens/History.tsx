@@ -7,10 +7,10 @@ import { reading } from "../editor/reader";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
-import type { Run } from "../peer/types";
 import { difference, textOf } from "../text/units";
-import { claimedTime, count, listOf, nameOf } from "../words";
+import { claimedTime, count, nameOf } from "../words";
 import { Evidence } from "./Evidence";
+import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
 
 interface Of extends Within {
@@ -144,13 +144,7 @@ function Changes({ dossier, document, from, to }: Of & { from: number; to: numbe
     <>
       <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
         <Failure message={failure} />
-        {value?.hunks.map((hunk) => (
-          <blockquote class="excerpt" dir="auto">
-            {hunk.map((run) => (
-              <Change dossier={dossier} run={run} isBackward={to < from} />
-            ))}
-          </blockquote>
-        ))}
+        {value && <Hunks dossier={dossier} hunks={value.hunks} isBackward={to < from} />}
         {value?.hunks.length === 0 && <p class="soft">This document is the same in both.</p>}
         {value?.is_cut_short && (
           <p class="note">
@@ -164,31 +158,6 @@ function Changes({ dossier, document, from, to }: Of & { from: number; to: numbe
             `${count(value.added, "character")} added, ${value.removed.toLocaleString("en")} removed`}
         </p>
       </footer>
-    </>
-  );
-}
-
-/** Some text, with who is behind its being in only one of the two versions. */
-function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: boolean }) {
-  const { text, fate, author, deleted_by } = run;
-  if (fate === "same") return <>{text}</>;
-  const name = (key: string) => nameOf(dossier.person(key));
-  const [writer, deleters] = [name(author!), listOf(deleted_by.map(name))];
-  const isInLater = (fate === "added") !== isBackward;
-  const cause = isInLater
-    ? deleters
-      ? `back, as the deletion by ${deleters} is excluded`
-      : `written by ${writer}`
-    : deleters
-      ? `deleted by ${deleters}`
-      : `by ${writer}, excluded`;
-  const Tag = fate === "added" ? "ins" : "del";
-  return (
-    <>
-      <Tag title={`${writer} wrote this`}>{text}</Tag>
-      <small class="credit" dir="auto">
-        {cause}
-      </small>
     </>
   );
 }

@@ -10,7 +10,6 @@ import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
 import { hasBanner, WorkWaiting } from "./Attention";
 import { Damaged } from "./Damaged";
-import { UnfinishedChanges } from "./Unfinished";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
 import { catchStrayFiles, importDocuments, newDocument } from "./Filing";
@@ -20,6 +19,8 @@ import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Search } from "./Search";
 import { Sync } from "./Sync";
+import { UnfinishedChanges } from "./Unfinished";
+import { Unread } from "./Unread";
 
 export interface Within {
   dossier: Dossier;
@@ -80,12 +81,15 @@ function Title({ dossier }: Within) {
 
 function Links({ dossier, documents, label }: Within & { documents: Document[]; label: string }) {
   const { page, document: current } = route.value;
+  const unread = new Set(dossier.unread.value?.documents.map(({ id }) => id));
   return (
     <ul aria-label={label}>
       {documents.map(({ id, name }) => (
         <li key={id}>
           <a
             href={dossier.link("write", { document: id })}
+            class={unread.has(id) ? "unread" : undefined}
+            title={unread.has(id) ? "Changed since you last looked" : undefined}
             aria-current={id === current && (page === "write" || page === "history") && "page"}
           >
             <bdi>{name}</bdi>
@@ -149,8 +153,10 @@ function Pages({ dossier }: Within) {
       : peers.length
         ? `${peers.length} connected`
         : "offline";
+  const unread = dossier.unread.value?.documents.length ?? 0;
   const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [
+    ["changes", "What changed", unread > 0 && `${unread}`],
     ["search", "Search", false],
     ["people", "People", alerts > 0 && `${alerts} to review`, true],
     ["excluded", "Excluded work", excluded > 0 && count(excluded, "passage")],
@@ -172,6 +178,7 @@ function Pages({ dossier }: Within) {
 function Content({ dossier }: Within) {
   const { page, document: id } = route.value;
   const documents = dossier.documents.value;
+  if (page === "changes") return <Unread dossier={dossier} />;
   if (page === "search") return <Search dossier={dossier} />;
   if (page === "people") return <People dossier={dossier} />;
   if (page === "excluded") return <Excluded dossier={dossier} />;

@@ -151,6 +151,9 @@ export async function tour(
   await expect(page.locator(".situation").first()).toContainText("must vote too");
   await stop("proposal", page);
 
+  await visit(page, "What changed");
+  await expect(page.locator(".card ins").first()).toBeVisible();
+  await stop("changes", page);
   await visit(page, "Sync");
   await stop("sync", page);
   await visit(page, "Search");

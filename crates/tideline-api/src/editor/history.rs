@@ -114,7 +114,7 @@ fn provable(dossier: &Dossier, version: u32) -> Cut {
     history
 }
 
-fn compare(old: &View, new: &View, root: Char) -> Comparison {
+pub(super) fn compare(old: &View, new: &View, root: Char) -> Comparison {
     let (differences, text) = (old.differences(new, root), chars_of(new, root));
     let (mut comparison, mut end, mut runs) = (Comparison::default(), None, 0);
     let deleters = [new, old].map(View::deleters);

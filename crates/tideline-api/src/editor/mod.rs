@@ -4,6 +4,7 @@
 //! and [`protocol`] says how the two are kept in step with the peer.
 
 mod assets;
+mod bookmarks;
 pub(crate) mod claimed_times;
 mod comments;
 mod crossing;
@@ -20,6 +21,7 @@ mod resume;
 mod search;
 mod session;
 mod stints;
+mod unread;
 mod watching;
 
 use std::ops::Range;
@@ -41,6 +43,8 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(history::version))
         .routes(routes!(history::comparison))
         .routes(routes!(history::evidence))
+        .routes(routes!(unread::unread, unread::mark_read))
+        .routes(routes!(unread::unread_changes))
         .routes(routes!(own_work::own_work))
         .routes(routes!(stints::stints))
         .routes(routes!(stints::last_excluded))

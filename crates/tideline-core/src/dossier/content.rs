@@ -69,6 +69,11 @@ impl<'a> View<'a> {
         documents
     }
 
+    /// Whether the document that `op` made is among the [documents](View::documents).
+    pub fn lists(&self, op: Op) -> bool {
+        self.document_exists(op) && !self.is_deleted(op)
+    }
+
     /// Whether the document that `op` made is among the listed or the deleted.
     pub(super) fn document_exists(&self, op: Op) -> bool {
         let root = self.graph().chars_of(op).start;

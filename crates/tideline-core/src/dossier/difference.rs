@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::View;
 use crate::{
-    Char, Edit, Key,
+    Char, Edit, Key, Log,
     bits::stretches,
-    graph::Effect,
+    graph::{Effect, Piece},
     ranges::{covers, union},
 };
 
@@ -48,6 +48,20 @@ impl View<'_> {
             }
         }
         Deleters(deleted.into_iter().map(|(key, chars)| (key, union(chars.into_iter()))).collect())
+    }
+
+    /// The edits that count in only one of this version and `other`.
+    pub fn edits_that_differ(&self, other: &View) -> Vec<Piece<'_>> {
+        let (graph, mut pieces) = (self.graph(), Vec::new());
+        for (id, _) in graph.branches().filter(|(_, branch)| branch.log == Log::Edits) {
+            // Each boundary of either version's ranges switches between differing and not.
+            let counted = self.counted(id).chain(other.counted(id));
+            let mut boundaries = Vec::from_iter(counted.flat_map(|seqs| [seqs.start, seqs.end]));
+            boundaries.sort_unstable();
+            let differing = boundaries.as_chunks().0.iter().filter(|[start, end]| start < end);
+            pieces.extend(differing.flat_map(|&[start, end]| graph.pieces_on(id, start..end)));
+        }
+        pieces
     }
 
     /// What turns this version of a document into `other`, in reading order.

@@ -1,0 +1,82 @@
+//! How far this person has read each document. It stays in this home, and no colleague learns it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{
+    Key, Log, Op,
+    graph::{Cut, Graph},
+};
+use tideline_store::{Durability, Records};
+
+use crate::{Problem, lookup, service::spell};
+
+const RECORD: &str = "bookmarks";
+
+/// A version, by the names of its tips, which stay good when a log is rewritten or fetched again.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Bookmark(Vec<String>);
+
+/// The last version of each document that was marked as read. At first that is the empty one.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Bookmarks {
+    /// The bookmark of every document that is not listed below.
+    latest: Bookmark,
+    /// Earlier bookmarks, each with the ids of the documents that have been unread ever since.
+    earlier: Vec<(Bookmark, BTreeSet<String>)>,
+}
+
+impl Bookmark {
+    pub fn at(graph: &Graph, version: &Cut) -> Self {
+        Self(version.tips(graph).into_iter().map(|tip| spell(&graph.name(tip))).collect())
+    }
+
+    /// What `reader` has no need to be shown of `version`: what it had at this bookmark, and their
+    /// own edits. A tip that has been lost only makes more of it unread.
+    pub fn known_to(&self, reader: Key, graph: &Graph, version: &Cut) -> Cut {
+        let tips = self.0.iter().filter_map(|name| graph.locate(&lookup::name(name).ok()?));
+        let own = graph.branches_of(reader, Log::Edits).iter();
+        let own = own.filter_map(|&branch| version.last(graph, branch));
+        let mut known = graph.cut_of(tips.chain(own).chain([Op(0)]));
+        known.intersect(version);
+        known
+    }
+}
+
+impl Bookmarks {
+    /// A record that cannot be read only means that everything is unread again.
+    pub fn load(records: &Records) -> Self {
+        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        serde_json::from_slice(&bytes).unwrap_or_default()
+    }
+
+    pub fn save(&self, records: &Records) -> Result<(), Problem> {
+        let bytes = serde_json::to_vec(self).map_err(Problem::unexpected)?;
+        Ok(records.put(RECORD, &bytes, Durability::Durable)?)
+    }
+
+    /// Every bookmark, in the order that [`Bookmarks::index_of`] counts them.
+    pub fn all(&self) -> impl Iterator<Item = &Bookmark> {
+        self.earlier.iter().map(|(bookmark, _)| bookmark).chain([&self.latest])
+    }
+
+    /// Which of them is a document's.
+    pub fn index_of(&self, document: &str) -> usize {
+        let listed = self.earlier.iter().position(|(_, documents)| documents.contains(document));
+        listed.unwrap_or(self.earlier.len())
+    }
+
+    pub fn of(&self, document: &str) -> &Bookmark {
+        self.all().nth(self.index_of(document)).unwrap_or(&self.latest)
+    }
+
+    /// Moves every document on to `latest`, except those that are still unread.
+    pub fn advance(&self, latest: Bookmark, still_unread: impl Iterator<Item = String>) -> Self {
+        let mut earlier = Vec::from_iter(self.all().map(|it| (it.clone(), BTreeSet::new())));
+        for document in still_unread {
+            earlier[self.index_of(&document)].1.insert(document);
+        }
+        earlier.retain(|(_, documents)| !documents.is_empty());
+        Self { latest, earlier }
+    }
+}

@@ -1,0 +1,128 @@
+// What has changed since the user last looked. Nothing counts as read until they say so: opening a
+// long document is no sign that they saw a figure change in the middle of it.
+
+import { useState } from "preact/hooks";
+import { Failure } from "../parts/Form";
+import { useAction, useAnswer } from "../parts/hooks";
+import { Name } from "../parts/Name";
+import type { UnreadDocument } from "../peer/types";
+import { count, listOf, nameOf } from "../words";
+import { Hunks } from "./Hunks";
+import type { Within } from "./Shell";
+
+/** Each comparison reads the whole history, so only so many are fetched at a time. */
+const DOCUMENTS_AT_A_TIME = 10;
+
+export function Unread({ dossier }: Within) {
+  const [readings, setReadings] = useState(0);
+  const [shown, setShown] = useState(DOCUMENTS_AT_A_TIME);
+  // The page holds still while it is read, so that nothing is marked as read unseen.
+  const { value, failure } = useAnswer(() => dossier.get("unread"), [readings]);
+  const marking = useAction();
+  const markRead = (document?: string) =>
+    marking.run(async () => {
+      await dossier.post("unread", { version: value!.version, document });
+      setReadings(readings + 1);
+      await dossier.readReview();
+    });
+  const documents = value?.documents ?? [];
+  const latest = dossier.unread.value;
+  const hasNews =
+    value && latest && latest.version !== value.version && latest.documents.length > 0;
+  return (
+    <div class="page">
+      <header>
+        <h1>What changed</h1>
+        {documents.length > 1 && (
+          <button disabled={marking.isBusy} onClick={() => markRead()}>
+            Mark all as read
+          </button>
+        )}
+      </header>
+      <Failure message={failure ?? marking.failure} />
+      {hasNews && (
+        <p class="note">
+          More has arrived since this page was opened.{" "}
+          <button onClick={() => setReadings(readings + 1)}>Show it</button>
+        </p>
+      )}
+      {value && !documents.length && <p>Nothing has changed since you last looked.</p>}
+      {documents.slice(0, shown).map((document) => (
+        <article key={document.id} class="card" aria-label={document.name}>
+          <Heading dossier={dossier} document={document} />
+          {!document.is_new && !document.is_deleted && (
+            <Changes dossier={dossier} document={document.id} until={value!.version} />
+          )}
+          <Remarks dossier={dossier} document={document} />
+          <div class="buttons start">
+            <button disabled={marking.isBusy} onClick={() => markRead(document.id)}>
+              Mark as read
+            </button>
+          </div>
+        </article>
+      ))}
+      {documents.length > shown && (
+        <div class="buttons start">
+          <button onClick={() => setShown(shown + DOCUMENTS_AT_A_TIME)}>
+            Show more of the {count(documents.length, "document")}
+          </button>
+        </div>
+      )}
+    </div>
+  );
+}
+
+function Heading({ dossier, document }: Within & { document: UnreadDocument }) {
+  const { id, name, is_new, is_deleted, former_name, authors, excluded } = document;
+  const unsettled = dossier.collisions.value.filter((place) => place.document === id).length;
+  const facts = [
+    is_new && "It is new to you.",
+    is_deleted && "It is no longer listed.",
+    former_name && `It was called “${former_name}”.`,
+    authors.length > 0 && `${listOf(authors.map(nameOf))} worked on it.`,
+    excluded.length > 0 && `Some work by ${listOf(excluded.map(nameOf))} no longer counts.`,
+  ];
+  return (
+    <>
+      <h2>
+        <a href={dossier.link("write", { document: id })}>
+          <bdi>{name}</bdi>
+        </a>{" "}
+        {unsettled > 0 && (
+          <small class="badge warning">{count(unsettled, "place")} to settle</small>
+        )}
+      </h2>
+      <p class="soft">{facts.filter(Boolean).join(" ")}</p>
+    </>
+  );
+}
+
+function Changes({ dossier, document, until }: Within & { document: string; until: string }) {
+  const { value, failure } = useAnswer(
+    () => dossier.get("unread/{document}/{until}", { document, until }),
+    [until],
+  );
+  return (
+    <>
+      <Failure message={failure} />
+      {value && <Hunks dossier={dossier} hunks={value.hunks} isBackward={false} />}
+      {value?.is_cut_short && <p class="note">More has changed than can be listed here.</p>}
+    </>
+  );
+}
+
+function Remarks({ dossier, document }: Within & { document: UnreadDocument }) {
+  return (
+    <>
+      {document.remarks.map(({ author, text, at, mentions_you }) => (
+        <p class={mentions_you ? "note" : undefined}>
+          <Name person={author} />{" "}
+          <a href={dossier.link("write", { document: document.id, at })}>
+            {mentions_you ? "mentioned you" : "commented"}
+          </a>
+          : <bdi>{text}</bdi>
+        </p>
+      ))}
+    </>
+  );
+}
