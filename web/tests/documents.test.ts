@@ -37,8 +37,8 @@ test("two newcomers get from nothing to a shared document, one by keyboard alone
   await enter("Ann");
   await choose("button", "New dossier");
   await anns.keyboard.type("Harbour");
-  // From three trustees, past five, to herself alone.
-  for (const key of ["Tab", "ArrowDown", "ArrowDown"]) await anns.keyboard.press(key);
+  // Past the hub; then from three trustees, past five, to herself alone.
+  for (const key of ["Tab", "Tab", "ArrowDown", "ArrowDown"]) await anns.keyboard.press(key);
   await choose("button", "Make the dossier");
   await choose("button", "Start a document");
   await enter("Story");

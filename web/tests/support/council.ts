@@ -18,7 +18,10 @@ export function threeTrustees(office: Office, others: Record<string, string> = {
 /** Checks that a dialog opens with these three sentences, and shows no jargon outside "Details". */
 export async function expectGist(page: Page, sentences: (string | RegExp)[]) {
   await expect(dialog(page).locator(".gist dd")).toHaveText(sentences);
-  expect(await dialog(page).innerText()).not.toMatch(JARGON);
+  // A fingerprint is twelve random words, and "seat" is among those that it may have.
+  const fingerprints = await dialog(page).locator(".fingerprint").allInnerTexts();
+  const all = await dialog(page).innerText();
+  expect(fingerprints.reduce((text, words) => text.replace(words, ""), all)).not.toMatch(JARGON);
   await photograph(page);
 }
 
