@@ -38,14 +38,15 @@ pub struct Recorder {
     recorded: BTreeMap<Key, Vec<Op>>,
     /// The first character of each sentence that has been marked since `prev`.
     pub(super) marked: BTreeSet<Char>,
-    budget: usize,
+    /// None once it has run out, and all that the author has seen has been recorded.
+    budget: Option<usize>,
 }
 
 impl Recorder {
     /// For edits that follow `prev`, by someone who sees `version`.
     pub fn new(prev: Option<Op>, version: Cut) -> Self {
         let (recorded, marked) = Default::default();
-        Self { prev, version, watched_since: None, recorded, marked, budget: BUDGET }
+        Self { prev, version, watched_since: None, recorded, marked, budget: Some(BUDGET) }
     }
 
     /// Says that the author has seen nothing beyond this version, as when their page lags.
@@ -65,6 +66,7 @@ impl Recorder {
         dossier: &Dossier,
         chars: impl IntoIterator<Item = Char>,
     ) -> Vec<Edit> {
+        let Some(budget) = self.budget else { return Vec::new() };
         let chars = chars.into_iter().map(|char| (dossier.text.address(char), char));
         let ends = chars.fold(None, |ends, it| match ends {
             Some((first, last)) => Some((it.min(first), it.max(last))),
@@ -77,12 +79,12 @@ impl Recorder {
 
         let mut edits = Vec::new();
         let is_one_document = root == dossier.root_of(last);
-        let budget = &mut (self.budget + BUDGET_PER_CHANGE);
+        let budget = &mut (budget + BUDGET_PER_CHANGE);
         let examined =
             is_one_document.then(|| self.examine(dossier, root, &positions, budget, &mut edits));
-        self.budget = *budget;
-        edits
-            .extend(self.records(dossier, examined.flatten().unwrap_or_else(|| everyone(dossier))));
+        let examined = examined.flatten();
+        self.budget = examined.is_some().then_some(*budget);
+        edits.extend(self.records(dossier, examined.unwrap_or_else(|| everyone(dossier))));
         edits
     }
 

@@ -60,7 +60,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let (replica, _) = Stopwatch::replay(&before, &packs)?;
         let now = replica.dossier.now();
         ensure!(now.digest() == before.now().digest(), "the text or the roster has changed");
-        ensure!(now.excluded_count() == rounds * EXCLUDED_PER_ROUND, "the wrong edits count");
+        let added = now.graph().pieces(before.graph().end()..now.graph().end());
+        let notes = added.filter(|it| it.is_note() && now.is_excluded(it.first())).count();
+        ensure!(
+            now.excluded_count() - notes == rounds * EXCLUDED_PER_ROUND,
+            "the wrong edits count"
+        );
         report! {
             "bench": "churn",
             "seed": arguments.history.seed,
