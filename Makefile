@@ -125,13 +125,17 @@ types: web/node_modules
 
 # These drive a real Chromium against real peers. Where there is none, test-editor says so and runs
 # the tests that need no browser; with CI set, it fails.
-.PHONY: test-editor bench-editor pictures
+.PHONY: test-editor bench-editor bench-together pictures
 test-editor: editor
 	cargo build --locked -p tideline-cli
 	npm --prefix web test
 
 bench-editor: build
 	TIDELINE=$(CURDIR)/target/release/tideline npm --prefix web run bench
+
+# The marks that three people are shown while they type in one paragraph for ten minutes.
+bench-together: build
+	cd web && TIDELINE=$(CURDIR)/target/release/tideline npx playwright test --project together --workers 3
 
 # Every screen, light, dark and narrow, into web/test-results/pictures; those of docs/images beside them.
 pictures: editor

@@ -2,82 +2,85 @@
 
 ## The problem
 
-Offline, Ann changes "400 pounds" to 500 and Ben to 900. Both then read "500900 pounds", marked saved. The merge did all that it
-promises, and the sentence is one that nobody wrote. We found it by trying the editor as a new user would; no test had asked.
+Dee changes "400 pounds" to 900, Ben corrects that to 950, and Ann removes Dee. Everyone read "950400 pounds", marked saved.
 
-The merge stays. What is wanted is a mark that is the same on every peer, each side's wording, and one step to choose.
+The first design inferred concurrency from two deletions of one character. It needed nothing in the format, but it missed two
+insertions ("not not"), neighbouring changes ("sixteen" from "sixty" and "thirteen"), moves and every exclusion: 12 of 30 hard pairs of
+edits. Its 800 lines guessed what each person had typed in place of what, and the editor rewrote figures whole to help it.
 
-## Knowing that two edits were concurrent
+The promise is now the plain one: if a sentence reads as nobody who changed it ever saw it, it is marked until someone chooses.
+
+## Knowing what someone saw
 
 | Option | Why not, or why |
 |---|---|
-| Ask the graph whether either is in the other's past | An edit links only permissions, its `prev` and the characters that it refers to. Nearly all edits look concurrent. |
-| Notice at the moment of merging | Depends on the order of arrival, and a newcomer never merges |
-| A "replace" operation | Backspacing and then typing is a replacement too, and the editor cannot know that beforehand |
-| **Two counted deletions of one character** | Nobody deletes what they see is gone. It needs nothing new in the format. |
+| End each burst with a digest of the sentence | It says *that* nobody saw the sentence, but cannot give anyone's wording. The end of a burst needs a timer, and a crash loses it. Every burst pays four bytes that do not compress. |
+| Name the heads in every edit's `after` | Each then needs a salt of 16 bytes, and whether one edit saw another becomes a search of the graph |
+| Name only the last change to the sentence, and infer the rest through it | The chain breaks when the sentence is cut in two |
+| Sequence numbers, not links | A fork makes them ambiguous, and a peer that lacks excluded work could not read what Ben saw |
+| **A sparse version vector along each author's log** | One lookup says whether an edit saw another. Any sentence can be read as its author saw it, with Dee's excluded words in it. |
 
-The rest is working out what each person typed in place of that text. Consecutive deletions in a log are a *burst*, and the typing
-straight after it, or failing that straight before, is its wording if it is at the same place. "The same place" is read from the
-anchor and not from where the text ended up, since the rival's text is often in between.
+Those were compared on paper; only the last was built. A record is signed before the edit, in the same batch, and only when the sentence
+holds a colleague's change that the log has not yet named. It names somewhat more than it must, up to 128 KiB, which spares later records.
+The price is that an edit then depends on that much of a colleague's work that it does not build on.
 
-One rule then decides whether anything is shown: **a collision is open while the text reads as none of its sides wrote it.** So
-two people deleting the same word is none, nor is deleting a word that a colleague replaced. Deleting the sentence around it is one.
+## Only a choice clears a mark
 
-## Choosing
+Whoever types a space in "500900" has seen the result, so by the plain question the mark would go. Replaying every earlier state of a
+sentence is quadratic, and its boundaries move. So the typist's own peer, which can tell, signs a mark first. A choice signs one too,
+and Undo reverses the edits between that mark and the choice, and signs it again.
 
-These were compared on paper, by playing out two people who choose before they have synced.
+## Typing together
 
-| A choice is | Both choose 500 | One chooses 500, one 900 | Besides |
-|---|---|---|---|
-| Deleting the other side's text | "500" | **Nothing is left, and nobody is told** | Cannot say "leave it" |
-| Deleting all, and typing the wording afresh | **"500500"**, marked | Marked | The words change their author |
-| A setting that hides the losers | "500" | One wins unseen | Changes what the text is, for the model, snapshots and old versions |
-| **The first, with an operation that names the sides** | "500" | Nothing is left, and it is marked with both wordings | A seventh kind of edit |
+Keystrokes cross all the time, and each crossing is a collision until the next keystroke. `make bench-together` has three browsers type
+on real peers, with all that reaches each page 160 ms late, and counts the marks that anyone is shown.
 
-`Settle` changes no text. It is treated as a deletion of the sides that it names, so two concurrent choices overlap just as two
-deletions do, and the same code finds out whether they agree. Where a wording needs text that the rival deleted, the stretch is
-typed afresh. Two people doing that at once get it twice; that is marked, with one wording, and the next choice only deletes.
+| They type, at a load average above 100 | Marks shown in two minutes |
+|---|---|
+| Each in a sentence of their own | 0 |
+| Anywhere in five sentences | 2 |
+| All in one sentence | 1 |
+
+The aim is one in ten minutes, so it is missed when people share a sentence. Such a load delays pages by seconds, and the cause has not
+been separated from that. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26: two people who type
+on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
+
+Only a typist's own peer knows that they were watching, so it decides: it signs no mark if everything in dispute arrived in the last
+2.5 s while a colleague was connected. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
+just heard each other. Without that condition, syncing straight after offline work would have settled "shall not not enter" unasked.
+Two deletions of one character always leave a mark.
+
+## Cost
+
+| `--seed 1 --run 8`, on a busy machine | Before | Now |
+|---|---|---|
+| `bench catch-up --link office`: bytes, in three trials | 174 to 177 kB | 186 to 189 kB, 7% more |
+| Its time, which that load makes meaningless | 234 to 375 ms | 341 to 502 ms |
+| Its processor time, most of it making the history | 11 s | 110 s |
+| `bench collisions`: the first search of that history | 0.4 s, finding none | 1.9 s, finding 4,398 |
+
+"Before" also lacks the other changes of version 3. The property test, at 3,000 seeds, misses no sentence among 1,602 marks; 353 of those
+are on sentences that someone saw, as happens to any that is typed in while it is marked.
+
+A survey is kept, and later ones examine only the sentences near new edits; a change of permissions starts it afresh. `status` never
+begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character, a sentence is marked without comparing wordings.
 
 ## Wrong turns
 
 | We thought | But | Now |
 |---|---|---|
-| A side's text is the subtree under its first character | At the end of a document that is all that anyone writes later, and nested subtrees are quadratic | Each character belongs to at most one typing, decided in one pass |
-| A choice can be one `Settle` for each side, and then its deletion | The chooser's next edit joined that burst. A test that collided twice at one place offered "700900". | One `Settle` comes last, and ends the burst |
-| Two copies of a home make two deletions | With the same `prev` they can be one operation, and the log forks after it | Each branch of a fork is taken to repeat the deletion before it |
-| A run of backspaces is a unit | Where a run ends depends on the order of arrival | Runs are for speed only. A test sends each history to a newcomer, cut up anew. |
-
-## Cost
-
-Nothing is kept between calls, so nothing can go stale, and a peer whose user is not looking pays nothing. It runs on a copy of the
-dossier, and no save waits for it. `tideline-lab bench collisions --seed 1`, one run on a shared machine at a load average of 70:
-
-| History | 20,000 steps by each of two | 80,000 |
-|---|---|---|
-| Every other character replaced | 174 ms | 765 ms |
-| The whole text replaced again and again | 91 | 443 |
-| Each replacement overlapping the last | 95 | 484 |
-| Each collision inside the last | 196 | 951 |
-
-The standard two million keystrokes take 36 ms, but 640 ms if no two are adjacent (`--run 1`). Sorting every edit, and not only the
-deletions, had made those 45 and 830. `status` pays this with the digest, and the editor at most once a second while the text
-changes. An index that is kept up to date would make that free, and is the next step if it shows in a profile.
-
-## Restoring
-
-Restoring an excluded replacement had the same flaw in another place: its insertion and its deletion were two passages, and
-restoring one garbled the sentence. They are now one. A restoration repeats its author's deletions even where the text is gone
-already, so restoring over a colleague's later wording is a collision, and so is a restoration by two people at once.
-
-Dismissing a passage is recorded in the home, and not signed. An operation would have to link the excluded edits, and then every
-peer would be obliged to fetch and keep whatever junk one person had dismissed.
+| A side's wording is the whole stretch as they saw it | They recorded only their own sentence. A neighbour that the merge had joined to it would have been offered as deleted. | Their sentences as they saw them, and the rest as it is |
+| That is enough where a rival joined two sentences | Choosing gave "the roof, and rent Rent is due" | What lies at the seam is left out too |
+| A preview can survey whatever a removal excludes | The button to remove a flooder stayed disabled for 20 s | A flood is not previewed, and the preview says so |
 
 ## What it misses
 
-- Changes to different letters of one word. The editor and `import` [rewrite a figure whole](trying-the-editor.md), but `edit`
-  does just what it is told, so there 400 made 500 by one and 405 by another is 505.
-- Two people who each put it right by hand, in opposite ways, and so delete both wordings.
-- Edits that were still waiting in the browser, as when the peer was stopped. They are moved past the colleague's and signed as if
-  they had seen it. The page tells its own user, and nobody else is told.
-- What a side had seen is inferred. If Ann's previous edit, days before, deleted the word next door, Ben's wording is offered with
-  that word back in it. A choice always does exactly what it shows.
+- Each sentence is judged by itself. A paragraph that two people move is there twice, and a word that one deletes lives on in the copy
+  that another moved. Both read as someone saw them.
+- The end of a line ends a sentence, even in text that was wrapped by hand, and so does the stop after an initial.
+- A save reads at most 100,000 characters, hidden ones included. Typing in a collision that is larger clears its mark.
+- If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.
+- The cost fuzzer's corpus fails. In a hostile sentence a keystroke takes up to 870,000 steps, where 40,000 are allowed; restoring reads
+  such a sentence again for each passage; and a survey of a paste that is deleted again and again grows faster than its history.
+- An editor can lie about what they saw, as they can simply choose. Excluded deletions are not capped, so a removed editor's
+  thousands of deletions of one long text slow a survey until they are set aside.

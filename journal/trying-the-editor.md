@@ -41,6 +41,8 @@ since the removed trustee chose what his revocation keeps. Otherwise it is a sep
 
 ## Figures
 
+The editor no longer does this: [a later design](collisions.md) marks any sentence that nobody saw.
+
 A collision is found from two deletions of one character, and edits to different digits share none.
 
 | Option | Why not, or why |
