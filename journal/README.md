@@ -49,6 +49,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 |---|---|
 | [Workload](workload.md) | Two million keystrokes are made up in one graph, with a view for each author |
 | [Timing a catch-up](timing-a-catch-up.md) | What the main benchmark counts, and when its clock stops |
+| [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
 | [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
 | [The ledger](ledger.md) | Pasts are sets that share their structure, and a new operation is swept alone |

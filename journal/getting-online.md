@@ -1,0 +1,69 @@
+# Getting online
+
+A catch-up took 0.2 s, and two laptops at two homes could not connect at all. Every test had let each peer dial every other, so none
+could show that. This page is about the network that can, and what it found. [Performance](../docs/PERFORMANCE.md#getting-online) has
+the final figures.
+
+## The test network
+
+| Option | Why not, or why |
+|---|---|
+| Teaching our loopback forwarder to translate addresses | It would test our idea of a router. It cannot take an interface away, or carry TCP. |
+| Named namespaces from `ip netns` | They outlive a killed test, and two runs at once must agree on names |
+| A bridge as the internet, with `netem` | Many kernels lack `netem`, ours among them |
+| **Namespaces without names, nftables in each router, and threads as the internet** | The kernel frees all of it when the process dies. A packet for an address that was not handed out has nowhere to go. |
+
+A hub is as far from each home as another home is, so a relayed round trip is 160 ms. Putting it in the middle would have halved
+every figure that depends on it.
+
+The clock starts just before the laptop is given its address, and nobody tells it whom to dial. It knows a dead address for each member
+who is offline, as a real address book does. The clock stops when it and one colleague hold both sides. Then everybody's digest is checked.
+A trial fails if the laptop's work got out before the clock started.
+
+## Where 1.25 s goes
+
+| | ms |
+|---|---|
+| The system's news of a new network settles, in the library that watches it | 250 |
+| TCP, TLS and WebSocket to the hub | 280 |
+| The roll call | 160 |
+| The QUIC handshake, through the hub | 160 |
+| The catch-up, which has not left the hub yet | about 400 |
+
+The direct path comes too late to help a catch-up, so a hotel is no slower than a home. All but the first line grow with the round trip.
+
+## What it found
+
+Hubs met the target at once when the laptop could see that its network had changed. The misses were all where it could not.
+These runs had a history of 50,000, on a busy machine.
+
+| Case | Before | Cause | Remedy | After |
+|---|---|---|---|---|
+| One of two hubs dies, 16 trials | 4.2 s, and **16.6 s** at worst | A spare path through the other hub kept the connection alive, while the data went down the dead one until iroh gave that up after 15 s | Close a connection whose path *in use* is lost. Give any path up after 7 s, and a hub after 2.5. | 3.3 s, 3.8 at worst |
+| The line or the hub comes back, 15 trials each | 2.0 and 2.1 s at worst | The kernel repeats an unanswered SYN only after a second | Try each address twice in one attempt, so one goes every half second | 1.7 (of 8) and 1.8 s |
+| Waking with the same address, at a hotel | **3.3 s** at worst, of 8 | Nothing had changed, and the ping waited behind TCP's backoff | A gap of 5 s on the wall clock counts as a change of network | 1.0 s, of 10 |
+
+The library's own check for sleep uses the monotonic clock, which stands still under a closed lid.
+
+Reading the code found one more. Any new interface closed every connection, so a container starting, or IPv6 arriving a second after
+IPv4, would have cost a catch-up its first second twice. Now only losing an address or changing the way out does that.
+
+**Overlapping whole attempts** to reach a hub was the obvious remedy for the second row. We did not build it: on a slow line two would
+both arrive, and the hub would believe the one that we had dropped. Repeating only the TCP handshake has no such race.
+
+**A wrong turn.** To spare slow lines, we first gave a hub twice as long to answer a ping as connecting to it had taken. But connecting
+includes waiting for the line to come back, so one outage slowed the recovery from the next. A first ping now measures the round trip.
+
+**A wrong guess.** Early runs showed catch-ups of 2.3 s after very short absences, and we blamed the colleague's stale connection.
+With logging on, 40 more trials took at most 1.3 s. We never found the cause, and suspect the machine.
+
+## What remains
+
+- **A line that drops for two to five seconds.** The connection survives, and is slower than a new one would be. It probes once a second,
+  and we suspect its collapsed window for the rest. Closing it when a hub says that its peer has come back would be quick, and would let
+  a hub cut direct connections at will.
+- **With no hub, a member who has never answered before and comes online later** is found only by random dials among all the others. One
+  of 29 laptops that started before the only dialable member had not found it after two minutes. The benchmark now starts the dialable
+  first, as they would be when the others joined, so it does not show this.
+- **A router that draws ports at random** never gets a direct path to a home. Guessing ports would take hundreds of packets a try.
+- **Port mapping** is tested only against our own small NAT-PMP responder. PCP and UPnP come from the same library, untried.
