@@ -28,7 +28,7 @@
 //! # What callers can rely on
 //!
 //! 1. Packets go only to addresses that were dialled or that dialled us, to the hubs that were set,
-//!    and, with discovery on, to the local network.
+//!    or the proxy that leads to them, and, with discovery or port mapping on, to the local network.
 //! 2. Whoever dials us is a stranger until [`Connection::admit`]. Strangers share a bounded lobby
 //!    and get small windows, so that all of them together can pin only a few tens of MiB.
 //! 3. A peer that dies, or restarts, is noticed within seven seconds. A restarted peer may dial

@@ -5,6 +5,7 @@ mod absence;
 mod hub;
 mod member;
 mod network;
+mod template;
 mod town;
 mod trial;
 

@@ -5,7 +5,6 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
     ops::Deref,
-    path::Path,
     thread,
     time::{Duration, Instant},
 };
@@ -21,6 +20,7 @@ use super::{
     hub::Hub,
     member::{Member, USUAL_PORT},
     network::{Network, Premises},
+    template::Template,
 };
 use crate::{
     bench::{
@@ -89,6 +89,7 @@ pub struct Town {
     layout: Layout,
     /// The members who may come online, those who have waited longest first.
     offline: VecDeque<Key>,
+    template: Template,
 }
 
 impl Town {
@@ -138,6 +139,7 @@ impl Town {
             link,
             layout,
             offline,
+            template: Template::of(&mut newsroom.world)?,
         };
         town.start_everybody(newsroom)?;
         thread::sleep(SETTLING);
@@ -161,8 +163,8 @@ impl Town {
     }
 
     /// If the layout asks for it, replaces each colleague who is not dialable by another member who
-    /// holds the same, behind a router of their own.
-    pub fn turn_over(&mut self, newsroom: &mut Newsroom) -> Result<()> {
+    /// holds `view`, behind a router of their own.
+    pub fn turn_over(&mut self, newsroom: &mut Newsroom, view: &Cut) -> Result<()> {
         if !self.layout.turnover {
             return Ok(());
         }
@@ -178,7 +180,9 @@ impl Town {
             let mut last = std::mem::replace(colleague, next);
             last.stop()?;
             newsroom.world.write_home(key, &everything, &colleague.home)?;
-            copy_dossier(dossier, &last.home, &colleague.home)?;
+            self.template.write(&colleague.home)?;
+            newsroom.world.set_view(key, view.clone());
+            newsroom.world.write_home(key, &self.template.cut, &colleague.home)?;
             fs::remove_dir_all(&last.home)?;
             self.offline.push_back(last.key());
             colleague.start(&self.sandbox)?;
@@ -190,21 +194,24 @@ impl Town {
     fn start_everybody(&mut self, newsroom: &mut Newsroom) -> Result<()> {
         let world = &mut newsroom.world;
         let (dossier, everything) = (world.dossier().id(), world.graph().whole());
-        world.write_home(self.laptop.key(), &Cut::default(), &self.laptop.home)?;
+        world.write_home(self.laptop.key(), &everything, &self.laptop.home)?;
+        self.template.write(&self.laptop.home)?;
         // A home that was really used has whatever caches a peer leaves when it closes a dossier.
         self.laptop.start(&self.sandbox)?;
         self.laptop.ask(|remote| remote.open(dossier))?;
         self.laptop.stop()?;
+        self.template.take_records(&self.laptop.home)?;
         for colleague in &self.colleagues {
             world.write_home(colleague.key(), &everything, &colleague.home)?;
         }
-        let (cards, sandbox, model) = (self.cards(&newsroom.authors), &self.sandbox, &self.laptop);
+        let (cards, sandbox, template) =
+            (self.cards(&newsroom.authors), &self.sandbox, &self.template);
         let settle = |remote: &Remote| settle(remote, &cards, dossier);
         // The dialable come first, as they would have been there when the others joined.
         let (dialable, others) = self.colleagues.split_at_mut(self.layout.dialable);
         for group in [dialable, others] {
             in_parallel(group, |colleague| {
-                copy_dossier(dossier, &model.home, &colleague.home)?;
+                template.write(&colleague.home)?;
                 colleague.start(sandbox)?;
                 colleague.ask(settle)
             })?;
@@ -242,18 +249,4 @@ impl Place {
 fn settle(remote: &Remote, cards: &[Remote], dossier: OpId) -> Result<()> {
     remote.introduce(cards)?;
     remote.open(dossier)
-}
-
-/// Copies the files that are named after a dossier from one home to another.
-fn copy_dossier(id: OpId, from: &Path, to: &Path) -> Result<()> {
-    for entry in fs::read_dir(from)? {
-        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
-        if path.is_dir() {
-            copy_dossier(id, &path, &to.join(name))?;
-        } else if name.to_string_lossy().starts_with(&id.to_string()) {
-            fs::create_dir_all(to)?;
-            fs::copy(path, to.join(name))?;
-        }
-    }
-    Ok(())
 }

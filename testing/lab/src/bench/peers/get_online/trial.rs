@@ -82,7 +82,7 @@ impl Trial {
         let start = match already_began {
             Some(start) => start,
             None => {
-                town.turn_over(newsroom)?;
+                town.turn_over(newsroom, &difference.views[THERE])?;
                 thread::sleep(self.away.mul_f64(random.random_range(1.0..1.5)));
                 goal.ensure_apart(town)?;
                 self.absence.end(town)?
