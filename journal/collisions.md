@@ -35,14 +35,14 @@ and Undo reverses the edits between that mark and the choice, and signs it again
 Keystrokes cross all the time, and each crossing is a collision until the next keystroke. `make bench-together` has three browsers type
 on real peers, with all that reaches each page 160 ms late, and counts the marks that anyone is shown.
 
-| They type, at a load average above 100 | Marks shown in two minutes |
+| They type, at a load average of 40 to 150 | Marks shown in ten minutes, seed 1 |
 |---|---|
 | Each in a sentence of their own | 0 |
-| Anywhere in five sentences | 2 |
-| All in one sentence | 1 |
+| Anywhere in five sentences | 16 |
+| All in one sentence | 5 |
 
 The aim is one in ten minutes, so it is missed when people share a sentence. Such a load delays pages by seconds, and the cause has not
-been separated from that. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26: two people who type
+been separated from that. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26 in two minutes: two people who type
 on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
 
 Only a typist's own peer knows that they were watching, so it decides: it signs no mark if everything in dispute arrived in the last
