@@ -5,7 +5,10 @@ use std::time::SystemTime;
 use futures_util::{StreamExt, future::OptionFuture};
 use n0_watcher::Watcher;
 use netwatch::{interfaces::State, netmon::Monitor};
-use tokio::time::sleep;
+use tokio::{
+    sync::broadcast::{self, error::RecvError},
+    time::sleep,
+};
 
 use crate::{Key, limits};
 
@@ -22,6 +25,19 @@ pub enum Change {
     Hubs,
     /// A peer that is sought at a hub has come there, or has come again.
     Arrived(Key),
+}
+
+impl Change {
+    /// Waits for a [`Change::Network`] or a [`Change::NewAddress`], passing over the rest. Cancel-safe.
+    pub async fn next_network(changes: &mut broadcast::Receiver<Self>) {
+        loop {
+            match changes.recv().await {
+                Ok(Self::Network | Self::NewAddress) => return,
+                Ok(_) | Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => std::future::pending().await,
+            }
+        }
+    }
 }
 
 /// Notes the machine's addresses and routes. The future that is returned calls `on_change` whenever

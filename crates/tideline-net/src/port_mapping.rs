@@ -5,10 +5,7 @@
 
 use std::{net::SocketAddr, num::NonZeroU16};
 
-use tokio::{
-    sync::broadcast::{self, error::RecvError},
-    time::timeout,
-};
+use tokio::{sync::broadcast, time::timeout};
 
 use crate::{Change, limits};
 
@@ -21,7 +18,7 @@ pub(crate) async fn keep_forwarded(quic: iroh::Endpoint, mut changes: broadcast:
     loop {
         tokio::select! {
             () = ask_router(&quic, port, &mut offered) => {}
-            () = change_of_network(&mut changes) => {}
+            () = Change::next_network(&mut changes) => {}
         }
         replace(&quic, &mut offered, None).await;
     }
@@ -57,15 +54,5 @@ async fn replace(quic: &iroh::Endpoint, offered: &mut Option<SocketAddr>, new: O
     }
     if let Some(new) = new {
         quic.add_external_addr(new).await;
-    }
-}
-
-async fn change_of_network(changes: &mut broadcast::Receiver<Change>) {
-    loop {
-        match changes.recv().await {
-            Ok(Change::Network | Change::NewAddress) => return,
-            Ok(_) | Err(RecvError::Lagged(_)) => {}
-            Err(RecvError::Closed) => std::future::pending().await,
-        }
     }
 }

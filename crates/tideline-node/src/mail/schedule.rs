@@ -34,7 +34,7 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
         tokio::select! {
             () = peer.0.routes_changed.notified() => {}
             // Visits that began on the last network would only wait for its silence to be noticed.
-            Ok(Change::Network) = changes.recv() => {
+            () = Change::next_network(&mut changes) => {
                 tasks.clear();
                 peer.state().mail.hang_up();
             }
