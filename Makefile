@@ -176,5 +176,4 @@ compare-reconciliation compare-signatures: compare-%:
 	for run in $(RUNS); do cargo run --release --locked -p $* -- $(SIZE) || exit 1; done
 
 compare-hashes:
-	alternatives/hashes/build-engine.sh
-	for run in $(RUNS); do cargo run --release --locked -p hashes -- compare $(SIZE) || exit 1; done
+	alternatives/hashes/compare.sh $(SIZE)

@@ -38,15 +38,15 @@ impl Disk for Shelf {
     type Error = Error;
 
     fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(lend))))
+        self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(Block::as_bytes))))
     }
 
     fn replace(&mut self, blocks: RangeInclusive<Position>, by: &Block) -> Result<Position, Error> {
-        self.write(|log| log.replace(blocks, lend(by)))
+        self.write(|log| log.replace(blocks, &by.pack))
     }
 
     fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(lend))))
+        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(Block::as_bytes))))
     }
 
     fn remove(&mut self, block: Position) -> Result<(), Error> {
@@ -54,14 +54,10 @@ impl Disk for Shelf {
     }
 }
 
-fn lend(block: &Block) -> tideline_store::Block<'_> {
-    tideline_store::Block { pack: &block.pack, ids: &block.ids }
-}
-
 /// Makes a home that holds these blocks, and returns the size of its log.
 pub fn write_log(home: &Path, dossier: OpId, blocks: &[Block]) -> Result<u64> {
     let home = Home::open(home)?.lock(Duration::ZERO)?;
-    home.log(&dossier.0)?.append(&Vec::from_iter(blocks.iter().map(lend)))?;
+    home.log(&dossier.0)?.append(&Vec::from_iter(blocks.iter().map(Block::as_bytes)))?;
     Ok(std::fs::metadata(home.log_path(&dossier.0))?.len())
 }
 
@@ -82,9 +78,9 @@ pub fn read_snapshot(home: &Home, dossier: OpId) -> Result<Vec<u8>> {
 pub fn load(home: &Path) -> Result<Laptop> {
     let home = Home::open(home)?.lock(Duration::ZERO)?;
     let id = *home.dossiers()?.first().context("the home has no dossier")?;
-    let mut loader = Loader::from_snapshot(OpId(id), read_snapshot(&home, OpId(id))?);
+    let mut loader = Loader::from_snapshot(OpId(id), &read_snapshot(&home, OpId(id))?);
     let mut log = home.log(&id)?;
-    let damage = log.load(|position, block| loader.block(position, block.pack, block.ids))?;
+    let damage = log.load(|position, block| loader.block(position, block))?;
     ensure!(damage.is_none() && !loader.is_misled(), "what was just written is damaged");
     Ok(Replica::new(
         Signer::from_seed(home.seed()?),

@@ -70,11 +70,33 @@ pub(crate) fn is_whole_key(typed: &str) -> bool {
 
 /// Finds an operation.
 pub(crate) fn operation(graph: &Graph, typed: &str) -> Result<Op, Problem> {
-    let prefix = Prefix::read(typed);
-    let ops = graph.ids().zip(0..).filter(|(id, _)| prefix.starts(&id.0));
-    let matches = ops.map(|(_, index)| Op(index)).take(CANDIDATES_LISTED).collect();
+    Ok(operations(graph, &[typed])?[0])
+}
+
+/// Finds operations. Looking for a keystroke, or for the start of any id, hashes the whole history, so
+/// all are looked for at once.
+pub(crate) fn operations(graph: &Graph, typed: &[impl AsRef<str>]) -> Result<Vec<Op>, Problem> {
+    let typed = Vec::from_iter(typed.iter().map(AsRef::as_ref));
+    let checkpoint =
+        |typed: &&str| Vec::from_iter(typed.parse().ok().and_then(|id| graph.find_checkpoint(id)));
+    let mut matches = Vec::from_iter(typed.iter().map(checkpoint));
+    let sought = typed.iter().zip(&mut matches).filter(|(_, found)| found.is_empty());
+    let mut sought = Vec::from_iter(sought.map(|(typed, found)| (Prefix::read(typed), found)));
+    let scanned = if sought.is_empty() { Op(0) } else { graph.end() };
+    for (id, index) in graph.ids_of(Op(0)..scanned).zip(0..) {
+        for (prefix, found) in &mut sought {
+            if prefix.starts(&id.0) && found.len() < CANDIDATES_LISTED {
+                found.push(Op(index));
+            }
+        }
+    }
     let describe = |&op: &Op| format!("{:.16}", graph.id(op));
-    sole(typed, matches, "operation", describe, "`tideline log` lists the dossier's operations")
+    let hint = "`tideline log` lists the dossier's operations";
+    let chosen = typed
+        .iter()
+        .zip(matches)
+        .map(|(typed, found)| sole(typed, found, "operation", describe, hint));
+    chosen.collect()
 }
 
 /// Finds a document by its exact name.

@@ -80,9 +80,23 @@ impl Groups {
     /// Starts a group at `index`, which is beyond every earlier start.
     pub fn start(&mut self, index: u32) {
         let word = index as usize / 64;
-        self.words.resize(word + 1, (0, self.count));
+        while self.words.len() <= word {
+            self.words.push((0, self.count));
+        }
         self.words[word].0 |= 1 << (index % 64);
         self.count += 1;
+    }
+
+    /// Whether a group starts at `index`.
+    pub fn is_start(&self, index: u32) -> bool {
+        let word = self.words.get(index as usize / 64);
+        word.is_some_and(|(starts, _)| starts >> (index % 64) & 1 == 1)
+    }
+
+    /// The index at which each group starts.
+    pub fn starts(&self) -> impl Iterator<Item = u32> {
+        let words = (0..).step_by(64).zip(self.words.iter());
+        words.flat_map(|(base, &(starts, _))| stretches(starts, base)).flatten()
     }
 
     /// The last group that starts at or before `index`.

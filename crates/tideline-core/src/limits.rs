@@ -35,6 +35,10 @@ pub const WORK_PER_FRAME_BYTE: u64 = 256;
 
 // Peers need not agree on the rest.
 
+/// Within a run of typing, one id in so many is kept, and the others are hashed again when needed.
+pub(crate) const TYPING_STRIDE: usize = 16;
+/// The same within a run of erasing, whose ids each need the id of what they erase.
+pub(crate) const ERASING_STRIDE: usize = 8;
 /// The most notices that are held although they have no effect.
 pub(crate) const IDLE_NOTICES: usize = 256;
 /// A contest revokes at most this many of one admin's appointees. Beyond that it revokes the admin.

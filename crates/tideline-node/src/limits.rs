@@ -7,7 +7,7 @@ pub const IDLE: Duration = Duration::from_secs(120);
 /// Small blocks are joined after a pause of this long.
 pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
 /// A new snapshot is made once this many operations have come since the last. They take 10 ms to replay.
-pub const SNAPSHOT_LAG: u32 = 100_000;
+pub const SNAPSHOT_LAG: u32 = 30_000;
 /// It waits for this long a pause in the user's work and in new operations, or for the dossier to close.
 pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
 /// New operations are listed in the inventory within this long. A removal is listed at once.

@@ -14,10 +14,7 @@ use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::{
     Error, OpenDossier, Summary, Ticket,
-    dossier::{
-        disk,
-        worker::{Job, Urgency, Worker},
-    },
+    dossier::worker::{Job, Urgency, Worker},
     limits,
     mail::Mail,
     network::{addresses::AddressBook, connections::Contact, stream::Stream},
@@ -198,7 +195,7 @@ impl Peer {
         author.seal()?.commit();
         let block = dossier.graph().block(Op(0)..dossier.graph().end()).map_err(Refusal::from)?;
         let log = self.home().log(&dossier.id().0)?;
-        let begin = move || log.begin(disk::borrowed(&block));
+        let begin = move || log.begin(&block.pack);
         tokio::task::spawn_blocking(begin).await.map_err(|_| Error::ShuttingDown)??;
         self.expect(dossier.id());
         Ok(dossier.id())

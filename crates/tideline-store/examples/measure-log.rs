@@ -11,7 +11,7 @@ use std::{
 };
 
 use rand::RngCore;
-use tideline_store::{Block, DossierId, Home, LockedHome};
+use tideline_store::{DossierId, Home, LockedHome};
 
 const DOSSIER: DossierId = [7; 32];
 
@@ -20,7 +20,7 @@ type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 fn main() -> Outcome {
     let directory = tempfile::tempdir()?;
     let home = Home::open(directory.path())?.lock(Duration::ZERO)?;
-    let mut noise = vec![0; 1_066_688];
+    let mut noise = vec![0; 700_000];
     rand::rng().fill_bytes(&mut noise);
     measure_writes(&home, &noise)?;
     measure_floor(&home, &noise)?;
@@ -28,17 +28,17 @@ fn main() -> Outcome {
 }
 
 fn measure_writes(home: &LockedHome, noise: &[u8]) -> Outcome {
-    let block = |pack: usize, ids: usize| Block { pack: &noise[..pack], ids: &noise[..ids] };
+    let block = |bytes: usize| &noise[..bytes];
     let mut log = home.log(&DOSSIER)?;
-    time("append 1.17 MB", 60, || Ok(log.append(&[block(100_000, noise.len())])?))?;
-    time("append a keystroke", 3_000, || Ok(log.append(&[block(200, 32)])?))?;
+    time("append 100 kB", 60, || Ok(log.append(&[block(100_000)])?))?;
+    time("append a keystroke", 3_000, || Ok(log.append(&[block(232)])?))?;
     let mut other = home.log(&[8; 32])?;
-    time("append 700 kB", 100, || Ok(other.append(&[block(60_000, 640_000)])?))?;
+    time("append 700 kB", 100, || Ok(other.append(&[block(700_000)])?))?;
     let mut starts = (0..).step_by(1_000).map(|offset| 100 + offset);
-    other.append(&vec![block(200, 32); 20_000])?;
+    other.append(&vec![block(232); 20_000])?;
     time("compact 1,000 keystrokes", 20, || {
         let start = starts.next().unwrap_or_default();
-        Ok(other.replace(start..=start + 999, block(3_000, 32_000))?)
+        Ok(other.replace(start..=start + 999, block(35_000))?)
     })
 }
 
@@ -56,7 +56,7 @@ fn measure_loads(home: &LockedHome) -> Outcome {
     let load = || Ok(home.log(&DOSSIER)?.load(|_, block| _ = black_box(block))?);
     time("open and load", 30, load)?;
     time("open and load, hashing every block", 30, || {
-        Ok(home.log(&DOSSIER)?.load(|_, block| _ = black_box(blake3::hash(block.ids)))?)
+        Ok(home.log(&DOSSIER)?.load(|_, block| _ = black_box(blake3::hash(block)))?)
     })?;
     time("open and close", 100, || Ok(home.log(&DOSSIER)?))?;
     time("salvage and rebuild", 5, || {

@@ -14,11 +14,11 @@
 //!
 //! ```
 //! # use std::time::Duration;
-//! # use tideline_store::{Block, Home};
+//! # use tideline_store::Home;
 //! # let directory = tempfile::tempdir()?;
 //! let home = Home::open(directory.path())?.lock(Duration::ZERO)?;
 //! let mut log = home.log(&[7; 32])?;
-//! log.append(&[Block { pack: b"an operation", ids: &[1; 32] }])?;
+//! log.append(&[b"an operation"])?;
 //!
 //! let mut packs = Vec::new();
 //! let damage = log.load(|_position, block| packs.push(block.pack.to_vec()))?;

@@ -2,7 +2,10 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use tideline_core::{Batch, Block, Dossier, Op, OpId, Pack, Refusal, VerifiedPack, graph::Graph};
+use tideline_core::{
+    Batch, Block, Digest, Dossier, Op, Pack, Refusal, VerifiedPack,
+    graph::{Graph, Name},
+};
 
 use crate::{SaveError, limits};
 
@@ -43,27 +46,30 @@ pub(crate) struct Stranded {
     pub block: Block,
     /// Its pack, unless that cannot even be decoded and verified.
     pub pack: Option<VerifiedPack>,
+    /// What it is known by, wherever it is moved.
+    pub digest: Digest,
+    /// How many operations it holds. Even a block that cannot be decoded stands for something.
+    pub operations: usize,
+    /// The operations that it says are signed, if it can be decoded.
+    signed: Vec<Name>,
 }
 
 impl Stranded {
     pub fn new(position: Position, block: Block) -> Self {
-        let pack = Pack::decode(&block.pack).ok().and_then(|pack| pack.verify().ok());
-        Self { position, block, pack }
+        let pack = Pack::decode(&block.pack).ok();
+        Self {
+            position,
+            digest: block.digest(),
+            operations: pack.as_ref().map_or(0, Pack::operations).max(1),
+            signed: pack.iter().flat_map(Pack::signed).collect(),
+            pack: pack.and_then(|pack| pack.verify().ok()),
+            block,
+        }
     }
 
-    /// The ids that were stored with it.
-    pub fn ids(&self) -> impl Iterator<Item = OpId> {
-        self.block.ids.as_chunks().0.iter().map(|&id| OpId(id))
-    }
-
-    /// What it is known by, wherever it is moved.
-    pub fn first_id(&self) -> OpId {
-        self.ids().next().unwrap_or(OpId([0; 32]))
-    }
-
-    /// How many operations it holds. Even a block with no ids stands for something.
-    pub fn operations(&self) -> usize {
-        (self.block.ids.len() / size_of::<OpId>()).max(1)
+    /// Whether all its operations are known to have reached `graph` by another way.
+    pub fn is_replaced_in(&self, graph: &Graph) -> bool {
+        !self.signed.is_empty() && self.signed.iter().all(|name| graph.locate(name).is_some())
     }
 }
 

@@ -8,13 +8,13 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Log, Malformed, OpId,
+    Digest, Key, Log, Malformed,
     codec::{Put, Reader},
     graph::{Graph, Name},
     rule::Standing,
 };
 
-use crate::{Disk, Millis, Position, Replica, blocks::Stranded, replica::Origin};
+use crate::{Disk, Millis, Position, Replica, replica::Origin};
 
 /// What a disk should hold. The default says nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,8 +26,8 @@ pub struct Inventory {
     removed: Vec<Key>,
     /// Every member, in order.
     members: Vec<Key>,
-    /// The first id in each unapplied block that the user has given up waiting for.
-    given_up: Vec<OpId>,
+    /// The digest of each unapplied block that the user has given up waiting for.
+    given_up: Vec<Digest>,
 }
 
 impl Inventory {
@@ -38,7 +38,7 @@ impl Inventory {
         for people in [&self.removed, &self.members] {
             out.put_list(people, |key, out| out.put(&key.0));
         }
-        out.put_list(&self.given_up, |id, out| out.put(&id.0));
+        out.put_list(&self.given_up, |digest, out| out.put(&digest.0));
         out
     }
 
@@ -51,7 +51,7 @@ impl Inventory {
             tips: BTreeSet::from_iter(from.list(usize::MAX, WHAT, Name::decode)?),
             removed: from.list(usize::MAX, WHAT, Key::decode)?,
             members: from.list(usize::MAX, WHAT, Key::decode)?,
-            given_up: from.list(usize::MAX, WHAT, OpId::decode)?,
+            given_up: from.list(usize::MAX, WHAT, Digest::decode)?,
         })
     }
 
@@ -104,9 +104,9 @@ impl Loss {
         }
     }
 
-    /// Whether the user has given up waiting for the block that begins with `id`.
-    pub fn is_given_up(&self, id: OpId) -> bool {
-        self.lacking.given_up.binary_search(&id).is_ok()
+    /// Whether the user has given up waiting for the block with this digest.
+    pub fn is_given_up(&self, digest: Digest) -> bool {
+        self.lacking.given_up.binary_search(&digest).is_ok()
     }
 
     fn has_permissions(&self) -> bool {
@@ -191,7 +191,7 @@ impl<D: Disk> Replica<D> {
     /// Stops waiting for what is missing, and so lifts every bar. Stranded blocks stay on the disk,
     /// and are still applied if their ancestors ever come.
     pub fn accept_loss(&mut self, now: Millis) {
-        let mut given_up = Vec::from_iter(self.index.stranded.iter().map(|it| it.first_id()));
+        let mut given_up = Vec::from_iter(self.index.stranded.iter().map(|it| it.digest));
         given_up.sort_unstable();
         self.loss = Loss::new(Inventory { given_up, ..Inventory::default() }, 0);
         self.give_up_set_aside();
@@ -213,7 +213,7 @@ impl<D: Disk> Replica<D> {
         for stranded in std::mem::take(&mut self.index.stranded) {
             let is_applied = match &stranded.pack {
                 Some(pack) => self.take(pack, Origin::Trusted.into(), &|| false, now).is_ok(),
-                None => self.has_replaced(&stranded),
+                None => stranded.is_replaced_in(self.dossier.graph()),
             };
             if is_applied {
                 // Its operations are in other blocks now. If it stays, they are only met twice.
@@ -224,21 +224,9 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    /// Whether all the operations of an unreadable block have come by another way.
-    fn has_replaced(&self, stranded: &Stranded) -> bool {
-        let graph = self.dossier.graph();
-        // Looking for one id is far cheaper than looking for them all, and nearly always fails.
-        if stranded.ids().last().and_then(|id| graph.find(id)).is_none() {
-            return false;
-        }
-        let mut wanted = BTreeSet::from_iter(stranded.ids());
-        graph.ids().for_each(|id| _ = wanted.remove(&id));
-        wanted.is_empty()
-    }
-
     fn count_stranded(&self, is_given_up: bool) -> usize {
         let blocks = self.index.stranded.iter();
-        let wanted = blocks.filter(|block| self.loss.is_given_up(block.first_id()) == is_given_up);
-        wanted.map(|block| block.operations()).sum()
+        let wanted = blocks.filter(|block| self.loss.is_given_up(block.digest) == is_given_up);
+        wanted.map(|block| block.operations).sum()
     }
 }

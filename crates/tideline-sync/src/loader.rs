@@ -1,6 +1,6 @@
 //! Rebuilding a dossier from its blocks, in the order in which they were stored.
 
-use tideline_core::{Batch, Block, Dossier, Op, OpId, Restore};
+use tideline_core::{Batch, Block, Dossier, Op, OpId, Refusal, Restore};
 
 use crate::{
     Inventory, Position,
@@ -15,8 +15,8 @@ pub struct Loader {
     index: BlockIndex,
     loss: Loss,
     manifest: Manifest,
-    /// While a snapshot is standing in for the blocks: it, and how many operations they have held.
-    restoring: Option<(Restore, u32)>,
+    /// The snapshot, while it is standing in for the blocks.
+    restoring: Option<Restore>,
     restored: Option<Op>,
     is_misled: bool,
 }
@@ -38,8 +38,8 @@ impl Loader {
 
     /// Starts with a [snapshot](Dossier::snapshot), so that the blocks which it covers need not be
     /// replayed. They must still be given, and then [`Loader::is_misled`] asked.
-    pub fn from_snapshot(dossier: OpId, snapshot: Vec<u8>) -> Self {
-        let restoring = Restore::begin(dossier, snapshot).ok().map(|restore| (restore, 0));
+    pub fn from_snapshot(dossier: OpId, snapshot: &[u8]) -> Self {
+        let restoring = Restore::begin(dossier, snapshot).ok();
         Self { restoring, ..Self::new(dossier) }
     }
 
@@ -64,40 +64,38 @@ impl Loader {
     }
 
     /// Takes the next block, whose checksum the host has checked.
-    pub fn block(&mut self, position: Position, pack: &[u8], ids: &[u8]) {
-        let Some((mut restore, start)) = self.restoring.take() else {
-            return self.replay(position, pack, ids, self.dossier.graph().end());
-        };
-        let (count, wanted) = (ids.len() / size_of::<OpId>(), restore.ids_wanted());
-        let end = start + count as u32;
-        if restore.feed(ids).is_err() {
-            self.is_misled = true;
-        } else if count < wanted {
-            self.restoring = Some((restore, end));
-        } else if let Ok(dossier) = restore.finish() {
-            self.restored = Some(dossier.graph().end());
-            self.dossier = dossier;
-        } else {
-            self.is_misled = true;
-        }
-        if count > wanted {
-            // Blocks on both sides of the snapshot's end have since been joined.
-            self.replay(position, pack, ids, Op(start));
-        } else {
-            self.index.tail.push((position, Op(start)..Op(end)));
+    pub fn block(&mut self, position: Position, pack: &[u8]) {
+        match self.restoring.take() {
+            Some(restore) => self.is_misled = self.restore(restore, position, pack).is_err(),
+            None if self.is_misled => {}
+            None => self.replay(position, pack),
         }
     }
 
-    fn replay(&mut self, position: Position, pack: &[u8], ids: &[u8], start: Op) {
-        if self.is_misled {
-            return;
+    fn restore(
+        &mut self,
+        mut restore: Restore,
+        position: Position,
+        pack: &[u8],
+    ) -> Result<(), Refusal> {
+        let snapshot_end = restore.end();
+        let ops = restore.feed(pack)?;
+        if ops.end < snapshot_end {
+            self.restoring = Some(restore);
+        } else {
+            self.dossier = restore.finish()?;
+            self.restored = Some(snapshot_end);
         }
-        match self.dossier.stage_stored(pack, ids).map(Batch::commit) {
-            Ok(update) => self.index.tail.push((position, start..update.added.end)),
+        self.index.tail.push((position, ops));
+        Ok(())
+    }
+
+    fn replay(&mut self, position: Position, pack: &[u8]) {
+        match self.dossier.stage_stored(pack).map(Batch::commit) {
+            Ok(update) => self.index.tail.push((position, update.added)),
             Err(_) => {
                 self.index.tail.clear();
-                let block = Block { pack: pack.into(), ids: ids.into() };
-                self.index.stranded.push(Stranded::new(position, block));
+                self.index.stranded.push(Stranded::new(position, Block { pack: pack.into() }));
             }
         }
     }

@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use rand::{Rng, seq::SliceRandom};
 use tideline_core::{
-    Batch, Dossier, Fate, Op, OrphanBuffer, OrphanLimits, Pack, Refusal, Update, VerifiedPack,
+    Batch, Dossier, Fate, Op, OrphanBuffer, OrphanLimits, Pack, Refusal, Restore, Update,
+    VerifiedPack,
     graph::{Cut, Graph},
 };
 
@@ -119,4 +120,14 @@ pub fn deliver(
     }
     ensure!(orphans.is_empty(), "{} operations are still held", orphans.operations());
     Ok(())
+}
+
+/// The replica that a host would load from this snapshot and the blocks of `log`.
+pub fn restore(snapshot: &[u8], log: &Dossier) -> Result<Dossier> {
+    let mut restore = Restore::begin(log.id(), snapshot)?;
+    let mut start = Op(0);
+    for &end in log.graph().seams() {
+        restore.feed(&log.graph().block(std::mem::replace(&mut start, end)..end)?.pack)?;
+    }
+    Ok(restore.finish()?)
 }

@@ -82,12 +82,10 @@ impl Target {
         Ok(())
     }
 
-    /// Loads bytes as a block from the disk, with made-up ids. A refusal must change nothing.
+    /// Loads bytes as a block from the disk. A refusal must change nothing.
     pub fn load(&self, bytes: &[u8]) -> Result<()> {
-        let count = Pack::decode(bytes).map_or(0, |pack| pack.operations());
-        let ids = (0..count).flat_map(|index| <[u8; 32]>::from(blake3::hash(&index.to_le_bytes())));
         let mut victim = self.victim.clone();
-        drop(victim.stage_stored(bytes, &Vec::from_iter(ids)));
+        drop(victim.stage_stored(bytes));
         ensure!(fingerprint(&victim) == self.before, "a block that was not committed left a trace");
         Ok(())
     }

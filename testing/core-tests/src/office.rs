@@ -245,7 +245,8 @@ impl Laptop {
     /// Joins the last few blocks on the disk, which forgets signatures.
     fn compact(&mut self, dice: &mut impl Rng) -> Result<()> {
         let kept = dice.random_range(0..self.disk.len());
-        let start: usize = self.disk[..kept].iter().map(|block| block.ids.len() / 32).sum();
+        let packs = self.disk[..kept].iter().map(|block| Pack::decode(&block.pack));
+        let start = packs.map(|pack| Ok(pack?.operations())).sum::<Result<usize>>()?;
         let joined = self.dossier.compact(Op(start.try_into()?)..self.dossier.graph().end());
         self.disk.truncate(kept);
         self.disk.push(joined.context("blocks between two seams could not be joined")?);
@@ -256,7 +257,7 @@ impl Laptop {
     pub fn restart(&self) -> Result<Dossier> {
         let mut dossier = Dossier::new(self.dossier.id());
         for block in &self.disk {
-            dossier.stage_stored(&block.pack, &block.ids)?.commit();
+            dossier.stage_stored(&block.pack)?.commit();
         }
         Ok(dossier)
     }

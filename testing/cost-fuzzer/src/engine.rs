@@ -44,13 +44,13 @@ pub fn measure_stages(history: &History) -> Result<Costs> {
 fn replay(original: &Dossier, blocks: &[Block]) -> Result<Dossier> {
     let mut dossier = Dossier::new(original.id());
     for block in blocks {
-        dossier.stage_stored(&block.pack, &block.ids)?.commit();
+        dossier.stage_stored(&block.pack)?.commit();
     }
     Ok(dossier)
 }
 
 fn restore(original: &Dossier, snapshot: Vec<u8>, blocks: &[Block]) -> Result<Dossier> {
-    let mut restore = Restore::begin(original.id(), snapshot)?;
-    blocks.iter().try_for_each(|block| restore.feed(&block.ids))?;
+    let mut restore = Restore::begin(original.id(), &snapshot)?;
+    blocks.iter().try_for_each(|block| restore.feed(&block.pack).map(drop))?;
     Ok(restore.finish()?)
 }

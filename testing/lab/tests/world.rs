@@ -24,7 +24,7 @@ fn assert_a_real_peer_agrees(world: &mut World, who: Key) -> Result<()> {
     let mut loading = Dossier::new(world.dossier().id());
     for block in world.blocks(&Cut::default(), &view)? {
         verifying.receive(&block.pack)?;
-        loading.stage_stored(&block.pack, &block.ids)?.commit();
+        loading.stage_stored(&block.pack)?.commit();
     }
     assert!(verifying.graph().ids().eq(loading.graph().ids()));
     assert_eq!(verifying.graph().ids().len(), view.count(world.graph()));

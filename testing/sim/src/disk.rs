@@ -76,7 +76,7 @@ impl MemoryDisk {
 
     /// Their size, uncompressed.
     pub fn size_bytes(&self) -> usize {
-        self.0.borrow().blocks.values().map(|block| block.pack.len() + block.ids.len()).sum()
+        self.0.borrow().blocks.values().map(|block| block.pack.len()).sum()
     }
 
     /// Loses the `nth` block, as the store does with one whose checksum is wrong.
@@ -91,7 +91,7 @@ impl MemoryDisk {
     pub fn load(&self, dossier: OpId) -> Loader {
         let mut loader = Loader::new(dossier);
         for (&position, block) in &self.0.borrow().blocks {
-            loader.block(position, &block.pack, &block.ids);
+            loader.block(position, &block.pack);
         }
         loader
     }

@@ -169,8 +169,7 @@ impl PassageFilter {
     fn select(&self, dossier: &Dossier) -> Result<Vec<core::Passage>, Problem> {
         let graph = dossier.graph();
         let by = self.by.as_ref().map(|by| lookup::person(&dossier.now(), by)).transpose()?;
-        let ops = self.ops.iter().map(|op| lookup::operation(graph, op));
-        let ops = ops.collect::<Result<Vec<Op>, _>>()?;
+        let ops = lookup::operations(graph, &self.ops)?;
         let passages = if ops.is_empty() {
             Vec::from_iter(Authors::of(dossier, by).passages(dossier))
         } else {

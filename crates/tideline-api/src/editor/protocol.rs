@@ -83,9 +83,9 @@ impl Moment {
     /// taken out from before that place, and the rest have kept their order.
     pub fn locate(&self, graph: &Graph, set_aside: usize) -> Option<Op> {
         let last = self.last.parse().ok()?;
-        let places = (0..self.operations).rev().take(set_aside + 1);
-        let mut held = places.filter(|&place| place < graph.end().0);
-        held.find(|&place| graph.id(Op(place)) == last).map(|place| Op(place + 1))
+        let first = self.operations.saturating_sub(set_aside as u32 + 1);
+        let mut ids = graph.ids_of(Op(first)..graph.end().min(Op(self.operations)));
+        ids.rposition(|id| id == last).map(|index| Op(first + index as u32 + 1))
     }
 }
 

@@ -53,9 +53,7 @@ impl<'a> Plan<'a> {
         signer: &'a Signer,
     ) -> Result<Self, Problem> {
         let (drops, upholds) = intention.named_motions();
-        let find = |ids: &[String]| -> Result<Vec<Op>, Problem> {
-            ids.iter().map(|id| lookup::operation(dossier.graph(), id)).collect()
-        };
+        let find = |ids: &[String]| lookup::operations(dossier.graph(), ids);
         let mut plan = Self {
             before: dossier,
             after: dossier.clone(),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use serde_json::Value;
 use tideline_harness::{Laptop, Sandbox};
-use tideline_store::{Block, Home};
+use tideline_store::Home;
 
 use crate::{colleague, founder, refusal};
 
@@ -160,7 +160,7 @@ fn a_bundle_that_omits_stranded_edits_says_so_and_completes_no_copy() -> Result<
 fn a_block_that_cannot_be_decoded_is_kept_and_reported() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
-    let block = Block { pack: b"no pack at all", ids: &[7; 32] };
+    let block = b"no pack at all";
     let log = || -> Result<_> {
         let home = Home::open(ann.home())?.lock(Duration::ZERO)?;
         Ok(home.log(&home.dossiers()?[0])?)

@@ -9,7 +9,7 @@ use crate::{
     Action, Anchor, Charter, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal, Role,
     Signer,
     error::require,
-    graph::{After, Graph, Links, Mark, Salt},
+    graph::{After, Graph, IdCache, Links, Mark, Salt},
     limits,
     pack::Witness,
 };
@@ -48,13 +48,20 @@ pub struct Draft<'a> {
     pub(super) start: Mark,
     /// Older operations that were given a proof.
     pub(super) newly_proven: Vec<Op>,
+    id_cache: IdCache,
     scratch: Vec<u8>,
 }
 
 impl<'a> Draft<'a> {
     pub(super) fn new(dossier: &'a mut Dossier) -> Self {
         let start = dossier.graph.mark();
-        Self { dossier, start, newly_proven: Vec::new(), scratch: Vec::new() }
+        Self {
+            dossier,
+            start,
+            newly_proven: Vec::new(),
+            id_cache: IdCache::default(),
+            scratch: Vec::new(),
+        }
     }
 
     /// The graph, with the draft's operations at its end.
@@ -75,25 +82,16 @@ impl<'a> Draft<'a> {
             return Salt::default();
         }
         let unsalted = Links { after: After::unsalted(links.after.ops), ..links };
-        signer.salt(self.dossier.graph.edit_id(&unsalted, edit, &mut self.scratch))
+        signer.salt(self.dossier.graph.edit_id(
+            &unsalted,
+            edit,
+            &mut self.id_cache,
+            &mut self.scratch,
+        ))
     }
 
     /// Adds an edit.
     pub fn edit(&mut self, links: Links, edit: &Edit) -> Result<Op, Refusal> {
-        self.edit_with_id(links, edit, None)
-    }
-
-    /// Adds one insertion for each character of `text`, as typing it would, and returns the last.
-    pub fn type_text(&mut self, links: Links, anchor: Anchor, text: &str) -> Result<Op, Refusal> {
-        self.type_with_ids(links, anchor, text, None)
-    }
-
-    pub(crate) fn edit_with_id(
-        &mut self,
-        links: Links,
-        edit: &Edit,
-        id: Option<OpId>,
-    ) -> Result<Op, Refusal> {
         let graph = &mut self.dossier.graph;
         if graph.ledger().is_empty() {
             return Err(Refusal::MissingAncestor);
@@ -101,31 +99,27 @@ impl<'a> Draft<'a> {
         check_set(&mut links.after.ops.to_vec())?;
         graph.check_links(&links)?;
         graph.check_edit(edit)?;
-        let id = id.unwrap_or_else(|| graph.edit_id(&links, edit, &mut self.scratch));
-        Ok(graph.existing(&links, id).unwrap_or_else(|| graph.push_edit(id, &links, edit)))
+        let id = graph.edit_id(&links, edit, &mut self.id_cache, &mut self.scratch);
+        let existing = graph.existing(&links, id, &mut self.id_cache);
+        Ok(existing.unwrap_or_else(|| graph.push_edit(id, &links, edit)))
     }
 
-    pub(crate) fn type_with_ids(
+    /// Adds one insertion for each character of `text`, as typing it would, and returns the last.
+    pub fn type_text(
         &mut self,
         mut links: Links,
         mut anchor: Anchor,
         text: &str,
-        mut ids: Option<&[[u8; 32]]>,
     ) -> Result<Op, Refusal> {
         let mut rest = text.chars();
         loop {
             let edit = Edit::Insert { anchor, text: rest.next().into_iter().collect() };
             let end = self.graph().end();
-            let id = ids.as_mut().and_then(|ids| ids.split_off_first()).map(|&id| OpId(id));
-            let op = self.edit_with_id(links, &edit, id)?;
+            let op = self.edit(links, &edit)?;
             let graph = &mut self.dossier.graph;
             if op == end {
                 // What follows a new keystroke is new too, and as well formed.
-                let ids = match ids {
-                    Some(ids) => ids,
-                    None => &graph.typing_ids(links.author, rest.as_str(), &mut self.scratch),
-                };
-                graph.continue_typing(rest, ids);
+                graph.continue_typing(links.author, rest.as_str());
                 return Ok(Op(graph.end().0 - 1));
             }
             // The keystrokes that follow an old one are here too, for as long as the text agrees.
@@ -133,7 +127,6 @@ impl<'a> Draft<'a> {
             let held = graph.chars(char + 1..graph.run_around(char).end).zip(rest.clone());
             let same = held.take_while(|(held, typed)| held == typed).count();
             rest.by_ref().take(same).for_each(drop);
-            ids = ids.map(|ids| &ids[same..]);
             let last = Op(op.0 + same as u32);
             if rest.as_str().is_empty() {
                 return Ok(last);

@@ -52,10 +52,9 @@ pub use typing::Splice;
 pub use view::View;
 
 use crate::{
-    Block, Founding, Key, Malformed, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
+    Block, Founding, Key, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
     bits::Bits,
     graph::{BranchId, Cut, Graph},
-    pack::Ids,
     rule::Roster,
     text::Text,
 };
@@ -197,7 +196,7 @@ impl Dossier {
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'_>, Refusal> {
-        pack.read_into(self.draft(), Ids::Computed, view, is_interrupted)
+        pack.read_into(self.draft(), view, is_interrupted)
     }
 
     /// Decodes, verifies, stages and commits a pack, for a host with nothing to do in between.
@@ -205,7 +204,7 @@ impl Dossier {
         Ok(self.stage(&Pack::decode(pack)?.verify()?)?.commit_with_changes())
     }
 
-    /// Stages a block that this host made and has kept under a checksum. Its ids and signatures are
+    /// Stages a block that this host made and has kept under a checksum. Its signatures are
     /// believed, so nothing from another peer may come this way.
     ///
     /// ```
@@ -224,17 +223,13 @@ impl Dossier {
     ///
     /// let mut reopened = Dossier::new(dossier.id());
     /// for block in &disk {
-    ///     reopened.stage_stored(&block.pack, &block.ids)?.commit();
+    ///     reopened.stage_stored(&block.pack)?.commit();
     /// }
     /// assert_eq!(reopened.now().digest(), dossier.now().digest());
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
-    pub fn stage_stored(&mut self, pack: &[u8], ids: &[u8]) -> Result<Batch<'_>, Refusal> {
-        let (pack, (ids, ragged)) = (Pack::decode(pack)?, ids.as_chunks());
-        if ids.len() != pack.operations() || !ragged.is_empty() {
-            return Err(Malformed::Invalid("a block must hold an id for each operation").into());
-        }
-        pack.read_into(self.draft(), Ids::Stored(ids), None, &|| false)
+    pub fn stage_stored(&mut self, pack: &[u8]) -> Result<Batch<'_>, Refusal> {
+        Pack::decode(pack)?.read_into(self.draft(), None, &|| false)
     }
 
     /// Joins the blocks from one seam to another, and forgets the signatures that the one block does

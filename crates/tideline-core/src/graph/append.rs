@@ -1,11 +1,14 @@
 //! Growing the graph, and cutting it back. It only ever grows at the end, so to refuse a pack
 //! halfway through is to return to a [`Mark`].
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::{collections::BTreeSet, num::NonZeroU32, sync::Arc};
 
 use imbl::OrdMap;
 
-use super::{After, AfterId, Body, BranchId, Graph, Links, Name, Run, Single, StoredAfter};
+use super::{
+    After, AfterId, Body, BranchId, Graph, IdCache, Links, Name, Run, Single, StoredAfter,
+    ids::Checkpoints,
+};
 use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
 
 /// The size of a graph at one moment.
@@ -37,7 +40,8 @@ impl Graph {
     pub(crate) fn roll_back(&mut self, mark: Mark) {
         let undone =
             self.pieces(mark.end..self.end()).map(|piece| (piece.branch(), piece.seqs().start));
-        for (id, end) in Vec::from_iter(undone).into_iter().rev() {
+        let undone = Vec::from_iter(undone);
+        for &(id, end) in undone.iter().rev() {
             let branch = Arc::make_mut(&mut self.branches[id.index()]);
             branch.seqs.end = end;
             branch.runs.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
@@ -56,7 +60,8 @@ impl Graph {
                 self.logs.remove(&log);
             }
         }
-        self.ids.truncate(mark.end.0 as usize);
+        self.end = mark.end;
+        self.checkpoints.truncate(mark.end);
         self.runs.truncate(self.run_of_op.truncate(mark.end.0));
         self.char_runs.truncate(self.char_run_of_char.truncate(mark.chars));
         self.chars.truncate(mark.chars as usize);
@@ -69,10 +74,17 @@ impl Graph {
             Arc::make_mut(&mut self.ledger).truncate(mark.entries);
         }
         self.op_of_entry.truncate(mark.entries);
+        let shortened = undone.iter().map(|&(id, _)| id).filter(|id| id.index() < mark.branches);
+        BTreeSet::from_iter(shortened).into_iter().for_each(|id| self.recompute_tip_id(id));
+    }
+
+    pub(super) fn recompute_tip_id(&mut self, branch: BranchId) {
+        let id = self.recompute_id(self.branch(branch).tip(), &mut IdCache::default());
+        Arc::make_mut(&mut self.branches[branch.index()]).tip_id = id;
     }
 
     /// The edit with this id and these links, if it is here already.
-    pub(crate) fn existing(&self, links: &Links, id: OpId) -> Option<Op> {
+    pub(crate) fn existing(&self, links: &Links, id: OpId, cache: &mut IdCache) -> Option<Op> {
         let mut seq = 0;
         if let Some((branch, prev_seq)) = links.prev.map(|prev| self.position(prev)) {
             seq = prev_seq + 1;
@@ -80,7 +92,7 @@ impl Graph {
             if seq == branch.seqs.end {
                 // A tip has no successor: the first to arrive would have extended its branch.
                 return None;
-            } else if self.id(branch.op_at(seq)) == id {
+            } else if self.cached_id(branch.op_at(seq), cache) == id {
                 return Some(branch.op_at(seq));
             }
         }
@@ -125,7 +137,7 @@ impl Graph {
 
         let follows_last = links.prev.is_some_and(|prev| prev.0 + 1 == op.0);
         if follows_last && links.count() == 0 && self.join_last_run(body) {
-            self.extend_last_run([id]);
+            self.extend_last_run(&[id]);
             return op;
         }
         if self.chars.len() as Char > first {
@@ -134,14 +146,20 @@ impl Graph {
         let branch = self.branch_after(links.author, Log::Edits, links.prev);
         self.record_claims(branch, links.claims);
         let after = self.record_after(branch, links.after);
-        self.push_run(id, branch, after, body);
+        self.start_run(branch, after, body);
+        self.extend_last_run(&[id]);
         op
     }
 
     /// Adds keystrokes that continue the last operation, itself a keystroke of typing.
-    pub(crate) fn continue_typing(&mut self, chars: impl Iterator<Item = char>, ids: &[[u8; 32]]) {
-        self.chars.extend(chars);
-        self.extend_last_run(ids.iter().copied().map(OpId));
+    pub(crate) fn continue_typing(&mut self, author: Key, text: &str) {
+        let (hasher, mut id) = (self.keystroke_hasher(author), self.id(Op(self.end.0 - 1)));
+        let ids = Vec::from_iter(text.chars().map(|char| {
+            id = hasher.typing(id, char);
+            id
+        }));
+        self.chars.extend(text.chars());
+        self.extend_last_run(&ids);
     }
 
     /// Adds a permission operation, unless it is here already.
@@ -159,7 +177,8 @@ impl Graph {
             let after = self.record_after(branch, After::unsalted(after));
             let body = self.single(Single::Permission { entry, kept_edits: kept_edits.into() });
             self.op_of_entry.push(self.end());
-            self.push_run(self.ledger.id(entry), branch, after, body);
+            self.start_run(branch, after, body);
+            self.extend_last_run(&[self.ledger.id(entry)]);
         }
         Ok(self.op_of(entry))
     }
@@ -218,32 +237,41 @@ impl Graph {
         }
     }
 
-    pub(super) fn push_run(
-        &mut self,
-        id: OpId,
-        branch: BranchId,
-        after: Option<AfterId>,
-        body: Body,
-    ) {
+    /// Starts a run. The caller puts an operation in it at once.
+    pub(super) fn start_run(&mut self, branch: BranchId, after: Option<AfterId>, body: Body) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
         let along = Arc::make_mut(&mut self.branches[branch.index()]);
         along.runs.push((seq, first));
         along.run_of_seq.start(seq - along.seqs.start);
         self.run_of_op.start(first.0);
         self.runs.push(Run { first, branch, seq, after, body });
-        self.extend_last_run([id]);
     }
 
-    pub(super) fn extend_last_run(&mut self, ids: impl IntoIterator<Item = OpId>) {
-        let Some(branch_id) = self.runs.last().map(|run| run.branch) else { return };
-        let first = self.end();
-        self.ids.extend(ids);
-        let count = self.end().0 - first.0;
-        let branch = Arc::make_mut(&mut self.branches[branch_id.index()]);
+    /// Adds operations with these ids to the last run.
+    fn extend_last_run(&mut self, ids: &[OpId]) {
+        let (Some(run), Some(&tip_id)) = (self.runs.last(), ids.last()) else { return };
+        Arc::make_mut(&mut self.branches[run.branch.index()]).tip_id = tip_id;
+        let first = self.end;
+        self.lengthen_last_run(ids.len() as u32, |op| ids[(op.0 - first.0) as usize]);
+    }
+
+    /// Adds so many operations to the last run. `id_of` is asked for the id of each checkpoint among
+    /// them, in order. The caller sees to the id of the branch's tip.
+    pub(super) fn lengthen_last_run(&mut self, count: u32, mut id_of: impl FnMut(Op) -> OpId) {
+        let Some(run) = self.runs.last() else { return };
+        let (first, end) = (self.end.0, self.end.0 + count);
+        self.end = Op(end);
+        let branch = Arc::make_mut(&mut self.branches[run.branch.index()]);
         branch.seqs.end += count;
-        if branch.is_indexed && count > 0 {
-            let ids = self.ids.range(first.0 as usize..self.ids.len()).map(|id| &id.0);
-            self.locator.indexed.extend(ids.zip((first.0..).map(Op)), Op(first.0 + count));
+        let stride = Checkpoints::stride(run.body, branch.is_indexed);
+        let next = run.first.0 + (first - run.first.0).next_multiple_of(stride);
+        for op in (next..end).step_by(stride as usize).map(Op) {
+            self.checkpoints.push(op, id_of(op));
+        }
+        if branch.is_indexed {
+            let kept = &self.checkpoints.ids;
+            let ids = kept.range(kept.len() - count as usize..kept.len()).map(|id| &id.0);
+            self.locator.indexed.extend(ids.zip((first..).map(Op)), Op(end));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use imbl::OrdMap;
 
 use super::{AfterId, Graph, inherited::Inherited};
-use crate::{Key, Log, Op, bits::Groups, reads};
+use crate::{Key, Log, Op, OpId, bits::Groups, reads};
 
 /// A branch in one replica's graph. A branch's parent always has a lower number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +31,8 @@ pub struct Branch {
     pub parent: Option<BranchId>,
     /// The seqs of its operations. Never empty.
     pub seqs: Range<u32>,
+    /// The id of its last operation, which the next one and every comparison of tips will need.
+    pub(super) tip_id: OpId,
     /// Each grant named on it or on the way to it, with the first seq that names it. The maps share
     /// their memory, so neither a claim nor a fork copies those before it.
     pub(super) claims: Inherited<OrdMap<Op, u32>>,
@@ -145,6 +147,7 @@ impl Graph {
             log,
             parent: None,
             seqs: 0..0,
+            tip_id: OpId([0; 32]),
             claims: Inherited::default(),
             last_after: Inherited::default(),
             is_indexed: false,

@@ -23,7 +23,7 @@ impl Graph {
         let ops = Few::from_iter(places.iter().map(|&(branch, seq)| self.op_on_path(branch, seq)));
         let runs = Few::from_iter(ops.iter().map(|op| &self.runs[self.run_of_op.of(op.0)]));
         for &op in &ops {
-            black_box(self.id(op));
+            black_box(self.checkpoints.at_or_before(op));
         }
         self.fetch_origins(runs.iter().filter_map(|run| match run.body {
             Body::Typing { first, .. } => Some(first),

@@ -3,7 +3,7 @@
 //! A name gives a log and a seq, so each branch of that log has one place to look. The first few
 //! branches are searched in that way, which is all that an ordinary dossier ever needs. Every
 //! operation on any further branch is indexed by id, so neither a flood of forks nor a crowd of keys
-//! that begin alike can lengthen the search.
+//! that begin alike can lengthen the search. They are so few because each may have to recompute an id.
 
 use arrayvec::ArrayVec;
 use imbl::OrdMap;
@@ -12,7 +12,7 @@ use super::{Branch, BranchId, Graph, Name, id_index::IdIndex};
 use crate::{Log, Op};
 
 /// How many branches are searched, among those whose authors' keys begin alike.
-const SEARCHED_BRANCHES: usize = 8;
+const SEARCHED_BRANCHES: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Locator {

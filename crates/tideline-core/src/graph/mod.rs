@@ -2,7 +2,7 @@
 //!
 //! An author's `prev` links form a tree, cut here into [`Branch`]es. A set of operations that is
 //! closed under `prev` is then just a length for each branch, a [`Cut`]. Consecutive keystrokes
-//! share one run, so the graph costs little more than its ids, and is read a [`Piece`] at a time.
+//! share one run, of which few ids are kept, and the graph is read a [`Piece`] at a time.
 //!
 //! Handles ([`Op`], [`Char`], [`BranchId`]) mean nothing outside the replica that gave them, and
 //! methods panic on a handle that it never gave.
@@ -13,6 +13,7 @@ mod cut;
 mod fair_share;
 mod fetch;
 mod id_index;
+mod ids;
 mod inherited;
 mod links;
 mod locator;
@@ -31,10 +32,11 @@ pub(crate) use append::Mark;
 pub use branch::{Branch, BranchId};
 pub use cut::Cut;
 pub(crate) use fetch::FETCH_LINKS;
+pub(crate) use ids::IdCache;
+pub use ids::MOST_HASHES_FOR_AN_ID;
 pub use links::{After, Links, Salt};
 pub use name::Name;
 pub use piece::{Effect, Piece};
-pub(crate) use snapshot::Regrowth;
 
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
@@ -87,7 +89,8 @@ struct StoredAfter {
 /// copied on write, so a clone is cheap.
 #[derive(Clone, Debug)]
 pub struct Graph {
-    ids: Paged<OpId>,
+    end: Op,
+    checkpoints: ids::Checkpoints,
     runs: Paged<Run>,
     run_of_op: Groups,
     singles: Paged<Arc<Single>>,
@@ -115,7 +118,8 @@ pub struct Graph {
 impl Graph {
     pub(crate) fn new(dossier: OpId) -> Self {
         Self {
-            ids: Paged::default(),
+            end: Op(0),
+            checkpoints: ids::Checkpoints::default(),
             runs: Paged::default(),
             run_of_op: Groups::default(),
             singles: Paged::default(),
@@ -136,27 +140,12 @@ impl Graph {
 
     /// The handle that the next operation will get, and so the number of operations.
     pub fn end(&self) -> Op {
-        Op(self.ids.len() as u32)
+        self.end
     }
 
     /// The handle that the next character will get, and so the number of characters.
     pub fn char_count(&self) -> Char {
         self.chars.len() as Char
-    }
-
-    /// The id of an operation.
-    pub fn id(&self, op: Op) -> OpId {
-        self.ids[op.0 as usize]
-    }
-
-    /// The ids of all operations, in order.
-    pub fn ids(&self) -> impl ExactSizeIterator<Item = OpId> + DoubleEndedIterator {
-        (0..self.ids.len()).map(|index| self.ids[index])
-    }
-
-    /// Finds an operation by id alone. This scans; [`Graph::locate`] does not.
-    pub fn find(&self, id: OpId) -> Option<Op> {
-        self.ids().rposition(|other| other == id).map(|index| Op(index as u32))
     }
 
     /// Who signed an operation.
@@ -203,6 +192,10 @@ impl Graph {
     /// The characters with these handles.
     pub fn chars(&self, range: Range<Char>) -> impl DoubleEndedIterator<Item = char> + Clone {
         self.chars.range(range.start as usize..range.end as usize).copied()
+    }
+
+    fn char(&self, char: Char) -> char {
+        self.chars[char as usize]
     }
 
     /// The operation that made a character, and all the characters that it made.

@@ -1,4 +1,4 @@
-//! The graph's part of a snapshot: its runs in local handles, without the ids, which blocks hold.
+//! The graph's part of a snapshot: its runs in local handles, and the checkpoints among their ids.
 
 use super::{After, Body, BranchId, Graph, Single};
 use crate::{
@@ -67,6 +67,10 @@ fn read_ops(end: Op, from: &mut Reader) -> Result<Vec<Op>, Malformed> {
 impl Graph {
     pub(crate) fn write_snapshot(&self, out: &mut Vec<u8>) {
         out.put_bytes(String::from_iter(self.chars.iter()).as_bytes());
+        // A permission operation is hashed again as it enters the ledger, so its id goes unread.
+        out.put_count(self.checkpoints.ids.len());
+        self.checkpoints.ids.iter().for_each(|id| out.put(&id.0));
+        out.put_number(self.end.0);
         (0..self.runs.len()).for_each(|index| self.write_run(index, out));
         put_ops(&self.seams, self.end(), out);
         out.put_list(&Vec::from_iter(&self.proofs), |(op, proof), out| {
@@ -144,56 +148,44 @@ impl Graph {
     }
 }
 
-/// A graph being read back, as fast as the ids of its operations come.
-pub(crate) struct Regrowth {
-    graph: Graph,
-    /// The first character that no run has yet accounted for.
-    next_char: Char,
-    /// How many more operations the last run has.
-    rest_of_run: usize,
-}
-
-impl Regrowth {
-    pub fn begin(dossier: OpId, from: &mut Reader) -> Result<Self, Malformed> {
+impl Graph {
+    pub(crate) fn read_snapshot(dossier: OpId, from: &mut Reader) -> Result<Self, Refusal> {
         let mut graph = Graph::new(dossier);
         graph.chars.extend(from.text(usize::MAX, WHAT)?.chars());
-        Ok(Self { graph, next_char: 0, rest_of_run: 0 })
-    }
-
-    pub fn feed(&mut self, mut ids: &[[u8; 32]], from: &mut Reader) -> Result<(), Refusal> {
-        while let Some(&next) = ids.first() {
-            let taken = if self.rest_of_run == 0 {
-                self.rest_of_run = self.read_run(OpId(next), from)?;
-                1
-            } else {
-                let count = self.rest_of_run.min(ids.len());
-                self.graph.extend_last_run(ids[..count].iter().copied().map(OpId));
-                count
-            };
-            ids = &ids[taken..];
-            self.rest_of_run = self.rest_of_run.saturating_sub(taken);
+        let count = from.number()? as usize;
+        let checkpoints = from.take(count * size_of::<OpId>())?.as_chunks().0;
+        let end = Op(from.number()?);
+        let mut regrowth = Regrowth { graph, checkpoints, next_char: 0 };
+        while regrowth.graph.end < end {
+            regrowth.read_run(from)?;
         }
-        Ok(())
-    }
-
-    pub fn finish(self, from: &mut Reader) -> Result<Graph, Malformed> {
-        let mut graph = self.graph;
+        let mut graph = regrowth.graph;
+        (0..graph.branches.len() as u32).for_each(|id| graph.recompute_tip_id(BranchId(id)));
         graph.seams = read_ops(graph.end(), from)?;
         let proof =
             |from: &mut Reader| Ok::<_, Malformed>((Op(from.number()?), Proof::decode(from)?));
         graph.proofs = from.list(usize::MAX, WHAT, proof)?.into_iter().collect();
         Ok(graph)
     }
+}
 
-    /// Adds the first operation of the next run, and says how many the run has.
-    fn read_run(&mut self, id: OpId, from: &mut Reader) -> Result<usize, Refusal> {
+/// A graph whose runs are being read back.
+struct Regrowth<'a> {
+    graph: Graph,
+    checkpoints: &'a [[u8; 32]],
+    /// The first character that no run has yet accounted for.
+    next_char: Char,
+}
+
+impl Regrowth<'_> {
+    fn read_run(&mut self, from: &mut Reader) -> Result<(), Refusal> {
         let (graph, tag) = (&mut self.graph, from.byte()?);
         let end = graph.end();
         if tag == tag::PERMISSION {
             let permission = Permission::decode(from)?;
             let (after, kept_edits) = (read_ops(end, from)?, read_ops(end, from)?);
             graph.push_permission(permission, &after, &kept_edits)?;
-            return Ok(1);
+            return Ok(());
         }
         let count = if tag & tag::HAS_COUNT == 0 { 1 } else { from.number()? };
         let branch = match graph.runs.last() {
@@ -222,8 +214,10 @@ impl Regrowth {
         if self.next_char > first {
             self.graph.start_char_run(first);
         }
-        self.graph.push_run(id, branch, after, body);
-        Ok(count as usize)
+        self.graph.start_run(branch, after, body);
+        let mut ids = self.checkpoints[self.graph.checkpoints.ids.len()..].iter().copied();
+        self.graph.lengthen_last_run(count, |_| OpId(ids.next().unwrap_or_default()));
+        Ok(())
     }
 
     fn read_body(&mut self, tag: u8, from: &mut Reader) -> Result<Body, Refusal> {

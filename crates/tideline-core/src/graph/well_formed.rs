@@ -1,17 +1,17 @@
 //! An edit's id, and whether it is well formed: both depend on it and its ancestors alone.
 
-use super::{Effect, Graph, Links};
+use super::{Effect, Graph, IdCache, Links};
 use crate::{
-    Anchor, Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Role, Setting, Side, codec::Put,
+    Char, Digest, Edit, Key, Log, Malformed, Op, OpId, Role, Setting, Side, codec::Put,
     error::require, limits, operation::LinkWriter,
 };
 
 /// Writes links as ids, which makes the canonical encoding.
-struct ById<'a>(&'a Graph);
+struct ById<'a>(&'a Graph, &'a mut IdCache);
 
 impl LinkWriter for ById<'_> {
     fn op(&mut self, op: Op, out: &mut Vec<u8>) {
-        out.put(&self.0.id(op).0);
+        out.put(&self.0.cached_id(op, self.1).0);
     }
 
     fn char(&mut self, char: Char, out: &mut Vec<u8>) {
@@ -19,42 +19,6 @@ impl LinkWriter for ById<'_> {
         self.op(op, out);
         out.put_number(char - chars.start);
     }
-}
-
-/// Writes every link as one to this operation, or to the one character that it made.
-struct AllTo {
-    id: OpId,
-}
-
-impl LinkWriter for AllTo {
-    fn op(&mut self, _: Op, out: &mut Vec<u8>) {
-        out.put(&self.id.0);
-    }
-
-    fn char(&mut self, _: Char, out: &mut Vec<u8>) {
-        out.put(&self.id.0);
-        out.put_number(0);
-    }
-}
-
-/// The canonical encoding of an edit, in place of whatever `out` held.
-fn encode_edit(
-    links: &Links,
-    after: Option<Digest>,
-    edit: &Edit,
-    writer: &mut impl LinkWriter,
-    out: &mut Vec<u8>,
-) {
-    out.clear();
-    out.put_byte(Log::Edits as u8);
-    out.put(&links.author.0);
-    out.put_option(links.prev, |op, out| writer.op(op, out));
-    out.put_list(links.claims, |&op, out| writer.op(op, out));
-    out.put_option(after, |digest, out| {
-        out.put(&digest.0);
-        out.put(&links.after.salt);
-    });
-    edit.encode(writer, out);
 }
 
 /// Collects links instead of writing them.
@@ -74,10 +38,26 @@ impl LinkWriter for Collect<'_> {
 }
 
 impl Graph {
-    /// The id of an edit. `scratch` is left holding its canonical encoding.
-    pub(crate) fn edit_id(&self, links: &Links, edit: &Edit, scratch: &mut Vec<u8>) -> OpId {
-        encode_edit(links, self.digest_of(links.after.ops), edit, &mut ById(self), scratch);
-        OpId::of(self.ledger.dossier(), scratch)
+    /// The id of an edit. `out` is left holding its canonical encoding.
+    pub(crate) fn edit_id(
+        &self,
+        links: &Links,
+        edit: &Edit,
+        cache: &mut IdCache,
+        out: &mut Vec<u8>,
+    ) -> OpId {
+        let writer = &mut ById(self, cache);
+        out.clear();
+        out.put_byte(Log::Edits as u8);
+        out.put(&links.author.0);
+        out.put_option(links.prev, |op, out| writer.op(op, out));
+        out.put_list(links.claims, |&op, out| writer.op(op, out));
+        out.put_option(self.digest_of(links.after.ops), |digest, out| {
+            out.put(&digest.0);
+            out.put(&links.after.salt);
+        });
+        edit.encode(writer, out);
+        OpId::of(self.ledger.dossier(), out)
     }
 
     /// The canonical encoding of an edit, of which its id is the hash.
@@ -85,29 +65,8 @@ impl Graph {
         let (piece, author, prev) = (self.piece(op), self.author(op), self.prev(op));
         let links = Links { author, prev, after: piece.salted_after(), claims: piece.claims() };
         let mut encoding = Vec::new();
-        self.edit_id(&links, &piece.edit()?, &mut encoding);
+        self.edit_id(&links, &piece.edit()?, &mut IdCache::default(), &mut encoding);
         Some(encoding)
-    }
-
-    /// The ids of keystrokes that continue the last operation, itself a keystroke of typing. This is
-    /// most of the hashing that a peer ever does, and each links only the one before.
-    pub(crate) fn typing_ids(
-        &self,
-        author: Key,
-        text: &str,
-        scratch: &mut Vec<u8>,
-    ) -> Vec<[u8; 32]> {
-        let last = Op(self.end().0 - 1);
-        let links = Links::following(author, last);
-        let mut writer = AllTo { id: self.id(last) };
-        let mut edit = Edit::Insert { anchor: Anchor::after(0), text: String::new() };
-        let next_id = |char| {
-            edit.retype(char);
-            encode_edit(&links, None, &edit, &mut writer, scratch);
-            writer.id = OpId::of(self.ledger.dossier(), scratch);
-            writer.id.0
-        };
-        text.chars().map(next_id).collect()
     }
 
     /// The digest of a set of links, unless it is empty.
@@ -132,15 +91,15 @@ impl Graph {
         if links.claims.len() > limits::CLAIMS {
             return Err(Malformed::TooLarge("the list of grants claimed"));
         }
-        if !links.claims.is_sorted_by(|&earlier, &later| self.id(earlier) < self.id(later)) {
-            return Err(Malformed::NotCanonical("the list of grants claimed"));
-        }
         let lets_edit = |&claim: &Op| {
             let seat = self.entry_of(claim).and_then(|it| self.ledger.seat(links.author, it));
             seat.is_some_and(|seat| seat.role >= Role::Editor)
         };
         let rule = "an edit can claim only a grant that names its author as an editor or admin";
         require(links.claims.iter().all(lets_edit), rule)?;
+        if !links.claims.is_sorted_by(|&earlier, &later| self.id(earlier) < self.id(later)) {
+            return Err(Malformed::NotCanonical("the list of grants claimed"));
+        }
         // "Only named keys sign." Every later edit reaches the claims of its log's first.
         let is_named = links.prev.is_some() || !links.claims.is_empty();
         require(is_named, "the author of an edit must be named as an editor or admin in its past")

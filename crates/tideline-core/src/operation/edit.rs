@@ -252,14 +252,6 @@ impl Edit {
         })
     }
 
-    /// Makes an insertion insert this one character instead, with no allocation.
-    pub(crate) fn retype(&mut self, char: char) {
-        if let Self::Insert { text, .. } = self {
-            text.clear();
-            text.push(char);
-        }
-    }
-
     /// The text that it carries.
     pub(crate) fn text(&self) -> Option<&str> {
         match self {

@@ -26,14 +26,16 @@ mod select;
 mod work;
 mod write;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
-pub(crate) use read::Ids;
 pub use select::PackOptions;
 
 use crate::{
-    Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
+    Digest, Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
     codec::{Put, Reader},
     graph::{Effect, Graph, Name, Piece},
     limits, verify_all,
@@ -203,6 +205,24 @@ impl Pack {
         self.witnesses.iter().map(Witness::name)
     }
 
+    /// The operation of each signature, if `graph` holds it. Those among `likely` are known by the
+    /// signatures that the graph keeps, which spares it from recomputing their ids.
+    pub(crate) fn signed_operations(
+        &self,
+        graph: &Graph,
+        likely: Range<Op>,
+    ) -> impl Iterator<Item = Option<Op>> {
+        // The second half of a signature depends on its message, whatever nonce its signer chose.
+        let key_of =
+            |it: &Signature| u128::from_le_bytes(std::array::from_fn(|index| it[32 + index]));
+        let kept = graph.proofs.range(likely).map(|(&op, proof)| (key_of(&proof.signature), op));
+        let kept = BTreeMap::from_iter(kept);
+        self.witnesses.iter().map(move |witness| {
+            let known = kept.get(&key_of(&witness.proof.signature)).copied();
+            known.or_else(|| graph.locate(&witness.name()))
+        })
+    }
+
     /// Checks every signature. This is the costly part of receiving, and needs no graph, so a host
     /// can do it with no lock held.
     pub fn verify(self) -> Result<VerifiedPack, Refusal> {
@@ -226,13 +246,24 @@ impl std::ops::Deref for VerifiedPack {
     }
 }
 
-/// What a host stores: a pack, with the ids of its operations so that loading need not hash.
+/// What a host stores: a pack that carries every signature it needs. It stands alone, so if an earlier
+/// block is lost it can wait like any other pack.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
-    /// The pack. It stands alone, so if an earlier block is lost it can wait like any other.
+    /// The encoded pack.
     pub pack: Vec<u8>,
-    /// 32 bytes for each operation in it.
-    pub ids: Vec<u8>,
+}
+
+impl Block {
+    /// Its bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.pack
+    }
+
+    /// The hash of its bytes.
+    pub fn digest(&self) -> Digest {
+        Digest(blake3::hash(&self.pack).into())
+    }
 }
 
 impl Graph {

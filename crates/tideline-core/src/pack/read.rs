@@ -13,35 +13,17 @@ use crate::{
     operation::LinkReader,
 };
 
-/// Where the ids of a pack's operations come from.
-pub(crate) enum Ids<'a> {
-    /// Hashing: the pack is another peer's word.
-    Computed,
-    /// The host's own disk, under its checksum.
-    Stored(&'a [[u8; 32]]),
-}
-
-impl<'a> Ids<'a> {
-    fn take(&mut self, count: usize) -> Result<Option<&'a [[u8; 32]]>, Malformed> {
-        match self {
-            Self::Computed => Ok(None),
-            Self::Stored(ids) => ids.split_off(..count).map(Some).ok_or(Malformed::Truncated),
-        }
-    }
-}
-
 impl Pack {
     /// Adds the pack's operations to `draft`, and seals it with the pack's signatures.
     pub(crate) fn read_into<'a>(
         &self,
         mut draft: Draft<'a>,
-        ids: Ids,
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'a>, Refusal> {
         let signed = BTreeSet::from_iter(self.witnesses.iter().map(|it| (it.author, it.id)));
         let mut confinement = view.map(Confinement::to);
-        self.read_records(&mut draft, ids, Some(&signed), confinement.as_mut(), is_interrupted)?;
+        self.read_records(&mut draft, Some(&signed), confinement.as_mut(), is_interrupted)?;
         let graph = draft.graph();
         let mut proofs = BTreeMap::new();
         for witness in &self.witnesses {
@@ -58,7 +40,6 @@ impl Pack {
     fn read_records(
         &self,
         draft: &mut Draft,
-        ids: Ids,
         signed: Option<&BTreeSet<(Key, OpId)>>,
         mut confinement: Option<&mut Confinement>,
         is_interrupted: &dyn Fn() -> bool,
@@ -69,7 +50,6 @@ impl Pack {
             draft,
             lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
             typed: &self.typed,
-            ids,
             operations_left: self.operations,
         };
         let from = &mut Reader::new(&self.records);
@@ -98,7 +78,7 @@ impl Draft<'_> {
     /// Adds a pack's operations and ignores its signatures, so whoever seals the draft must supply
     /// them. After a refusal, some of the operations may have been added.
     pub fn add_unproven(&mut self, pack: &Pack) -> Result<(), Refusal> {
-        pack.read_records(self, Ids::Computed, None, None, &|| false)
+        pack.read_records(self, None, None, &|| false)
     }
 }
 
@@ -191,7 +171,6 @@ struct Reading<'a, 'b> {
     draft: &'a mut Draft<'b>,
     lanes: Lanes<'a>,
     typed: &'a str,
-    ids: Ids<'a>,
     /// The authors and ids that the pack has signatures for, unless those are being ignored.
     signed: Option<&'a BTreeSet<(Key, OpId)>>,
     operations_left: usize,
@@ -221,8 +200,8 @@ impl<'a> Reading<'a, '_> {
             tag::ERASING => self.erasing(links, from)?,
             _ => {
                 let edit = Edit::decode(&mut self.resolver(), from)?;
-                let id = self.begin(1)?.map(|ids| OpId(ids[0]));
-                let op = self.draft.edit_with_id(links, &edit, id)?;
+                self.begin(1)?;
+                let op = self.draft.edit(links, &edit)?;
                 self.spend(self.draft.graph().piece(op).work())?;
                 op
             }
@@ -253,11 +232,11 @@ impl<'a> Reading<'a, '_> {
         let count = from.number()?;
         self.spend(work::of_typing(count, links.count()))?;
         let count = count as usize;
-        let ids = self.begin(count)?;
+        self.begin(count)?;
         let (start, last) = self.typed.char_indices().nth(count - 1).ok_or(Malformed::Truncated)?;
         let (text, rest) = self.typed.split_at(start + last.len_utf8());
         self.typed = rest;
-        self.draft.type_with_ids(links, anchor, text, ids)
+        self.draft.type_text(links, anchor, text)
     }
 
     /// Erases along one insertion, or else along the log of whoever typed the characters.
@@ -267,7 +246,7 @@ impl<'a> Reading<'a, '_> {
         let first = self.resolver().char_in(source, from)?;
         let count = from.number()?;
         self.spend(work::of_erasing(count, links.count()))?;
-        let ids = self.begin(count as usize)?;
+        self.begin(count as usize)?;
         let backward = count > 1 && from.flag()?;
         let pasted = Some(self.draft.graph().chars_of(source)).filter(|chars| chars.len() > 1);
 
@@ -287,8 +266,7 @@ impl<'a> Reading<'a, '_> {
                 ranges.clear();
                 ranges.push(char.map(|char| char..char + 1).ok_or(NO_SUCH_CHARACTER)?);
             }
-            let id = ids.map(|ids| OpId(ids[step as usize]));
-            links = Links::following(links.author, self.draft.edit_with_id(links, &edit, id)?);
+            links = Links::following(links.author, self.draft.edit(links, &edit)?);
         }
         Ok(links.prev.ok_or(Malformed::Truncated)?)
     }
@@ -302,12 +280,12 @@ impl<'a> Reading<'a, '_> {
         }
     }
 
-    /// Accounts for a record of `count` operations, and gives their ids if those are stored.
-    fn begin(&mut self, count: usize) -> Result<Option<&'a [[u8; 32]]>, Malformed> {
+    /// Accounts for a record of `count` operations.
+    fn begin(&mut self, count: usize) -> Result<(), Malformed> {
         require(count > 0, "a record must hold an operation")?;
         require(count <= self.operations_left, "a pack holds more than its header says")?;
         self.operations_left -= count;
-        self.ids.take(count)
+        Ok(())
     }
 
     fn spend(&mut self, work: u64) -> Result<(), Malformed> {

@@ -29,9 +29,7 @@ impl Graph {
     pub(crate) fn encode_block(&self, ops: Range<Op>, witnesses: &[Witness]) -> Block {
         let pieces = Vec::from_iter(self.pieces(ops.clone()));
         let needed = self.needed_before(ops.start, &pieces);
-        let pack = self.encode_pack(&pieces, witnesses, &|id| needed.seqs(self, id).end);
-        let ids = Vec::from_iter((ops.start.0..ops.end.0).map(|op| self.id(Op(op)).0));
-        Block { pack, ids: ids.into_flattened() }
+        Block { pack: self.encode_pack(&pieces, witnesses, &|id| needed.seqs(self, id).end) }
     }
 
     /// How far along each branch a block of `pieces`, which begins at `start`, links.

@@ -42,15 +42,15 @@ impl Disk for LogDisk {
     type Error = Error;
 
     fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(borrowed))))
+        self.write(|log| log.append(&Vec::from_iter(blocks.iter().map(Block::as_bytes))))
     }
 
     fn replace(&mut self, blocks: RangeInclusive<Position>, by: &Block) -> Result<Position, Error> {
-        self.write(|log| log.replace(blocks, borrowed(by)))
+        self.write(|log| log.replace(blocks, &by.pack))
     }
 
     fn replace_all(&mut self, by: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(borrowed))))
+        self.write(|log| log.replace_all(&Vec::from_iter(by.iter().map(Block::as_bytes))))
     }
 
     fn remove(&mut self, block: Position) -> Result<(), Error> {
@@ -60,8 +60,4 @@ impl Disk for LogDisk {
     fn free_bytes(&self) -> Option<u64> {
         self.log.free_bytes()
     }
-}
-
-pub(crate) fn borrowed(block: &Block) -> tideline_store::Block<'_> {
-    tideline_store::Block { pack: &block.pack, ids: &block.ids }
 }

@@ -86,11 +86,13 @@ impl OpenDossier {
         let mut log = peer.home().log(&id.0)?;
         let records = peer.home().dossier_records(&id.0);
         let mut read = |mut loader: Loader| {
-            let damage = log.load(|position, block| loader.block(position, block.pack, block.ids));
+            let damage = log.load(|position, block| loader.block(position, block));
             damage.map(|damage| (loader, damage))
         };
         let snapshot = records.get(SNAPSHOT).ok().flatten().unwrap_or_default();
-        let (mut loader, mut damage) = read(Loader::from_snapshot(id, snapshot))?;
+        let loader = Loader::from_snapshot(id, &snapshot);
+        drop(snapshot);
+        let (mut loader, mut damage) = read(loader)?;
         if loader.is_misled() {
             drop(loader);
             (loader, damage) = read(Loader::new(id))?;

@@ -7,17 +7,14 @@ use std::{
     time::Duration,
 };
 
-use tideline_core::{Dossier, OpId};
-use tideline_store::{Block, Durability, LockedHome, Log, Position, Records, Replacement};
+use tideline_core::{Block, Dossier, OpId};
+use tideline_store::{Durability, LockedHome, Log, Position, Records, Replacement};
 use tideline_sync::{
     Millis, Replica,
     set_aside::{self, Divided, Division, Manifest},
 };
 
-use super::{
-    damage::DamageRecords,
-    disk::{LogDisk, borrowed},
-};
+use super::{damage::DamageRecords, disk::LogDisk};
 use crate::{Error, limits};
 
 const MANIFEST: &str = "set-aside";
@@ -73,7 +70,7 @@ impl Files {
     fn read_packs(&self) -> Result<(Vec<Vec<u8>>, bool), Error> {
         self.with_log(|log| {
             let mut packs = Vec::new();
-            let damage = log.load(|_, block| packs.push(block.pack.to_vec()))?;
+            let damage = log.load(|_, block| packs.push(block.to_vec()))?;
             let has_lost_some = damage.as_ref().is_some_and(|damage| damage.intact_from > 0);
             if damage.is_some() && !has_lost_some {
                 // If this fails, the damage is only found again.
@@ -96,7 +93,7 @@ impl Files {
             }
             let start = log.next_position()?;
             for pack in packs {
-                log.append(&[Block { pack, ids: &[] }])?;
+                log.append(&[pack])?;
             }
             Ok(start..log.next_position()?)
         })
@@ -298,7 +295,8 @@ impl SetAsideWork {
         // Freeing a large file takes a while, and happens when the last handle to it is closed.
         let old_log = std::fs::File::open(self.files.home.log_path(&self.files.id.0));
         replica.replace_log(end, |disk, later| {
-            let positions = replacement.append(&Vec::from_iter(later.iter().map(borrowed)))?;
+            let positions =
+                replacement.append(&Vec::from_iter(later.iter().map(Block::as_bytes)))?;
             disk.write(|log| log.install(replacement)).map(|()| positions)
         })?;
         damage.outdate_inventory();
@@ -325,7 +323,7 @@ fn prepare(
     }
     let mut divided = division.run(&files.read_packs()?.0)?;
     for block in std::mem::take(&mut divided.blocks) {
-        replacement.append(&[borrowed(&block)])?;
+        replacement.append(&[&block.pack])?;
     }
     replacement.flush()?;
     let packs = files.add_packs(&std::mem::take(&mut divided.packs))?;

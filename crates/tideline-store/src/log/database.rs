@@ -115,7 +115,7 @@ impl Database {
         let transaction = self.begin()?;
         let start = self.next_position()?;
         for (position, block) in (start..).zip(blocks) {
-            self.insert(Span { position, generation: 0, first: position }, *block)?;
+            self.insert(Span { position, generation: 0, first: position }, block)?;
         }
         let end = start + blocks.len() as u64;
         self.commit_with_tail(transaction, end)?;
@@ -164,7 +164,7 @@ impl Database {
     }
 
     pub fn insert(&self, span: Span, block: Block) -> Result<(), Error> {
-        let bytes = block.ids.len() + block.pack.len();
+        let bytes = block.len();
         if bytes > MAX_BLOCK_BYTES {
             return Err(Error::BlockTooLarge(bytes));
         }

@@ -25,20 +25,14 @@ use crate::{
     home::Lock,
 };
 
-/// The most that a block's `pack` and `ids` may hold together.
+/// The most that a block may hold.
 pub const MAX_BLOCK_BYTES: usize = 256 << 20;
 
 /// Names a block and orders it among the others. Positions rise, with gaps, and are never used again.
 pub type Position = u64;
 
 /// The unit that is stored, checked and, at worst, lost. An empty block is never loaded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Block<'a> {
-    /// Encoded operations.
-    pub pack: &'a [u8],
-    /// Their ids, so that loading need not hash them again.
-    pub ids: &'a [u8],
-}
+pub type Block<'a> = &'a [u8];
 
 /// The open log of one dossier. Load it before writing to it: that is when damage is found.
 ///
@@ -180,7 +174,7 @@ impl Log {
     /// Removes all the blocks in `range`.
     pub fn remove(&mut self, range: RangeInclusive<Position>) -> Result<(), Error> {
         // The empty block accounts for the gap, which would otherwise look like damage.
-        self.replace(range, Block::default()).map(drop)
+        self.replace(range, &[]).map(drop)
     }
 
     fn write<T>(&mut self, change: impl FnOnce(&Database) -> Result<T, Error>) -> Result<T, Error> {

@@ -3,8 +3,8 @@
 //! found again with no help from SQLite.
 //!
 //! ```text
-//! magic 4 | crc 4 | index 4 | header 60 | up to BODY_BYTES of ids ++ pack, encrypted
-//! header: first 8 | position 8 | generation 4 | ids_bytes 4 | pack_bytes 4 | trailer 32
+//! magic 4 | crc 4 | index 4 | header 60 | up to BODY_BYTES of the block, encrypted
+//! header: first 8 | position 8 | generation 8 | bytes 4 | trailer 32
 //! ```
 //!
 //! Numbers are little-endian. A block is good if it decrypts, which covers its header too. The CRC,
@@ -23,8 +23,8 @@ pub(super) const PAGE_BYTES: usize = 16 * 1024;
 pub(super) const MAGIC: [u8; 4] = *b"\x89TL1";
 /// Where a piece holds its CRC.
 pub(super) const CRC: Range<usize> = 4..8;
-/// Where it holds the numbers from which its length follows: `index`, `ids_bytes` and `pack_bytes`.
-pub(super) const LENGTH_FIELDS: [Range<usize>; 2] = [8..12, 32..40];
+/// Where it holds the numbers from which its length follows: `index` and `bytes`.
+pub(super) const LENGTH_FIELDS: [Range<usize>; 2] = [8..12, 36..40];
 /// Leaves room in a page for our 72 bytes and SQLite's 40.
 const BODY_BYTES: usize = PAGE_BYTES - 128;
 const INDEX_BITS: u32 = 16;
@@ -37,7 +37,7 @@ pub(super) struct Span {
     /// The block's own position, which is the last that it accounts for.
     pub position: Position,
     /// Greater than that of every block that this one replaced.
-    pub generation: u32,
+    pub generation: u64,
     pub first: Position,
 }
 
@@ -52,23 +52,21 @@ impl Span {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Header {
     pub span: Span,
-    ids_bytes: u32,
-    pack_bytes: u32,
+    bytes: u32,
     trailer: Trailer,
 }
 
 impl Header {
     /// Encrypts a block, and returns its header with the content that its pieces are to share.
     pub fn encrypt(cipher: &Cipher, span: Span, block: Block) -> io::Result<(Self, Vec<u8>)> {
-        let (ids_bytes, pack_bytes) = (block.ids.len() as u32, block.pack.len() as u32);
-        let mut header = Self { span, ids_bytes, pack_bytes, trailer: Trailer::default() };
-        let mut content = [block.ids, block.pack].concat();
+        let mut header = Self { span, bytes: block.len() as u32, trailer: Trailer::default() };
+        let mut content = block.to_vec();
         header.trailer = cipher.encrypt_in_place(&header.numbers(), &mut content)?;
         Ok((header, content))
     }
 
     pub fn content_bytes(&self) -> usize {
-        self.ids_bytes as usize + self.pack_bytes as usize
+        self.bytes as usize
     }
 
     pub fn piece_count(&self) -> u32 {
@@ -83,8 +81,7 @@ impl Header {
 
     /// The block in `content`, unless it only marks a removal.
     pub fn block<'a>(&self, content: &'a [u8]) -> Option<Block<'a>> {
-        let (ids, pack) = content.split_at_checked(self.ids_bytes as usize)?;
-        (!content.is_empty()).then_some(Block { pack, ids })
+        (self.bytes > 0).then_some(content)
     }
 
     /// Writes piece number `index` of the encrypted `content` over `row`.
@@ -106,9 +103,9 @@ impl Header {
     }
 
     fn numbers(&self) -> Vec<u8> {
-        let wide = [self.span.first, self.span.position].map(u64::to_le_bytes);
-        let narrow = [self.span.generation, self.ids_bytes, self.pack_bytes].map(u32::to_le_bytes);
-        [wide.as_flattened(), narrow.as_flattened()].concat()
+        let wide =
+            [self.span.first, self.span.position, self.span.generation].map(u64::to_le_bytes);
+        [wide.as_flattened(), &self.bytes.to_le_bytes()].concat()
     }
 }
 
@@ -133,10 +130,9 @@ impl<'a> Piece<'a> {
             span: Span {
                 first: u64::from_le_bytes(take(rest)?),
                 position: u64::from_le_bytes(take(rest)?),
-                generation: u32::from_le_bytes(take(rest)?),
+                generation: u64::from_le_bytes(take(rest)?),
             },
-            ids_bytes: u32::from_le_bytes(take(rest)?),
-            pack_bytes: u32::from_le_bytes(take(rest)?),
+            bytes: u32::from_le_bytes(take(rest)?),
             trailer: take(rest)?,
         };
         if index >= header.piece_count() {

@@ -14,7 +14,7 @@ const LIVES: usize = 12;
 
 /// Edit number `number`. Every tenth is large, so that checkpoints are cut too.
 fn edit(number: u64) -> Sample {
-    Sample::new(number, if number % 10 == 9 { 150_000 } else { 200 }, 32)
+    Sample::new(number, if number % 10 == 9 { 150_032 } else { 232 })
 }
 
 /// Appends edits in pairs, compacts them, and reports each time how many are saved.
@@ -38,7 +38,7 @@ fn write_for_ever(home: &Path) -> ! {
 fn count_edits(samples: &[Sample]) -> u64 {
     let mut count = 0;
     for sample in samples {
-        let next = count + sample.ids.len() as u64 / 32;
+        let next = count + if *sample == edit(count) { 1 } else { 2 };
         assert_eq!(*sample, Sample::joining(&(count..next).map(edit).collect::<Vec<_>>()));
         count = next;
     }

@@ -26,11 +26,11 @@ impl Specimen {
         let root = tempdir().unwrap();
         let mut log = open_log(root.path());
         append(&mut log, &(0..90).map(Sample::keystroke).collect::<Vec<_>>());
-        log.replace(0..=79, Sample::new(90, 5_000, 40_000).block()).unwrap();
+        log.replace(0..=79, Sample::new(90, 45_000).block()).unwrap();
         log.remove(82..=83).unwrap();
         drop(log);
         let mut log = open_log(root.path());
-        append(&mut log, &[Sample::new(91, 20_000, 32)]);
+        append(&mut log, &[Sample::new(91, 20_032)]);
         for seed in 92..95 {
             append(&mut log, &[Sample::keystroke(seed)]);
         }
@@ -58,7 +58,7 @@ impl Specimen {
         assert_eq!(samples, self.loaded.samples, "{context}");
         assert!(damage.as_ref().is_none_or(|it| it.intact_from == 0), "{damage:?}: {context}");
 
-        samples.push(Sample::new(99, 20_000, 32));
+        samples.push(Sample::new(99, 20_032));
         let added = samples[samples.len() - 1].block();
         if let Err(error) = log.append(&[added]) {
             assert!(matches!(error, Error::Damaged(_)), "{error}: {context}");
@@ -95,7 +95,7 @@ impl Specimen {
         let is_exact = samples == self.loaded.samples;
         assert!(is_exact || was_lost || hit.contains(&Some(83)), "extra blocks: {context}");
 
-        samples.push(Sample::new(99, 20_000, 32));
+        samples.push(Sample::new(99, 20_032));
         let added = samples[samples.len() - 1].block();
         log.append(&[added]).or_else(|_| log.append(&[added])).unwrap();
         log.discard_damage().unwrap();
@@ -189,7 +189,7 @@ fn a_flipped_byte_in_the_header_of_a_piece_loses_nothing() {
 #[test]
 fn the_loss_of_the_last_block_is_reported_by_every_load_until_it_is_accepted() {
     let root = tempdir().unwrap();
-    let written: Vec<_> = (0..3).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    let written: Vec<_> = (0..3).map(|seed| Sample::new(seed, 200_032)).collect();
     append(&mut open_log(root.path()), &written);
     ruin(&log_path(root.path()), 600_000);
     let damaged = fs::read(log_path(root.path())).unwrap();
@@ -222,7 +222,7 @@ fn a_damaged_note_of_damage_still_reports_it() {
 fn many_flipped_bytes_lose_at_most_a_block_each() {
     for seed in 0..20 {
         let root = tempdir().unwrap();
-        let written: Vec<_> = (0..200).map(|seed| Sample::new(seed, 3_000, 64)).collect();
+        let written: Vec<_> = (0..200).map(|seed| Sample::new(seed, 3_064)).collect();
         append(&mut open_log(root.path()), &written);
         flip_bytes(root.path(), 30, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
         let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));
@@ -237,7 +237,7 @@ fn many_flipped_bytes_lose_at_most_a_block_each() {
 #[test]
 fn positions_given_before_and_after_the_damage_stay_valid() {
     let root = tempdir().unwrap();
-    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_032)).collect();
     append(&mut open_log(root.path()), &written);
     ruin(&log_path(root.path()), 1_200_000);
     let mut log = open_log(root.path());
@@ -262,7 +262,7 @@ fn a_last_row_that_sqlite_silently_overlooks_is_found() {
 #[test]
 fn a_write_that_meets_damage_is_refused_and_mends_the_file() {
     let root = tempdir().unwrap();
-    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_032)).collect();
     append(&mut open_log(root.path()), &written);
     let mut log = open_log(root.path());
     assert_eq!(load_undamaged(&mut log), written);
@@ -293,8 +293,8 @@ fn another_dossiers_file_gives_no_block_and_is_set_aside() {
 fn salvage_is_not_fooled_by_a_block_pasted_inside_another() {
     let (forge, root) = (tempdir().unwrap(), tempdir().unwrap());
     append(&mut open_log(forge.path()), &[Sample::keystroke(0)]);
-    let paste = Sample { pack: fs::read(log_path(forge.path())).unwrap(), ids: vec![] };
-    let written = [paste.clone(), Sample { ids: vec![0; 1_000], ..paste }];
+    let paste = Sample(fs::read(log_path(forge.path())).unwrap());
+    let written = [paste.clone(), Sample::joining(&[Sample(vec![0; 1_000]), paste])];
     append(&mut open_log(root.path()), &written);
     overwrite(&log_path(root.path()), |bytes| bytes[0] ^= 1);
     assert_eq!(load(&mut open_log(root.path())).samples, written);
@@ -303,7 +303,7 @@ fn salvage_is_not_fooled_by_a_block_pasted_inside_another() {
 #[test]
 fn a_file_cut_short_keeps_the_blocks_before_the_cut() {
     let root = tempdir().unwrap();
-    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_000, 32)).collect();
+    let written: Vec<_> = (0..10).map(|seed| Sample::new(seed, 200_032)).collect();
     append(&mut open_log(root.path()), &written);
     overwrite(&log_path(root.path()), |bytes| bytes.truncate(1_200_000));
     let Loaded { samples, damage, .. } = load(&mut open_log(root.path()));

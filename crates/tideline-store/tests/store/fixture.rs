@@ -17,39 +17,31 @@ pub const DOSSIER: DossierId = [7; 32];
 
 /// A block that owns its bytes.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Sample {
-    pub pack: Vec<u8>,
-    pub ids: Vec<u8>,
-}
+pub struct Sample(pub Vec<u8>);
 
 impl Sample {
-    pub fn new(seed: u64, pack_bytes: usize, ids_bytes: usize) -> Self {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (mut pack, mut ids) = (vec![0; pack_bytes], vec![0; ids_bytes]);
-        random.fill_bytes(&mut pack);
-        random.fill_bytes(&mut ids);
-        Self { pack, ids }
+    pub fn new(seed: u64, length: usize) -> Self {
+        let mut bytes = vec![0; length];
+        ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
+        Self(bytes)
     }
 
     pub fn keystroke(seed: u64) -> Self {
-        Self::new(seed, 200, 32)
+        Self::new(seed, 232)
     }
 
     pub fn joining(parts: &[Sample]) -> Self {
-        Self {
-            pack: parts.iter().flat_map(|part| part.pack.clone()).collect(),
-            ids: parts.iter().flat_map(|part| part.ids.clone()).collect(),
-        }
+        Self(parts.iter().flat_map(|part| part.0.clone()).collect())
     }
 
     pub fn block(&self) -> Block<'_> {
-        Block { pack: &self.pack, ids: &self.ids }
+        &self.0
     }
 }
 
 impl std::fmt::Debug for Sample {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "{}+{} {:x?}", self.pack.len(), self.ids.len(), self.pack.first())
+        write!(formatter, "{} {:x?}", self.0.len(), self.0.first())
     }
 }
 
@@ -97,7 +89,7 @@ pub fn load(log: &mut Log) -> Loaded {
     let (mut positions, mut samples) = (Vec::new(), Vec::new());
     let damage = log.load(|position, block| {
         positions.push(position);
-        samples.push(Sample { pack: block.pack.to_vec(), ids: block.ids.to_vec() });
+        samples.push(Sample(block.to_vec()));
     });
     assert!(positions.is_sorted_by(|earlier, later| earlier < later));
     Loaded { positions, samples, damage: damage.unwrap() }

@@ -9,13 +9,13 @@ use tideline_store::{Durability, Error, Log};
 use crate::fixture::*;
 
 fn before() -> Vec<Sample> {
-    (0..5).map(|seed| Sample::new(seed, 100_000, 32)).collect()
+    (0..5).map(|seed| Sample::new(seed, 100_032)).collect()
 }
 
 /// Runs `while_full` in a twin, on a log that holds [`before`] and that `prepare` has seen. The log
 /// that it returns, with the blocks that it holds, must then take another and survive a power cut.
 fn with_full_disk(prepare: fn(&Path), while_full: fn(&Path) -> (Log, Vec<Sample>)) {
-    let after = Sample::new(9, 100_000, 32);
+    let after = Sample::new(9, 100_032);
     if let Some(home) = twin_home() {
         let (mut log, held) = while_full(&home);
         assert!(matches!(log.append(&[after.block()]), Err(Error::DiskFull(_))));
@@ -57,7 +57,7 @@ fn a_wal_left_by_a_crash_is_kept_on_a_full_disk() {
     let crash = |home: &Path| {
         let copy = home.with_extension("copy");
         let mut log = open_log(home);
-        append(&mut log, &[Sample::new(5, 50_000, 32)]);
+        append(&mut log, &[Sample::new(5, 50_032)]);
         tideline_disk_faults::copy_home(home, &copy).unwrap();
         drop(log);
         tideline_disk_faults::copy_home(&copy, home).unwrap();
@@ -65,7 +65,7 @@ fn a_wal_left_by_a_crash_is_kept_on_a_full_disk() {
     with_full_disk(crash, |home| {
         // Closing tries a checkpoint, for which there is no room.
         drop(open_log(home));
-        (open_log(home), [before(), vec![Sample::new(5, 50_000, 32)]].concat())
+        (open_log(home), [before(), vec![Sample::new(5, 50_032)]].concat())
     });
 }
 

@@ -5,15 +5,14 @@ use std::fs;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
-use tideline_store::{Block, Error, MAX_BLOCK_BYTES};
+use tideline_store::{Error, MAX_BLOCK_BYTES};
 
 use crate::fixture::*;
 
 #[test]
 fn blocks_of_every_size_come_back_from_a_copy_of_the_file() {
     let (source, copy) = (tempdir().unwrap(), tempdir().unwrap());
-    let sizes = [(1, 0), (0, 32), (16_255, 0), (16_224, 32), (1, 16_256), (16 << 20, 64_000)];
-    let samples = sizes.map(|(pack, ids)| Sample::new(0, pack, ids));
+    let samples = [1, 32, 16_255, 16_256, 16_257, (16 << 20) + 64_000].map(|it| Sample::new(0, it));
     append(&mut open_log(source.path()), &samples);
     lock(copy.path()).seed_or(lock(source.path()).seed().unwrap()).unwrap();
     fs::copy(log_path(source.path()), log_path(copy.path())).unwrap();
@@ -23,7 +22,7 @@ fn blocks_of_every_size_come_back_from_a_copy_of_the_file() {
 #[test]
 fn a_new_log_leaves_no_file_but_its_own() {
     let root = tempdir().unwrap();
-    append(&mut open_log(root.path()), &[Sample::new(0, 1, 32)]);
+    append(&mut open_log(root.path()), &[Sample::new(0, 33)]);
     let path = log_path(root.path());
     let entries = fs::read_dir(path.parent().unwrap()).unwrap();
     let mut files = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
@@ -38,7 +37,7 @@ fn random_appends_replacements_and_removals_match_a_plain_list() {
     let mut log = open_log(root.path());
     let mut expected: Vec<(u64, Sample)> = Vec::new();
     for step in 0..400 {
-        let sample = Sample::new(step, 1 << random.random_range(0..17), 32);
+        let sample = Sample::new(step, (1 << random.random_range(0..17)) + 32);
         let start = random.random_range(0..=expected.len());
         let end = expected.len().min(start + random.random_range(0..4));
         let range = (start < end).then(|| expected[start].0..=expected[end - 1].0);
@@ -68,7 +67,7 @@ fn compaction_gives_space_back_and_the_wal_stays_small() {
     let root = tempdir().unwrap();
     let wal = log_path(root.path()).with_extension("db-wal");
     let mut log = open_log(root.path());
-    append(&mut log, &[Sample::new(0, 16 << 20, 32)]);
+    append(&mut log, &[Sample::new(0, (16 << 20) + 32)]);
     let last = (0..200).map(|seed| append(&mut log, &[Sample::keystroke(seed)])).last().unwrap();
     assert!(wal.metadata().unwrap().len() <= 4 << 20);
     log.replace(0..=last, Sample::keystroke(0).block()).unwrap();
@@ -83,7 +82,7 @@ fn a_refused_write_changes_nothing() {
     let mut log = open_log(root.path());
     let sample = Sample::keystroke(0);
     log.append(&[sample.block()]).unwrap();
-    let huge = Block { pack: &vec![0; MAX_BLOCK_BYTES], ids: &[0; 32] };
+    let huge = &vec![0; MAX_BLOCK_BYTES + 32];
     assert!(matches!(log.append(&[sample.block(), huge]), Err(Error::BlockTooLarge(_))));
     assert!(matches!(log.replace(0..=0, huge), Err(Error::BlockTooLarge(_))));
     assert!(matches!(log.replace(1..=9, sample.block()), Err(Error::NoSuchBlock)));

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Anchor, Dossier, Edit, Op, Restore, Setting, graph::Effect};
+use tideline_core::{Anchor, Dossier, Edit, Op, Setting, graph::Effect};
+use tideline_core_tests::delivery::restore;
 
 use crate::{seeds, writer::Writer};
 
@@ -56,9 +57,7 @@ fn a_name_finds_the_document_that_is_listed_under_it() -> Result<()> {
             }
             assert_indexes_are_true(&ann.dossier, seed);
         }
-        let mut restore = Restore::begin(ann.dossier.id(), ann.dossier.snapshot())?;
-        restore.feed(&Vec::from_iter(ann.dossier.graph().ids().flat_map(|id| id.0)))?;
-        assert_indexes_are_true(&restore.finish()?, seed);
+        assert_indexes_are_true(&restore(&ann.dossier.snapshot(), &ann.dossier)?, seed);
     }
     Ok(())
 }

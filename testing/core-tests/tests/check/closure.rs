@@ -69,7 +69,7 @@ impl Host {
     fn restart(&mut self) -> Result<()> {
         self.dossier = Dossier::new(self.dossier.id());
         for (_, block) in &self.disk {
-            self.dossier.stage_stored(&block.pack, &block.ids)?.commit();
+            self.dossier.stage_stored(&block.pack)?.commit();
         }
         Ok(())
     }

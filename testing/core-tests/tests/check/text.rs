@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Dossier, Edit, Op, Restore,
+    Anchor, Char, Dossier, Edit, Op,
     graph::{Effect, Graph},
 };
 use tideline_core_tests::{
-    delivery::{copy, deliver, jumble, random_packs},
+    delivery::{copy, deliver, jumble, random_packs, restore},
     enact::Enactment,
     office::prose,
     oracle::{self, Screen},
@@ -163,14 +163,6 @@ fn the_essentials_and_their_past_decide_all_that_is_shown() -> Result<()> {
     Ok(())
 }
 
-fn restore(snapshot: Vec<u8>, source: &Dossier) -> Result<Dossier> {
-    let mut restore = Restore::begin(source.id(), snapshot)?;
-    for ids in Vec::from_iter(source.graph().ids()).chunks(7) {
-        restore.feed(&Vec::from_iter(ids.iter().flat_map(|id| id.0)))?;
-    }
-    Ok(restore.finish()?)
-}
-
 #[test]
 fn a_replica_restored_from_a_snapshot_carries_on_as_the_original_would() -> Result<()> {
     for seed in seeds(40) {
@@ -180,7 +172,7 @@ fn a_replica_restored_from_a_snapshot_carries_on_as_the_original_would() -> Resu
         for pack in random_packs(source.graph(), dice) {
             replica.receive(&pack)?;
             if dice.random_ratio(1, 8) {
-                let restored = restore(replica.snapshot(), &replica)?;
+                let restored = restore(&replica.snapshot(), &replica)?;
                 ensure!(
                     restored.snapshot() == replica.snapshot(),
                     "seed {seed}: something was lost"
@@ -205,6 +197,6 @@ fn a_snapshot_is_refused_with_the_same_operations_in_another_order() -> Result<(
     let mut reordered = Dossier::new(source.id());
     deliver(&mut reordered, &random_packs(source.graph(), dice), |_, _| {})?;
     ensure!(reordered.graph().ids().ne(source.graph().ids()), "the order should have changed");
-    ensure!(restore(source.snapshot(), &reordered).is_err());
+    ensure!(restore(&source.snapshot(), &reordered).is_err());
     Ok(())
 }

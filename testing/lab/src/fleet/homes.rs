@@ -93,7 +93,7 @@ fn furnish(plan: &Plan, dossier: usize, people: &[Person], homes: &Path) -> Resu
     for &person in people.iter().filter(|&&it| plan.cast.dossiers_of[it].contains(&dossier)) {
         let is_current = plan.stays[person].first().is_some_and(|stay| stay.start < morning);
         let blocks = old.iter().chain(new.iter().filter(|_| is_current));
-        let blocks = blocks.map(|Block { pack, ids }| tideline_store::Block { pack, ids });
+        let blocks = blocks.map(Block::as_bytes);
         // Another thread may be giving this person another dossier.
         let home = Home::open(homes.join(person.to_string()))?.lock(Duration::from_secs(600))?;
         home.log(&world.dossier().id().0)?.append(&Vec::from_iter(blocks))?;

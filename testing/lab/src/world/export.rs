@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use tideline_core::{Block, Key, Op, graph::Cut};
+use tideline_core::{Block, Key, graph::Cut};
 use tideline_store::Home;
 
 use super::World;
@@ -26,34 +26,20 @@ impl World {
 
     /// The packs that bring a peer from `have` to `want`.
     pub fn packs(&mut self, have: &Cut, want: &Cut) -> Result<Vec<Vec<u8>>> {
-        Ok(self.blocks(have, want)?.into_iter().map(|block| block.pack).collect())
+        self.prove(want)?;
+        Ok(self.graph().packs(&mut have.clone(), want)?)
     }
 
     /// The same packs as blocks: full ones, as in a log that has been compacted.
     pub fn blocks(&mut self, have: &Cut, want: &Cut) -> Result<Vec<Block>> {
-        self.prove(want)?;
-        let graph = self.graph();
-        let mut have = have.clone();
-        let mut blocks = Vec::new();
-        while !have.covers(want) {
-            let had = have.clone();
-            let pack = graph.next_pack(&mut have, want)?.context("a pack is missing")?;
-            let mut ids = Vec::new();
-            for piece in graph.pieces_between(&had, &have) {
-                ids.extend((piece.first().0..=piece.last().0).flat_map(|op| graph.id(Op(op)).0));
-            }
-            blocks.push(Block { pack, ids });
-        }
-        Ok(blocks)
+        Ok(self.packs(have, want)?.into_iter().map(|pack| Block { pack }).collect())
     }
 
     /// Makes `home` that of `who`, and adds to it what their view holds beyond `have`. No peer may
     /// be running there.
     pub fn write_home(&mut self, who: Key, have: &Cut, home: &Path) -> Result<()> {
         let blocks = self.blocks(have, &self.view(who).clone())?;
-        let blocks = Vec::from_iter(
-            blocks.iter().map(|block| tideline_store::Block { pack: &block.pack, ids: &block.ids }),
-        );
+        let blocks = Vec::from_iter(blocks.iter().map(Block::as_bytes));
         let home = Home::open(home)?.lock(Duration::ZERO)?;
         home.seed_or(self.keyring.person(who)?.0)?;
         if !blocks.is_empty() {

@@ -27,7 +27,7 @@ use crate::{
 pub struct Replay {
     /// A home with one dossier
     home: PathBuf,
-    /// Believe the stored ids, as loading does
+    /// Believe the signatures, as loading does
     #[arg(long)]
     stored: bool,
 }
@@ -77,10 +77,10 @@ pub fn replay(arguments: &Replay) -> Result<()> {
     let mut replica = Stopwatch::new(Dossier::new(OpId(id)));
     let mut take = |block: Block| -> Result<_> {
         if !arguments.stored {
-            return replica.receive(block.pack, false);
+            return replica.receive(block, false);
         }
         let dossier = &mut replica.dossier;
-        timed(&mut replica.applying, || Ok(dossier.stage_stored(block.pack, block.ids)?.commit()))
+        timed(&mut replica.applying, || Ok(dossier.stage_stored(block)?.commit()))
     };
     let start = Instant::now();
     let mut failure = None;

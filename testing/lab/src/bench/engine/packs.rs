@@ -91,7 +91,7 @@ fn measure(kind: Kind, base: &Dossier, source: &Dossier) -> Result<f64> {
     for pack in graph.packs(&mut base.graph().whole(), &graph.whole())? {
         let (pack, start) = (Pack::decode(&pack)?.verify()?, processor_time()?);
         let batch = replica.stage(&pack)?;
-        stored_bytes += batch.blocks().map(|(_, it)| it.pack.len() + it.ids.len()).sum::<usize>();
+        stored_bytes += batch.blocks().map(|(_, it)| it.pack.len()).sum::<usize>();
         batch.commit_with_changes();
         times.push(processor_time()? - start);
     }

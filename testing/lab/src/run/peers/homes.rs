@@ -155,8 +155,8 @@ pub fn append(home: &Home, dossier: OpId, blocks: &[Block]) -> Result<()> {
     Ok(())
 }
 
-fn to_store(blocks: &[Block]) -> Vec<tideline_store::Block<'_>> {
-    blocks.iter().map(|it| tideline_store::Block { pack: &it.pack, ids: &it.ids }).collect()
+fn to_store(blocks: &[Block]) -> Vec<&[u8]> {
+    blocks.iter().map(Block::as_bytes).collect()
 }
 
 fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {

@@ -132,7 +132,7 @@ impl Machine {
         let mut packs = Vec::new();
         self.copy_home(&copy)?;
         let mut log = Home::open(&copy)?.lock(Duration::ZERO)?.log(&dossier.0)?;
-        let damage = log.load(|_, block| packs.push(block.pack.to_vec()))?;
+        let damage = log.load(|_, block| packs.push(block.to_vec()))?;
         drop(log);
         fs::remove_dir_all(copy)?;
         Ok(if damage.is_none() { packs } else { Vec::new() })
