@@ -15,7 +15,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Packs](packs.md) | A pack is limited by work, which never grows as operations are passed on; authors are charged by size |
 | [One change of format](format-3.md) | Every part has the same version, and the one before is refused |
 | [Links](links.md) | An edit names only the permission heads, with a secret salt, and a replica follows its own last operation |
-| [Ids](hashes.md) | Stored beside each block and kept in memory, not recomputed at load |
+| [Ids](hashes.md) | The first of each run and one in sixteen are kept, and the rest recomputed |
 | [Reconciliation](reconciliation.md) | Peers compare authors' tips, and probe only where there is a fork |
 | [Admission](admission.md) | Each author has two daily quotas, which replaced a total for life and turns |
 | [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
