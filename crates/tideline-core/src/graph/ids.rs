@@ -20,8 +20,10 @@ use crate::{
 };
 
 /// The worst case is an erasure just before a checkpoint. Each erasure since the last checkpoint is
-/// hashed, and so is the typing that they erase, which may begin just before a checkpoint of its own.
-pub const MOST_HASHES_FOR_AN_ID: usize = 2 * (ERASING_STRIDE - 1) + TYPING_STRIDE - 2;
+/// hashed. The first of them erases a keystroke just before a checkpoint, the second that checkpoint,
+/// and each of the others one more keystroke.
+pub const MOST_HASHES_FOR_AN_ID: usize =
+    (ERASING_STRIDE - 1) + (TYPING_STRIDE - 1) + (ERASING_STRIDE - 3);
 
 /// The ids that are kept, in order of arrival.
 #[derive(Clone, Debug, Default)]

@@ -1,5 +1,5 @@
-//! The size of an operation: about the bytes of disk that it takes, in a block, as a stored id and
-//! in a snapshot. It depends on the operation alone, so every peer charges an author the same,
+//! The size of an operation: about the most bytes of disk that it can take, in a block and in a snapshot
+//! that keeps its id. It depends on the operation alone, so every peer charges an author the same,
 //! however the operations were packed or cut into runs.
 //!
 //! Where an operation takes more memory than four times its bytes on disk, its size is raised to
