@@ -21,7 +21,7 @@
 //! log.append(&[b"an operation"])?;
 //!
 //! let mut packs = Vec::new();
-//! let damage = log.load(|_position, block| packs.push(block.pack.to_vec()))?;
+//! let damage = log.load(|_position, block| packs.push(block.to_vec()))?;
 //! assert_eq!(packs, [b"an operation"]);
 //! assert!(damage.is_none());
 //! # Ok::<(), Box<dyn std::error::Error>>(())

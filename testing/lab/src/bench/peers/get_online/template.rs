@@ -38,8 +38,7 @@ impl Template {
     pub fn write(&self, home: &Path) -> Result<()> {
         let home = Home::open(home)?;
         let blocks = self.blocks.iter();
-        let blocks =
-            Vec::from_iter(blocks.map(|it| tideline_store::Block { pack: &it.pack, ids: &it.ids }));
+        let blocks = Vec::from_iter(blocks.map(Block::as_bytes));
         home.lock(Duration::ZERO)?.log(&self.dossier.0)?.replace_all(&blocks)?;
         let records = home.dossier_records(&self.dossier.0);
         for (name, value) in &self.records {
