@@ -13,6 +13,9 @@
 - **Many trials.** Each needs a fresh difference and a fresh removal, and 300 of them on one pair would add
   six million operations to a history of two. A new pair for each would mostly time the writing of homes.
   A pair serves ten, so the history is never more than a tenth over.
+- **Where the laptop's side came from.** At first it was imported from a file, so all of it looked unshared and went in the early pack.
+  That flattered us by half a round trip. Every case is now also timed with that side handed over by a third member, who then goes offline.
+  The same differences are used for both, and the source with the worse p99 is the one reported.
 - **Cold** restarts both peers inside the timed part. The operating system's file cache stays warm.
 - **A time-out** counts as its full length, and fails the command.
 - **Bytes** are all the UDP payload that both sent, with the handshake and acknowledgements.

@@ -47,7 +47,7 @@ fn real_peers_catch_up_whatever_the_shape_and_the_split() -> Result<()> {
 #[test]
 fn a_catch_up_that_runs_out_of_time_fails_the_benchmark() {
     let outcome = bench(&format!("catch-up {SMALL} --trials 2 --link field --timeout-s 1"));
-    assert!(outcome.is_err_and(|error| error.to_string().contains("2 trials timed out")));
+    assert!(outcome.is_err_and(|error| error.to_string().contains("4 trials timed out")));
 }
 
 /// The line that `bench get-online` prints for all its cases, unless the machine cannot run it.

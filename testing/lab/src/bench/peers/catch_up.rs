@@ -2,13 +2,17 @@
 //!
 //! Later versions are timed against this command, so what it measures must not change.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
 use tideline_core::{
-    Role,
+    OpId, Role,
     graph::{Cut, Name},
 };
 use tideline_harness::remote::Holdings;
@@ -32,6 +36,18 @@ use crate::{
 
 /// Each trial adds to the history, so after this many the laptops start again from the first.
 const TRIALS_PER_PAIR: usize = 10;
+/// The third laptop, which runs only while it hands the first its side of the difference.
+const COLLEAGUE: usize = 2;
+
+/// How the laptop that dials came by its side of the difference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+enum Source {
+    /// From a file, so that no member is known to hold it, as with its user's own work
+    Own,
+    /// By a sync with a third member, who has gone offline since
+    Colleague,
+}
 
 /// The history, the difference and the circumstances.
 #[derive(Debug, clap::Args)]
@@ -40,13 +56,16 @@ pub struct Arguments {
     history: History,
     #[command(flatten)]
     divergence: Divergence,
+    /// How the laptop that dials came by its side. Each is timed, and the worse is reported.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "own,colleague")]
+    source: Vec<Source>,
     /// The link of the laptop that dials
     #[arg(long, value_enum, default_value_t = Route::Loopback)]
     link: Route,
     /// Start both processes inside the timed part, so that they must load the dossier first
     #[arg(long)]
     cold: bool,
-    /// How many catch-ups, each with a fresh difference. A p99 needs 300.
+    /// How many catch-ups for each source, each with a fresh difference. A p99 needs 300.
     #[arg(long, default_value_t = 10)]
     trials: usize,
     /// Keystrokes a second that each laptop's user types during the catch-up
@@ -79,19 +98,36 @@ struct Trial {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mut original = arguments.history.newsroom()?;
-    let flooder = arguments.flood.then(|| enlist_flooder(&mut original)).transpose()?;
+    let flooder = arguments.flood.then(|| enlist(&mut original, "flooder")).transpose()?;
+    let colleague = enlist(&mut original, "colleague")?;
+    let mut trials = BTreeMap::new();
+    for &source in &arguments.source {
+        trials.insert(source, run_trials(arguments, source, &original, colleague, flooder)?);
+    }
+    arguments.report(&trials)
+}
+
+/// Every source is timed on the same differences.
+fn run_trials(
+    arguments: &Arguments,
+    source: Source,
+    original: &Newsroom,
+    colleague: Seed,
+    flooder: Option<Seed>,
+) -> Result<Vec<Trial>> {
     let mut random = ChaCha8Rng::seed_from_u64(arguments.history.seed);
     let mut trials = Vec::new();
     while trials.len() < arguments.trials {
         let mut newsroom = original.clone();
-        let mut pair = start_pair(&mut newsroom, arguments.link, random.random())?;
+        let colleague = (source == Source::Colleague).then_some(colleague);
+        let mut pair = start_pair(&mut newsroom, colleague, arguments.link, random.random())?;
         let siege = flooder.map(|secret| pair.flood(&newsroom.world, secret)).transpose()?;
         for _ in 0..TRIALS_PER_PAIR.min(arguments.trials - trials.len()) {
             let difference = arguments.divergence.write(&mut newsroom, &mut random)?;
             let graph = newsroom.world.graph();
             let awaited = [HERE, THERE].map(|side| difference.lacked_by(side, graph));
-            let trial = arguments.trial(&mut pair, &mut newsroom, &difference, awaited)?;
-            eprintln!("trial {}: {:.1?}, {:?}", trials.len() + 1, trial.time, trial.cost);
+            let trial = arguments.trial(&mut pair, source, &mut newsroom, &difference, awaited)?;
+            eprintln!("{source:?} {}: {:.1?}, {:?}", trials.len() + 1, trial.time, trial.cost);
             let is_pair_dead = trial.cost.is_none();
             trials.push(trial);
             if is_pair_dead {
@@ -103,28 +139,34 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             ensure!(tally.delivered_items > 0, "the flood delivered nothing");
         }
     }
-    arguments.report(&trials)
+    Ok(trials)
 }
 
-/// Starts two laptops that hold the whole history.
-fn start_pair(newsroom: &mut Newsroom, link: Route, seed: u64) -> Result<Laptops> {
-    let mut pair = Laptops::new(newsroom.laptops, link, seed)?;
-    for side in [HERE, THERE] {
-        newsroom.world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
+/// Starts two laptops that hold the whole history. A colleague's holds it too, and is switched off.
+fn start_pair(
+    newsroom: &mut Newsroom,
+    colleague: Option<Seed>,
+    link: Route,
+    seed: u64,
+) -> Result<Laptops> {
+    let keys = Vec::from_iter(newsroom.laptops.into_iter().chain(colleague.map(world::key)));
+    let mut pair = Laptops::new(keys.clone(), link, seed)?;
+    for (side, key) in keys.into_iter().enumerate() {
+        newsroom.world.write_home(key, &Cut::default(), &pair.home(side))?;
     }
     pair.start_both()?;
     Ok(pair)
 }
 
 /// Makes one more editor, known to everyone, and returns their secret.
-fn enlist_flooder(newsroom: &mut Newsroom) -> Result<Seed> {
-    let secret = world::secret(0, "flooder");
-    let (founder, flooder) = (newsroom.founder(), newsroom.world.enrol(secret));
-    newsroom.world.grant(founder, flooder, Role::Editor)?;
+fn enlist(newsroom: &mut Newsroom, name: &str) -> Result<Seed> {
+    let secret = world::secret(0, name);
+    let (founder, editor) = (newsroom.founder(), newsroom.world.enrol(secret));
+    newsroom.world.grant(founder, editor, Role::Editor)?;
     newsroom.share();
     let view = newsroom.world.view(founder).clone();
     newsroom.world.prove(&view)?;
-    newsroom.world.set_view(flooder, view);
+    newsroom.world.set_view(editor, view);
     Ok(secret)
 }
 
@@ -133,6 +175,7 @@ impl Arguments {
     fn trial(
         &self,
         pair: &mut Laptops,
+        source: Source,
         newsroom: &mut Newsroom,
         difference: &Difference,
         awaited: [Vec<Name>; 2],
@@ -140,8 +183,10 @@ impl Arguments {
         let world = &mut newsroom.world;
         let dossier = world.dossier().id();
         let timeout = Duration::from_secs(self.timeout_s);
-        let payloads =
-            [feed(pair, HERE, world, difference)?, feed(pair, THERE, world, difference)?];
+        let payloads = [
+            feed(pair, HERE, source, world, difference)?,
+            feed(pair, THERE, Source::Own, world, difference)?,
+        ];
         let floor = floor(self.link, &payloads, &pair.home(HERE))?;
         let typing = Duration::from_secs(1).checked_div(self.typing);
         let race = Race { dossier, awaited, timeout, typing };
@@ -175,12 +220,18 @@ impl Arguments {
         Ok(Trial { time: finish.at - start, floor, cost, keystrokes: finish.keystrokes })
     }
 
-    fn report(&self, trials: &[Trial]) -> Result<()> {
+    /// Reports the source whose p99 is the worse.
+    fn report(&self, by_source: &BTreeMap<Source, Vec<Trial>>) -> Result<()> {
+        let times = |trials: &[Trial]| Spread::of(trials.iter().map(|it| milliseconds(it.time)));
+        let p99 = |trials: &[Trial]| times(trials).map_or(0.0, |time| time.p99);
+        let worse = by_source.iter().max_by(|one, other| p99(one.1).total_cmp(&p99(other.1)));
+        let (source, trials) = worse.context("no source was given")?;
         let costs = || trials.iter().filter_map(|trial| trial.cost);
         let different = self.divergence.different;
         let keystrokes = || trials.iter().flat_map(|trial| &trial.keystrokes).copied();
-        let time = Spread::of(trials.iter().map(|trial| milliseconds(trial.time)));
-        let timeouts = trials.len() - costs().count();
+        let time = times(trials);
+        let timeouts = by_source.values().flatten().filter(|trial| trial.cost.is_none()).count();
+        let each = by_source.iter().map(|(source, trials)| (source, times(trials)));
         let floor = Spread::of(trials.iter().map(|trial| milliseconds(trial.floor)));
         report! {
             "bench": "catch-up",
@@ -190,6 +241,8 @@ impl Arguments {
             "different": different,
             "shape": self.divergence.shape,
             "split": self.divergence.split,
+            "source": source,
+            "ms_by_source": BTreeMap::from_iter(each),
             "link": self.link,
             "cold": self.cold,
             "flood": self.flood,
@@ -211,17 +264,36 @@ impl Arguments {
 
 /// Gives one laptop its side of the difference, untimed, and leaves the dossier open on it.
 fn feed(
-    pair: &Laptops,
+    pair: &mut Laptops,
     side: usize,
+    source: Source,
     world: &mut World,
     difference: &Difference,
 ) -> Result<Payload> {
     let (dossier, view) = (world.dossier().id(), &difference.views[side]);
     let packs = world.packs(&difference.common, view)?;
     let remote = pair.remote(side)?;
-    remote.import(dossier, &packs)?;
+    match source {
+        Source::Own => remote.import(dossier, &packs)?,
+        Source::Colleague => pass_through_colleague(pair, side, dossier, &packs)?,
+    }
     remote.open(dossier)?;
     Payload::new(view.count_beyond(world.graph(), &difference.common), &packs)
+}
+
+/// Has the colleague catch up with a laptop, import `packs`, hand them over and leave.
+fn pass_through_colleague(
+    pair: &mut Laptops,
+    side: usize,
+    dossier: OpId,
+    packs: &[Vec<u8>],
+) -> Result<()> {
+    pair.start(COLLEAGUE)?;
+    let (laptop, colleague) = (pair.remote(side)?, pair.remote(COLLEAGUE)?);
+    colleague.sync(dossier, &laptop)?;
+    colleague.import(dossier, packs)?;
+    colleague.sync(dossier, &laptop)?;
+    pair.stop(COLLEAGUE)
 }
 
 /// Lets the last keystrokes cross, and tells the world of them all.
@@ -263,12 +335,13 @@ mod tests {
         let arguments = Arguments::from_arg_matches(&command.get_matches_from(flags.split(' ')))?;
         let mut newsroom = arguments.history.newsroom()?;
         // On this link nothing can arrive for over a second.
-        let mut pair = start_pair(&mut newsroom, Route::Field, 0)?;
+        let mut pair = start_pair(&mut newsroom, None, Route::Field, 0)?;
         let random = &mut ChaCha8Rng::seed_from_u64(0);
         let difference = arguments.divergence.write(&mut newsroom, random)?;
 
         let nothing = Default::default();
-        let error = arguments.trial(&mut pair, &mut newsroom, &difference, nothing).err();
+        let error =
+            arguments.trial(&mut pair, Source::Own, &mut newsroom, &difference, nothing).err();
         let error = format!("{:#}", error.context("the trial passed")?);
         assert!(error.contains("when the clock stopped: it lacked"), "{error}");
         Ok(())

@@ -89,8 +89,13 @@ impl Laptops {
 
     /// Starts both at the same moment.
     pub fn start_both(&mut self) -> Result<()> {
-        self.processes = on_both(|side| self.launch(side))?.map(Some).into();
+        [self.processes[HERE], self.processes[THERE]] =
+            on_both(|side| self.launch(side))?.map(Some);
         Ok(())
+    }
+
+    pub fn stop(&mut self, side: usize) -> Result<()> {
+        self.processes[side].take().map_or(Ok(()), Process::shut_down)
     }
 
     pub fn shut_down(&mut self) -> Result<()> {
