@@ -27,6 +27,8 @@ pub(crate) struct Recipient {
     pub has_copy: bool,
     /// The digest of the last notices that they were left.
     pub told: [u8; 32],
+    /// Whether they are finally removed, and have been left all that they are owed.
+    pub is_finished: bool,
     /// The posters whose labels do not count for them.
     pub doubts: Vec<Key>,
 }
@@ -51,7 +53,8 @@ impl Coverage {
             }
         }
         let (has_copy, doubts) = (report.is_complete, report.doubts.clone());
-        self.recipients.insert(poster, Recipient { covered, has_copy, told: [0; 32], doubts });
+        self.recipients
+            .insert(poster, Recipient { covered, has_copy, doubts, ..Recipient::default() });
     }
 
     /// Appends the encoding. Most recipients are covered alike, so each distinct cut is named once.
@@ -71,6 +74,7 @@ impl Coverage {
             }
             out.put_byte(recipient.has_copy.into());
             out.put(&recipient.told);
+            out.put_byte(recipient.is_finished.into());
             encode_keys(&recipient.doubts, out);
         });
     }
@@ -89,6 +93,7 @@ impl Coverage {
                 covered: cuts[index].clone(),
                 has_copy: from.flag()?,
                 told: from.array()?,
+                is_finished: from.flag()?,
                 doubts: from.list(limits::DOUBTS, WHAT, Key::decode)?,
             };
             Ok::<_, Malformed>((key, recipient))

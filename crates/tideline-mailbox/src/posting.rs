@@ -11,6 +11,7 @@ use tideline_sync::{Access, Disk, Message, Replica};
 
 use crate::{
     Mailbox,
+    coverage::Recipient,
     label::{Label, Report, Served, ends_beyond},
     limits,
     mailbox::{audience, colleagues},
@@ -49,6 +50,15 @@ impl<'a, D: Disk> Post<'a, D> {
         is_volunteer: bool,
         now_s: u32,
     ) -> Self {
+        // Someone who has been let back in is owed the news of their next removal.
+        for (_, recipient) in mailbox
+            .coverage
+            .recipients
+            .iter_mut()
+            .filter(|(key, _)| replica.is_worth_dialling(**key))
+        {
+            recipient.is_finished = false;
+        }
         let covered = |key| mailbox.coverage.recipients.get(&key).map(|it| it.covered.clone());
         let members = audience(replica);
         let others = colleagues(replica).filter(|&key| members.position(key).is_some());
@@ -177,39 +187,44 @@ impl<'a, D: Disk> Post<'a, D> {
     /// Adds, for each former member what a live session would send them.
     /// Those parcels are sealed for that one person, so no other member can see that it has been done.
     fn add_outsiders(&mut self, mailbox: &mut Mailbox) {
-        let (replica, graph) = (self.replica, self.graph());
+        let replica = self.replica;
         let (ledger_size, before) =
             (replica.dossier().permissions().ledger.len(), self.parcels.len());
         if mailbox.outsiders_served_at == Some(ledger_size) {
             return;
         }
         for key in outsiders(mailbox, replica) {
-            let Some(mut owed) = replica.owed_to_outsider(key) else { continue };
-            let recipient = mailbox.coverage.recipients.get(&key).cloned().unwrap_or_default();
-            let audience = Audience::new([key, replica.owner()]);
-            if recipient.told != self.digest(&owed.notices) {
-                self.add_notices(audience.clone(), std::mem::take(&mut owed.notices));
-            }
-            let mut have = recipient.covered;
-            have.intersect(owed.operations());
-            // Someone of whom nothing is known probably has their past, and is not sent a long one.
-            let is_worth_sending = have.branches().next().is_some()
-                || is_small(graph.pieces_between(&have, owed.operations()));
-            while is_worth_sending && !self.is_full() {
-                let base = have.clone();
-                let Some(pack) = owed.next_pack(graph, &mut have) else { break };
-                let (served, ends) =
-                    (Served::new(&audience, |it| it == key), ends_beyond(graph, &have, &base));
-                self.add_pack(
-                    audience.clone(),
-                    Label::Pack { served, ends, is_needed: true },
-                    pack,
-                );
+            let recipient = mailbox.coverage.recipients.entry(key).or_default();
+            if !recipient.is_finished && !self.add_outsider(key, recipient) && !self.is_full() {
+                recipient.is_finished = !replica.is_worth_dialling(key);
             }
         }
         if self.parcels.len() == before && !self.is_full() {
             mailbox.outsiders_served_at = Some(ledger_size);
         }
+    }
+
+    /// Adds what one former member is owed and has not been left. Says whether there was any.
+    fn add_outsider(&mut self, key: Key, recipient: &Recipient) -> bool {
+        let (graph, before) = (self.graph(), self.parcels.len());
+        let Some(mut owed) = self.replica.owed_to_outsider(key) else { return false };
+        let audience = Audience::new([key, self.replica.owner()]);
+        if recipient.told != self.digest(&owed.notices) {
+            self.add_notices(audience.clone(), std::mem::take(&mut owed.notices));
+        }
+        let mut have = recipient.covered.clone();
+        have.intersect(owed.operations());
+        // Someone of whom nothing is known probably has their past, and is not sent a long one.
+        let is_worth_sending = have.branches().next().is_some()
+            || is_small(graph.pieces_between(&have, owed.operations()));
+        while is_worth_sending && !self.is_full() {
+            let base = have.clone();
+            let Some(pack) = owed.next_pack(graph, &mut have) else { break };
+            let (served, ends) =
+                (Served::new(&audience, |it| it == key), ends_beyond(graph, &have, &base));
+            self.add_pack(audience.clone(), Label::Pack { served, ends, is_needed: true }, pack);
+        }
+        self.parcels.len() > before
     }
 
     fn add_report(&mut self, mailbox: &Mailbox) {

@@ -2,7 +2,7 @@
 //! member is served, exactly as they would be on a stream.
 
 use tideline_core::{
-    Key, Notice, Op, Role,
+    Key, Notice, Op, Permissions, Role,
     graph::{Cut, Graph},
 };
 
@@ -63,13 +63,16 @@ impl<D: Disk> Replica<D> {
     }
 
     /// What to leave for someone who is no member. Not everyone need do it, so there is an answer
-    /// only if the user is an admin or had a part in deciding their standing.
+    /// only if the user is an admin or has ever signed a permission operation.
     pub fn owed_to_outsider(&self, who: Key) -> Option<Owed> {
         let (local, me) = (self.local(0), self.signer.key());
+        let Permissions { ledger, roster, .. } = local.permissions;
+        // This is asked first, since working out a readable past walks the whole history.
+        if roster.role(me) != Some(Role::Admin) && ledger.authored_by(me).is_empty() {
+            return None;
+        }
         let (notices, operations) = outsider_entitlement(local, who);
-        let has_a_part = notices.iter().any(|notice| notice.permission.author == me);
-        let is_admin = local.permissions.roster.role(me) == Some(Role::Admin);
-        (has_a_part || is_admin).then_some(Owed { notices, operations, segment_start: Op(0) })
+        Some(Owed { notices, operations, segment_start: Op(0) })
     }
 
     /// Takes a pack at the expense of `poster`, who says whether it `is_needed` by work that counts.
