@@ -30,6 +30,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Hubs](hubs.md) | A peer keeps its own link to every hub, and asks who is present before it dials |
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
+| [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
 | [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and each screen says three things: what is so, what the button does, and whose step is next |

@@ -24,4 +24,5 @@ single agreement however many colleagues there are. Someone with 22 full dossier
 in ten runs of a debug build. Most of that is the transport noticing its new address.
 
 **A surprise.** On moving straight to a second network, discovery answered as fast, but catching up took 4.8 to 5.3 s. The
-connection from the first network had to time out before anyone dialled again.
+connection from the first network had to time out before anyone dialled again. Now that peers close their connections when
+the network changes, it took 0.47 s.

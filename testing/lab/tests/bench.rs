@@ -50,6 +50,16 @@ fn a_catch_up_that_runs_out_of_time_fails_the_benchmark() {
     assert!(outcome.is_err_and(|error| error.to_string().contains("4 trials timed out")));
 }
 
+#[test]
+fn a_laptop_catches_up_from_a_mailbox() -> Result<()> {
+    if Internet::start_or_skip(0)?.is_some() {
+        let flags = "--different 1000 --trials 2 --parcels 3";
+        assert!(bench(&format!("mailbox {SMALL} {flags}"))?["p99_ms"].is_number());
+        assert!(bench(&format!("mailbox-members {SMALL} --link loopback"))?["hub_kb"].is_number());
+    }
+    Ok(())
+}
+
 /// The line that `bench get-online` prints for all its cases, unless the machine cannot run it.
 fn get_online(flags: &str) -> Result<Option<Value>> {
     if Internet::start_or_skip(0)?.is_none() {

@@ -20,6 +20,12 @@ fn up_at_home(laptop: &mut Laptop, flags: &[&str]) -> Result<()> {
     laptop.up_with(|command| command.args(["--advertise", "127.0.0.1:9"]).args(flags))
 }
 
+/// A hub that keeps no parcels, so that work cannot pass by its mailbox when its relay has failed.
+fn relay_only(sandbox: &Sandbox, name: &str) -> Result<HubProcess> {
+    let flags = ["--listen", "127.0.0.1:0", "--mailbox-gigabytes", "0"];
+    HubProcess::start_with(sandbox, name, |command| command.args(flags))
+}
+
 fn list(admin: &Laptop, dossier: &str, hub: &HubProcess) -> Result<()> {
     admin.run(&format!("hubs {dossier} --add {}", hub.address())).map(drop)
 }
@@ -52,7 +58,7 @@ fn two_homes<'a>(sandbox: &'a Sandbox, hubs: &[&HubProcess]) -> Result<(Laptop<'
 #[test]
 fn two_homes_share_a_dossier_through_its_hub_and_again_once_that_has_restarted() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let hub = HubProcess::start(&sandbox, "hub")?;
+    let hub = relay_only(&sandbox, "hub")?;
     let (ann, dee) = two_homes(&sandbox, &[&hub])?;
     assert_eq!(dee.json("hubs d")?, json!({ "hubs": [hub.address()] }));
     passes_an_edit(&dee, &ann)?;
@@ -60,7 +66,7 @@ fn two_homes_share_a_dossier_through_its_hub_and_again_once_that_has_restarted()
 
     let address = hub.address().to_owned();
     drop(hub);
-    let hub = HubProcess::start(&sandbox, "hub")?;
+    let hub = relay_only(&sandbox, "hub")?;
     assert_eq!(hub.address(), address);
     passes_an_edit(&ann, &dee)
 }
@@ -68,7 +74,7 @@ fn two_homes_share_a_dossier_through_its_hub_and_again_once_that_has_restarted()
 #[test]
 fn a_move_is_followed_through_the_hub_which_the_new_dossier_lists_too() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let hub = HubProcess::start(&sandbox, "hub")?;
+    let hub = relay_only(&sandbox, "hub")?;
     let (ann, dee) = two_homes(&sandbox, &[&hub])?;
     let old = ann.field("status d", "dossier")?;
     let new = ann.field("move d", "dossier")?;
@@ -81,7 +87,7 @@ fn a_move_is_followed_through_the_hub_which_the_new_dossier_lists_too() -> Resul
 #[test]
 fn when_the_hub_in_use_falls_silent_the_other_takes_over() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [first, second] = ["first", "second"].map(|name| HubProcess::start(&sandbox, name));
+    let [first, second] = ["first", "second"].map(|name| relay_only(&sandbox, name));
     let (first, second) = (first?, second?);
     let (ann, dee) = two_homes(&sandbox, &[&first])?;
     passes_an_edit(&dee, &ann)?;
@@ -94,7 +100,7 @@ fn when_the_hub_in_use_falls_silent_the_other_takes_over() -> Result<()> {
 #[test]
 fn someone_with_dossiers_at_two_hubs_is_reached_at_both() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ours, theirs] = ["ours", "theirs"].map(|name| HubProcess::start(&sandbox, name));
+    let [ours, theirs] = ["ours", "theirs"].map(|name| relay_only(&sandbox, name));
     let (ours, theirs) = (ours?, theirs?);
     let (ann, dee) = two_homes(&sandbox, &[&ours])?;
     let cy = Laptop::new(&sandbox, "Cy")?;
@@ -110,7 +116,7 @@ fn someone_with_dossiers_at_two_hubs_is_reached_at_both() -> Result<()> {
 #[test]
 fn a_hub_that_an_admin_removes_is_left() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [old, new] = ["old", "new"].map(|name| HubProcess::start(&sandbox, name));
+    let [old, new] = ["old", "new"].map(|name| relay_only(&sandbox, name));
     let (old, new) = (old?, new?);
     let (ann, dee) = two_homes(&sandbox, &[&old, &new])?;
     await_clients(&old, 2)?;
@@ -123,7 +129,7 @@ fn a_hub_that_an_admin_removes_is_left() -> Result<()> {
 #[test]
 fn a_relay_that_only_the_inviter_names_is_remembered_by_both() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let hub = HubProcess::start(&sandbox, "hub")?;
+    let hub = relay_only(&sandbox, "hub")?;
     let ann = founder(&sandbox)?;
     let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
     let mut dee = Laptop::new(&sandbox, "Dee")?;
@@ -140,7 +146,7 @@ fn a_relay_that_only_the_inviter_names_is_remembered_by_both() -> Result<()> {
 #[test]
 fn a_members_own_relay_is_used_by_others_only_once_that_member_is_an_admin() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [listed, dees] = ["listed", "dees"].map(|name| HubProcess::start(&sandbox, name));
+    let [listed, dees] = ["listed", "dees"].map(|name| relay_only(&sandbox, name));
     let (listed, dees) = (listed?, dees?);
     let (ann, mut dee) = two_homes(&sandbox, &[&listed])?;
     dee.down()?;
@@ -195,7 +201,7 @@ fn a_plain_relay_serves_those_who_trust_its_private_authority() -> Result<()> {
 fn a_sync_with_an_address_goes_through_the_hub_only_to_a_peer_that_is_at_that_address() -> Result<()>
 {
     let sandbox = Sandbox::new()?;
-    let hub = HubProcess::start(&sandbox, "hub")?;
+    let hub = relay_only(&sandbox, "hub")?;
     let (ann, dee) = two_homes(&sandbox, &[&hub])?;
     dee.run(&format!("sync d --with {}", ann.key))?;
     dee.run(&format!("sync d --with {}@127.0.0.1:9", ann.key))?;

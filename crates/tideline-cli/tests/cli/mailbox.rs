@@ -3,6 +3,7 @@
 
 use std::{
     fs,
+    net::UdpSocket,
     path::Path,
     process::Stdio,
     thread::sleep,
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tideline_attacks::Loot;
 use tideline_core::{Key, OpId};
+use tideline_disk_faults::Disk;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 use tideline_store::Home;
 
@@ -145,7 +147,10 @@ fn a_removal_in_mid_edit_reaches_everyone_and_its_subject_reads_nothing_after() 
     visit(&[&ben, &cy, &ann, &ben])?;
 
     assert_eq!(agreed_text(&[&ann, &ben])?, "Secret. The tide");
-    assert_eq!((count(&ann, "excluded")?, count(&ben, "excluded")?), (2, 2));
+    // Both hold all of Cy's excluded work: her two edits, and whatever her peer signed beside them.
+    let excluded = count(&cy, "excluded")?;
+    assert!(excluded >= 2);
+    assert_eq!((count(&ann, "excluded")?, count(&ben, "excluded")?), (excluded, excluded));
     assert_eq!(cy.json("members d")?["removed"][&cy.key], "final");
     assert_eq!(cy.run("cat d notes")?, "The tide");
     let stolen = seize(&sandbox.path().join("hub"))?.read_with(&Home::open(cy.home())?.seed()?);
@@ -232,6 +237,53 @@ fn a_hub_that_is_killed_rolled_back_wiped_or_damaged_costs_only_visits() -> Resu
         visit(&[&ben, &cy])?;
         assert!(agreed_text(&[&ann, &ben, &cy])?.starts_with(mishap));
     }
+    Ok(())
+}
+
+#[test]
+fn what_a_hub_has_acknowledged_survives_a_power_cut() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let home = sandbox.path().join("hub");
+    fs::create_dir(&home)?;
+    let disk = Disk::new(&home, &sandbox.path().join("control"))?;
+    let start = || {
+        HubProcess::start_with(&sandbox, "hub", |it| {
+            disk.attach(it).args(["--listen", "127.0.0.1:0"])
+        })
+    };
+    let mut hub = start()?;
+    let [ann, ben, _] = office(&sandbox, &hub, ["editor", "editor"])?;
+    for text in ["First. ", "Second. "] {
+        write(&ann, text)?;
+        visit(&[&ann])?;
+        drop(hub);
+        disk.cut_power()?;
+        disk.settle()?;
+        hub = start()?;
+        visit(&[&ben])?;
+        assert!(ben.run("cat d notes")?.starts_with(text));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_mailbox_is_reached_through_the_relay_where_its_own_port_is_not() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [mut ann, mut ben, _] = office(&sandbox, &hub, ["editor", "editor"])?;
+    let port = hub.listen_address().port() + 1;
+    drop(hub);
+    let _black_hole = UdpSocket::bind(("127.0.0.1", port))?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    write(&ann, "Relayed. ")?;
+    for laptop in [&mut ann, &mut ben] {
+        // A laptop that advertises an address punches no holes.
+        laptop.up_with(|command| command.args(["--manual", "--advertise", "127.0.0.1:9"]))?;
+        visit(&[laptop])?;
+        laptop.down()?;
+    }
+    assert_eq!(agreed_text(&[&ann, &ben])?, "Relayed. The tide");
+    assert!(hub.metric("sent_bytes_total")? > 1000);
     Ok(())
 }
 

@@ -1,0 +1,72 @@
+# The mailbox
+
+**The problem.** Two laptops that are never open together never synced. The only answer was an always-on reader, which holds every
+dossier in plain text and is what an adversary would seize. [The design](../docs/MAILBOX.md) is what came of the choices below.
+
+## Whose keys
+
+| Way | A key for 300 | A newcomer who is granted by key alone | |
+|---|---|---|---|
+| A signed card from each person, with an X-Wing key | 350 kB | Must visit before anyone can seal for them, so `join` needs the admin to come twice | Resists a quantum computer |
+| **The Ed25519 key itself, as X25519** | 34 kB | Can be sealed for at once | No cards to spread, store or equivocate over |
+| One key for the group, or a tree | | | Replicated state that must follow every duel and lapsed removal |
+
+Only the second was built; the first's size is worked out. One key thus signs and decrypts, as in `age` and libsodium. The price is that a
+hub can keep parcels for a future quantum computer, as anyone can keep today's QUIC. Cards could be added later for those who have one.
+
+## What to post
+
+The first sketch had three mechanisms: a shared log, a first copy sealed for one newcomer, and repairs sealed for whoever asked. With 300 members
+it fails, because nobody can see that someone else has answered, so everybody answers. Having each member keep their tips at the hub
+fails too: 300 lists of 10 kB or more are 3 MB for a returning laptop to read.
+
+So everything is sealed for all members, and a small label says whom it serves. Everyone works out from the labels what each member has been
+left, and posts the rest. A first copy, a lapsed removal and a repair are then one case, and large bodies are fetched only by those who lack them.
+
+That lets a member lie: "I have left Ann's work for Ben", over garbage, and each time before Ann looks. Ben's report therefore names whom he doubts.
+With that check taken out, the test of it fails.
+
+## Wrong turns
+
+- **A poster was not credited with what they posted.** Ben then thought that Ann lacked her own work, and left all of it again for her. Eight tests
+  on real peers passed, since everyone converged. It was found by a test that counts parcels.
+- **Every visit worked out what each former member may read**, which walks the history, before asking whether this laptop need tell them. Ten
+  catch-ups in a row, each with one more removal, went from 0.5 to 3.2 s. Now only those with a part in permissions do it, until it has been left.
+- **Every member would have uploaded each first copy at once.** An admin now does, and others only after a random wait. That was reasoned, not measured.
+- **The gate is on time.** Holding peers back until the mailbox answers would let a dead hub stop two laptops in one room, so it gives up after 1.5 s.
+
+## Figures
+
+`tideline-lab bench mailbox` runs a real peer and a real hub in namespaces, on the standard history and difference. The clock runs from dialling until
+the laptop shows all that was left and the hub has stored all of the laptop's side. Every trial is checked. These were release builds on a
+32-core machine whose load was between 40 and 100 from other work, so they are noisy.
+
+| The colleagues' side was left in | Link | Trials | Median | Worst | Target at p99 |
+|---|---|---|---|---|---|
+| One visit | Office | 10, at a load of 42 | 367 ms | 388 ms | 500 ms |
+| One visit | Office | 100, at a load of about 80 | 372 ms | 670 ms | **missed: 571 ms** |
+| One visit | No delay | 4 | 77 ms | 88 ms | |
+| 300 visits (`--parcels 300`) | Office | 5 | 1.5 s | 1.8 s | **missed** |
+| The same, with the homes in memory | Office | 4 | 0.46 to 0.56 s | 1.0 s | |
+
+Three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one**: each is admitted and synced to disk alone, because each
+has its own poster to charge. One sync for a whole page is the next thing to try. All 300 came from one poster; 150 posters would add as many unwrappings.
+
+`bench mailbox-members` has a member of a dossier of 302 leave one sentence over the field link, once each:
+
+| After | The hub's file grows by | The visit takes |
+|---|---|---|
+| No change | under a page | 2.0 s |
+| Their first visit, which needs a key | 40 kB | 3.8 s |
+| A removal, which needs a new key, and here the notice too | 94 kB | 4.2 s |
+| An invitation, if it falls to them to leave the copy | 6.4 MB | 119 s |
+
+If all 300 post after a change, their keys take about 12 MB at the hub. Each recipient downloads only their own wrap of each.
+
+## How it was checked
+
+`crates/tideline-hub/tests/mailbox` runs real replicas against the hub's real store, with six kinds of lie and two of sabotage. 400 random stories
+passed (`SEEDS=20`). The thief in them shares no code with the mailbox. `crates/tideline-cli/tests/cli/mailbox.rs` has real processes and a power cut.
+Three deliberate breakages each failed a test: sealing for everyone ever named, ignoring doubts, and serving peers before collecting.
+
+Nobody but its author has attacked the design, and no cryptographer has read it.
