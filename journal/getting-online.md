@@ -57,13 +57,19 @@ includes waiting for the line to come back, so one outage slowed the recovery fr
 **A wrong guess.** Early runs showed catch-ups of 2.3 s after very short absences, and we blamed the colleague's stale connection.
 With logging on, 40 more trials took at most 1.3 s. We never found the cause, and suspect the machine.
 
+## What mailboxes did to it
+
+Within minutes of their arrival the benchmark showed two things that no test had. Every catch-up on a new network took 0.8 s longer, because
+streams wait for a visit to the mailbox, and the task that restarts visits had a `select!` arm that any other news disabled. That is mended.
+The other shows only at full size, where the median rose to 3.6 s, and is not: see [Performance](../docs/PERFORMANCE.md#getting-online).
+
 ## What remains
 
 - **A line that drops for two to five seconds.** The connection survives, and is slower than a new one would be. It probes once a second,
   and we suspect its collapsed window for the rest. Closing it when a hub says that its peer has come back would be quick, and would let
   a hub cut direct connections at will.
-- **With no hub, a member who has never answered before and comes online later** is found only by random dials among all the others. One
-  of 29 laptops that started before the only dialable member had not found it after two minutes. The benchmark now starts the dialable
-  first, as they would be when the others joined, so it does not show this.
+- **With no hub, a member who has never answered before and comes online later** is found only by a sweep of the roster. At first there was one
+  sweep on each network, and one laptop in 29, and later one in 99, had not found the only dialable member after two minutes. Sweeps now repeat, but
+  only twice a minute. The benchmark starts the dialable first, as they would be when the others joined, so it does not time this.
 - **A router that draws ports at random** never gets a direct path to a home. Guessing ports would take hundreds of packets a try.
 - **Port mapping** is tested only against our own small NAT-PMP responder. PCP and UPnP come from the same library, untried.
