@@ -39,14 +39,14 @@ With that check taken out, the test of it fails.
 
 `tideline-lab bench mailbox` runs a real peer and a real hub in namespaces, on the standard history and difference. The clock runs from dialling until
 the laptop shows all that was left and the hub has stored all of the laptop's side. Every trial is checked. These were release builds on a
-32-core machine whose load was between 40 and 100 from other work, so they are noisy.
+32-core machine whose load was between 40 and 240 from other work, so they are noisy.
 
 | The colleagues' side was left in | Link | Trials | Median | Worst | Target at p99 |
 |---|---|---|---|---|---|
 | One visit | Office | 10, at a load of 42 | 367 ms | 388 ms | 500 ms |
 | One visit | Office | 100, at a load of about 80 | 372 ms | 670 ms | **missed: 571 ms** |
 | One visit | No delay | 4 | 77 ms | 88 ms | |
-| 300 visits (`--parcels 300`) | Office | 5 | 1.5 s | 1.8 s | **missed** |
+| 300 visits (`--parcels 300`) | Office | 11, six at a load over 200 | 1.5 s | 2.2 s | **missed** |
 | The same, with the homes in memory | Office | 4 | 0.46 to 0.56 s | 1.0 s | |
 
 Three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one**: each is admitted and synced to disk alone, because each
