@@ -31,6 +31,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
+| [Invitations](invitations.md) | A link carries a secret and grants nothing; the admin's own peer makes it expire and work once |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |
 | [A crowd of strangers](strangers.md) | Only a few callers at a time may send a whole catch-up before they are known |
 | [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and each screen says three things: what is so, what the button does, and whose step is next |

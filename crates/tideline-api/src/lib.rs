@@ -67,6 +67,7 @@ pub use permissions::{
     droppable::Droppable,
     history::{CharterFate, CharterMention, Deed, DeedKind},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
+    invitations::{Approve, Approved, Invite, Invited, JoinRequest, JoinRequests},
     names::{IdentityCheck, Naming},
     next_step::{NextStep, StepKind},
     people::{Members, People, Profile},

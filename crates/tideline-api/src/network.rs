@@ -16,7 +16,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
 use tideline_net::DialError;
-use tideline_node::{BadTicket, Error, Network, Ticket};
+use tideline_node::{BadTicket, Decision, Error, Link, Network, OpenDossier, Ticket};
 use utoipa::ToSchema;
 
 use crate::{
@@ -27,7 +27,8 @@ use crate::{
 /// All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Invitation {
-    /// The dossier, its hubs, and some members' addresses.
+    /// The dossier, its hubs, and some members' addresses. To join, it may also be any text that
+    /// holds an invitation's link.
     pub ticket: String,
 }
 
@@ -187,14 +188,52 @@ impl Service {
         }
     }
 
+    /// Asks to join by a link, and fetches a first copy if that has been approved.
+    async fn join_by_link(&self, link: &Link) -> Result<Created, Problem> {
+        let mailboxes = link.ticket.hubs.iter().flat_map(|hub| hub.mailbox_sockets());
+        self.reach_for(&Vec::from_iter(mailboxes.chain(link.ticket.addresses()))).await?;
+        let pending =
+            |cause| Kind::Pending.because(cause, "you can wait, or use the link again later");
+        let refused = |cause| Kind::Forbidden.because(cause, "ask the admin for another");
+        let joined = match self.peer.ask_to_join(link).await {
+            Decision::Approved => self.peer.join(&link.ticket, self.activity.observer()).await,
+            Decision::Pending => return Err(pending("the admin has yet to approve you")),
+            Decision::Undelivered => {
+                return Err(pending("neither the admin nor a hub answers yet"));
+            }
+            Decision::Used => return Err(refused("this link has been used for someone else")),
+            Decision::Expired => return Err(refused("this link has expired")),
+        };
+        match joined {
+            Err(Error::Dial(_) | Error::NotShared | Error::NoCopyYet | Error::Interrupted) => {
+                Err(pending("you are approved, and your copy has yet to come"))
+            }
+            joined => {
+                let (id, me) = (joined?, self.peer.key());
+                let role =
+                    move |open: &mut OpenDossier| open.dossier().permissions().roster.role(me);
+                let role = self.peer.with(id, role).await?;
+                role.map(|_| Created { dossier: id.to_string() })
+                    .ok_or_else(|| refused("you have been removed since this link was used"))
+            }
+        }
+    }
+
+    /// Goes online far enough to reach a dossier's mailboxes, and says whether it has any.
+    pub(crate) async fn reach_for_hubs(&self, id: OpId) -> Result<bool, Problem> {
+        let deposits = self.peer.with(id, |open| open.deposits()).await?;
+        if !deposits.is_empty() {
+            let sockets = deposits.iter().flat_map(|deposit| deposit.hub.mailbox_sockets());
+            self.reach_for(&Vec::from_iter(sockets)).await?;
+        }
+        Ok(!deposits.is_empty())
+    }
+
     /// Visits a dossier's mailboxes, and says what that has achieved.
     async fn sync_with_hubs(&self, id: OpId) -> Result<String, Problem> {
-        let deposits = self.peer.with(id, |open| open.deposits()).await?;
-        if deposits.is_empty() {
+        if !self.reach_for_hubs(id).await? {
             return Err(Error::NoMailbox.into());
         }
-        self.reach_for(&Vec::from_iter(deposits.iter().flat_map(|it| it.hub.mailbox_sockets())))
-            .await?;
         self.peer.visit_hubs(id).await?;
         Ok("You have collected what was waiting at a hub, and left your work there.".into())
     }
@@ -221,21 +260,24 @@ pub(crate) async fn ticket(
     Ok(Json(Invitation { ticket: service.peer.ticket(service.find(&dossier).await?).to_string() }))
 }
 
-/// Fetches a first copy, and answers once that is complete.
+/// Fetches a first copy, and answers once that is complete. A link is `pending` until it is approved.
 #[utoipa::path(post, path = "/api/join",
     request_body = Invitation, responses((status = OK, body = Created)))]
 pub(crate) async fn join(
     State(service): State<Service>,
     Json(invitation): Json<Invitation>,
 ) -> Answer<Created> {
-    let ticket = invitation.ticket.parse::<Ticket>().map_err(|error| {
+    let unusable = |error| {
         let hint = match error {
             BadTicket::Garbled => "copy the whole of it, or ask a member to run `tideline ticket`",
             BadTicket::OtherVersion => SAME_VERSION,
         };
         Kind::Invalid.because(error, hint)
-    })?;
-    service.join(&ticket).await.map(Json)
+    };
+    match Link::find(&invitation.ticket) {
+        Some(link) => service.join_by_link(&link.map_err(unusable)?).await.map(Json),
+        None => service.join(&invitation.ticket.parse().map_err(unusable)?).await.map(Json),
+    }
 }
 
 fn nobody_answered(ticket: &Ticket) -> Problem {

@@ -45,6 +45,8 @@ pub enum Kind {
     NotFound,
     /// It cannot be done as things stand.
     Conflict,
+    /// It is waiting for another person, and should be asked again.
+    Pending,
     /// Another peer could not be reached, or would not talk.
     Unreachable,
     /// There is no room on the disk.
@@ -67,6 +69,7 @@ impl Kind {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::Conflict => StatusCode::CONFLICT,
+            Self::Pending => StatusCode::TOO_EARLY,
             Self::Unreachable => StatusCode::BAD_GATEWAY,
             Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
             Self::Failed => StatusCode::INTERNAL_SERVER_ERROR,

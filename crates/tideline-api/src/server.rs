@@ -27,7 +27,7 @@ use crate::{
     damage, dossiers, editor, entry, guard,
     history::{log, transfer, verify, why},
     hubs, metrics, moving, network,
-    permissions::{acts, charters, dismissal, history, names, people},
+    permissions::{acts, charters, dismissal, history, invitations, names, people},
     problem,
     sealing::{self, Unlocking},
     status,
@@ -72,6 +72,9 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(names::name))
         .routes(routes!(names::preview_name))
         .routes(routes!(names::fingerprint_of))
+        .routes(routes!(invitations::invite))
+        .routes(routes!(invitations::requests))
+        .routes(routes!(invitations::approve))
         .routes(routes!(acts::preview))
         .routes(routes!(acts::grant))
         .routes(routes!(acts::revoke))

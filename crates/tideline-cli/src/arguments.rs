@@ -71,12 +71,27 @@ pub enum Request {
     /// founder's. Three trustees survive the loss or theft of one of their keys, and five survive
     /// two. After that the work must move to a new dossier. A sole trustee survives none.
     New(New),
+    /// Make a link with which one person can ask to join
+    Invite(Invite),
+    /// List those who have asked to join with your links, and the words to compare with them
+    Requests { dossier: String },
+    /// Let in someone who has asked to join, once their words match
+    Approve {
+        dossier: String,
+        /// Their whole key, as `tideline requests` shows it
+        key: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Give someone a role, and print the ticket with which they join
     Grant(Grant),
     /// Print a ticket again, with your present address
     Ticket { dossier: String },
     /// Fetch a first copy of a dossier to which you were invited
-    Join { ticket: String },
+    Join {
+        /// A ticket; or a link, perhaps in its message, with which this waits for the admin's approval
+        ticket: String,
+    },
     /// List the hubs through which a dossier's members reach each other; an admin can change them
     Hubs {
         dossier: String,
@@ -381,6 +396,20 @@ pub struct Move {
     pub call_off: bool,
     #[command(flatten)]
     pub consent: Consent,
+}
+
+#[derive(Args)]
+pub struct Invite {
+    pub dossier: String,
+    /// reader, editor or admin
+    #[arg(long)]
+    pub role: Role,
+    /// What to call them
+    #[arg(long)]
+    pub name: String,
+    /// How soon the link must be used and approved
+    #[arg(long, default_value_t = 7.0)]
+    pub days: f64,
 }
 
 #[derive(Args)]

@@ -69,3 +69,8 @@ pub(crate) const REQUESTS_FORGOTTEN_S: u32 = 24 * 3600;
 /// A laptop that sees nothing amiss still reports its tips once in this long for each member, so a
 /// mailbox gets about four reports a day. That finds parcels which a hub dropped without a trace.
 pub(crate) const REPORT_PERIOD_S: u32 = 6 * 3600;
+
+/// The longest note about an invitation: two keys and a signature, with room to spare.
+pub const NOTE_BYTES: usize = 160;
+/// How many notes of one slot are listed.
+pub const SLOT_NOTES: usize = 16;

@@ -82,6 +82,7 @@
 
 mod dossier;
 mod error;
+mod invitation;
 mod limits;
 mod mail;
 mod network;
@@ -93,6 +94,7 @@ pub use dossier::{
     summary::Summary,
 };
 pub use error::Error;
+pub use invitation::{Decision, Invitation, Link};
 pub use limits::HUBS;
 pub use mail::{LastVisit, MailError};
 pub use network::{

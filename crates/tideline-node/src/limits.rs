@@ -145,3 +145,10 @@ pub const MAIL_TIME_SLICE: Duration = Duration::from_millis(20);
 pub const MAIL_SYNC_VISITS: u32 = 8;
 /// A join turns to the mailboxes if none of its ticket's peers has answered in this long.
 pub const MAIL_JOIN_DELAY: Duration = Duration::from_millis(700);
+
+/// How long someone who asks to join waits for the admin's peer or any hub to answer.
+pub const INVITATION_PATIENCE: Duration = Duration::from_secs(10);
+/// How much longer they wait for the others, once one has answered without a decision.
+pub const INVITATION_GRACE: Duration = Duration::from_millis(500);
+/// How often an admin's peer collects requests from the hubs, and leaves its answers there.
+pub const INVITATION_ROUND: Duration = Duration::from_secs(60);

@@ -42,6 +42,8 @@ pub(crate) struct Shared {
     pub network_changed: Notify,
     /// Held while the address book is written, so that whoever saves it next waits for that.
     saving_addresses: Mutex<()>,
+    /// Held from reading the record of invitations until writing it.
+    pub revising_invitations: Mutex<()>,
     /// Changes whenever a dossier begins to open, which streams of closed dossiers wait for.
     pub openings: watch::Sender<()>,
 }
@@ -123,6 +125,7 @@ impl Peer {
             routes_changed: Notify::new(),
             network_changed: Notify::new(),
             saving_addresses: Mutex::default(),
+            revising_invitations: Mutex::default(),
             openings: watch::Sender::new(()),
         })))
     }

@@ -73,6 +73,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/approve": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Grants an invitation's role to someone who has asked with it, and leaves them a copy at the hubs. */
+        post: operations["approve"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/await": {
         parameters: {
             query?: never;
@@ -514,6 +531,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/invite": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Makes an invitation. It grants nothing until an approval. */
+        post: operations["invite"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/live/{document}": {
         parameters: {
             query?: never;
@@ -806,6 +840,23 @@ export interface paths {
         put?: never;
         /** Replaces a lost key. */
         post: operations["replace_key"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/requests": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Who has asked to join, here or at a hub, with an invitation that was made on this computer. */
+        get: operations["requests"];
+        put?: never;
+        post?: never;
         delete?: never;
         options?: never;
         head?: never;
@@ -1207,7 +1258,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Fetches a first copy, and answers once that is complete. */
+        /** Fetches a first copy, and answers once that is complete. A link is `pending` until it is approved. */
         post: operations["join"];
         delete?: never;
         options?: never;
@@ -1373,6 +1424,16 @@ export interface components {
             person: components["schemas"]["Person"];
             remedy?: components["schemas"]["Intention"] | null;
             step?: components["schemas"]["NextStep"] | null;
+        };
+        /** @description Grants what an invitation offered. */
+        Approve: {
+            /** @description The whole key of someone who has asked. */
+            key: string;
+        };
+        /** @description An approval that is durable. */
+        Approved: components["schemas"]["Acted"] & {
+            /** @description What must still happen before the newcomer can join, if a hub could not be told. */
+            caveat?: string | null;
         };
         Await: components["schemas"]["Names"] & {
             /**
@@ -1965,8 +2026,28 @@ export interface components {
         };
         /** @description All that a new member needs to fetch a first copy. It grants nothing but the use of the dossier's hubs. */
         Invitation: {
-            /** @description The dossier, its hubs, and some members' addresses. */
+            /**
+             * @description The dossier, its hubs, and some members' addresses. To join, it may also be any text that
+             *     holds an invitation's link.
+             */
             ticket: string;
+        };
+        /** @description Makes a link with which one person can ask to join. */
+        Invite: {
+            /**
+             * Format: int32
+             * @description For how many seconds it can be used and approved. By default, a week.
+             */
+            lifetime_s?: number | null;
+            /** @description What they will be called. */
+            name: string;
+            /** @description The role that they will have. */
+            role: components["schemas"]["Role"];
+        };
+        /** @description An invitation that is durable. */
+        Invited: {
+            /** @description What to send. */
+            link: string;
         };
         /** @description Why no colleague is connected. */
         Isolation: {
@@ -1982,11 +2063,33 @@ export interface components {
          * @enum {string}
          */
         IsolationCause: "not_running" | "alone" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "nobody_online";
+        /** @description Someone who has an invitation's link. */
+        JoinRequest: {
+            /** @description Why to take particular care, if there is a reason. */
+            caution?: string | null;
+            /** @description Their key. */
+            key: string;
+            /** @description The name on the invitation, which is no evidence of who this is. */
+            name: string;
+            /** @description The role on it. */
+            role: components["schemas"]["Role"];
+            /** @description Its fingerprint, which the person who was invited should read out. */
+            words: string;
+        };
+        /** @description Those who are waiting to be approved. */
+        JoinRequests: {
+            /** @description Why there may be more. */
+            caveat?: string | null;
+            /** @description In the order of their invitations. */
+            requests: components["schemas"]["JoinRequest"][];
+            /** @description The names on the invitations with which nobody has asked yet. */
+            unanswered: string[];
+        };
         /**
          * @description A class of failure.
          * @enum {string}
          */
-        Kind: "invalid" | "unauthenticated" | "sealed" | "forbidden" | "not_found" | "conflict" | "unreachable" | "disk_full" | "failed";
+        Kind: "invalid" | "unauthenticated" | "sealed" | "forbidden" | "not_found" | "conflict" | "pending" | "unreachable" | "disk_full" | "failed";
         /** @description A revocation that a file leaves out. */
         LackedRevocation: {
             /** @description Who signed it. */
@@ -2878,6 +2981,8 @@ export type AcceptLoss = components['schemas']['AcceptLoss'];
 export type AcceptUnfinished = components['schemas']['AcceptUnfinished'];
 export type Acted = components['schemas']['Acted'];
 export type Alert = components['schemas']['Alert'];
+export type Approve = components['schemas']['Approve'];
+export type Approved = components['schemas']['Approved'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
 export type BundleRead = components['schemas']['BundleRead'];
@@ -2933,8 +3038,12 @@ export type Import = components['schemas']['Import'];
 export type Imported = components['schemas']['Imported'];
 export type Intention = components['schemas']['Intention'];
 export type Invitation = components['schemas']['Invitation'];
+export type Invite = components['schemas']['Invite'];
+export type Invited = components['schemas']['Invited'];
 export type Isolation = components['schemas']['Isolation'];
 export type IsolationCause = components['schemas']['IsolationCause'];
+export type JoinRequest = components['schemas']['JoinRequest'];
+export type JoinRequests = components['schemas']['JoinRequests'];
 export type Kind = components['schemas']['Kind'];
 export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
@@ -3155,6 +3264,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Damage"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    approve: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Approve"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Approved"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -4120,6 +4263,40 @@ export interface operations {
             };
         };
     };
+    invite: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Invite"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Invited"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     live: {
         parameters: {
             query?: never;
@@ -4675,6 +4852,36 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Granted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    requests: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["JoinRequests"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -1,16 +1,17 @@
 // The two ways to come by a dossier: making one, and joining one.
 
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { closeDialog } from "../parts/Dialog";
 import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
 import { Failure, Field, type Fields, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
-import { get, post } from "../peer/client";
-import type { Person, Progress } from "../peer/types";
+import { get, post, Problem } from "../peer/client";
+import type { Created, Person, Progress } from "../peer/types";
 import { go } from "../route";
 import { count, isKey } from "../words";
 import { HubField } from "./Hubs";
 
+const APPROVAL_PAUSE_MS = 1500;
 const PROGRESS_PAUSE_MS = 200;
 
 const TRUSTEE_COUNTS: [trustees: number, label: string, meaning: string][] = [
@@ -105,7 +106,22 @@ function OtherTrustee({ row }: { row: number }) {
   );
 }
 
-export function Join() {
+export function Join({ fingerprint }: { fingerprint: string }) {
+  const [waitingFor, setWaitingFor] = useState("");
+  const isOpen = useRef(true);
+  useEffect(() => () => void (isOpen.current = false), []);
+  /** A link is asked about again and again, until it is approved or this dialog is closed. */
+  async function ask(ticket: string): Promise<Created> {
+    try {
+      return await post("join", { ticket });
+    } catch (problem) {
+      if (!(problem instanceof Problem && problem.kind === "pending" && isOpen.current))
+        throw problem;
+      setWaitingFor(problem.message);
+      await new Promise((wake) => setTimeout(wake, APPROVAL_PAUSE_MS));
+      return ask(ticket);
+    }
+  }
   const [progress, setProgress] = useState<Progress | null>(null);
   async function join({ ticket }: Fields) {
     let isJoining = true;
@@ -116,7 +132,8 @@ export function Join() {
       setTimeout(poll, PROGRESS_PAUSE_MS);
     };
     poll().catch(console.warn);
-    const { dossier } = await post("join", { ticket: ticket.trim() }).finally(() => {
+    const { dossier } = await ask(ticket.trim()).finally(() => {
+      setWaitingFor("");
       isJoining = false;
       setProgress(null);
     });
@@ -126,11 +143,19 @@ export function Join() {
     <Form action="Join" submit={join} cancel={closeDialog}>
       <Field
         label="Invitation"
-        hint="An admin makes one from your key. They, or another member, must be online while you join."
+        hint="Paste the link or the ticket that an admin sent you. A link may come with the rest of its message."
       >
         <textarea name="ticket" rows={4} required spellcheck={false} />
       </Field>
-      {progress && (
+      {waitingFor && !progress?.done && (
+        <>
+          <p role="status">
+            {waitingFor} To be sure that it is you, they will ask you to read out these words:
+          </p>
+          <Fingerprint words={fingerprint} />
+        </>
+      )}
+      {progress && (!waitingFor || progress.done > 0) && (
         <label class="field" aria-live="polite">
           <span>
             {progress.done

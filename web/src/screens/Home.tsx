@@ -69,7 +69,9 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
           <button class="primary" onClick={() => openDialog("New dossier", <NewDossier me={me} />)}>
             New dossier
           </button>
-          <button onClick={() => openDialog("Join a dossier", <Join />)}>
+          <button
+            onClick={() => openDialog("Join a dossier", <Join fingerprint={me.fingerprint} />)}
+          >
             Join with an invitation
           </button>
         </div>

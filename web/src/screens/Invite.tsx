@@ -20,7 +20,7 @@ const ROLES: [Role, string][] = [
   ["admin", "Also invites and removes people"],
 ];
 
-function RoleChoice({ role, choose }: { role: Role; choose(role: Role): void }) {
+export function RoleChoice({ role, choose }: { role: Role; choose(role: Role): void }) {
   return (
     <fieldset>
       <legend>Role</legend>

@@ -9,6 +9,7 @@ import type { Profile, Role } from "../peer/types";
 import { nameOf, STANDINGS } from "../words";
 import { Attention } from "./Attention";
 import { ChangeRole, Invite, showInvitation } from "./Invite";
+import { JoinRequests, SendLink } from "./Links";
 import { Rename } from "./Naming";
 import { PermissionHistory } from "./PermissionHistory";
 import { remove, RemoveEverywhere, RemoveSince } from "./Removals";
@@ -22,14 +23,20 @@ export function People({ dossier }: Within) {
       <header>
         <h1>People</h1>
         {dossier.isAdmin.value && (
-          <button
-            class="primary"
-            onClick={() => openDialog("Invite a colleague", <Invite dossier={dossier} />)}
-          >
-            Invite…
-          </button>
+          <div class="buttons">
+            <button onClick={() => openDialog("Invite a colleague", <Invite dossier={dossier} />)}>
+              Invite…
+            </button>
+            <button
+              class="primary"
+              onClick={() => openDialog("Invite by a link", <SendLink dossier={dossier} />)}
+            >
+              Send a link…
+            </button>
+          </div>
         )}
       </header>
+      {dossier.isAdmin.value && <JoinRequests dossier={dossier} />}
       {dossier.status.value?.alerts.map((alert) => (
         <Attention dossier={dossier} alert={alert} />
       ))}

@@ -18,7 +18,7 @@ use super::{
 use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
 
 /// What the person agreed to, if they were asked.
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Agreement {
     /// The `outline` of the preview. If the act would now do something else, it is not signed.
@@ -190,7 +190,7 @@ impl Service {
     }
 
     /// Plans afresh and signs in one job, so that nothing can arrive between the check and the act.
-    async fn act(
+    pub(super) async fn act(
         &self,
         dossier: &str,
         intention: Intention,

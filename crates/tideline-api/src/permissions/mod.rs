@@ -13,6 +13,7 @@ pub(crate) mod droppable;
 pub(crate) mod finality;
 pub(crate) mod history;
 pub(crate) mod intention;
+pub(crate) mod invitations;
 pub(crate) mod names;
 pub(crate) mod next_step;
 pub(crate) mod people;

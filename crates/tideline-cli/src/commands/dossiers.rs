@@ -102,15 +102,6 @@ impl Context {
         })
     }
 
-    pub async fn join(&self, ticket: String) -> Outcome {
-        let invitation = Invitation { ticket };
-        let request = self.client.post("/api/join", &invitation);
-        let joined = self.client.with_progress("Fetching the dossier", request).await?;
-        self.console.report(&joined, |Created { dossier }| {
-            vec![format!("Joined {dossier}. Your copy is complete.")]
-        })
-    }
-
     pub async fn sync(&self, dossier: &str, with: SyncWith) -> Outcome {
         let path = within(dossier, "sync");
         let synced: Synced =

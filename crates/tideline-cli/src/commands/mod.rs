@@ -9,6 +9,7 @@ mod dossiers;
 mod folders;
 mod history;
 mod hub;
+mod invitations;
 mod moving;
 mod people;
 mod sealing;
@@ -98,6 +99,11 @@ impl Context {
             Request::List { dossier: None } => self.list_dossiers().await,
             Request::List { dossier: Some(dossier) } => self.list_documents(&dossier).await,
             Request::New(new) => self.create(new).await,
+            Request::Invite(invite) => self.invite(invite).await,
+            Request::Requests { dossier } => self.requests(&dossier).await,
+            Request::Approve { dossier, key, consent } => {
+                self.approve(&dossier, key, consent).await
+            }
             Request::Grant(grant) => self.grant(grant).await,
             Request::Ticket { dossier } => self.ticket(&dossier).await,
             Request::Join { ticket } => self.join(ticket).await,

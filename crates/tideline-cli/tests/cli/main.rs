@@ -13,6 +13,7 @@ mod hostile;
 mod hubs;
 mod imports;
 mod instructions;
+mod invitations;
 mod lasting;
 mod local_network;
 mod log;

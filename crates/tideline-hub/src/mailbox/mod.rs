@@ -4,6 +4,7 @@
 mod listing;
 mod posting;
 mod service;
+mod slots;
 mod store;
 
 pub(crate) use service::Service;

@@ -12,7 +12,7 @@ use rusqlite::{Connection, ErrorCode, Transaction};
 use tideline_core::Key;
 use tideline_mailbox::wire::{Refusal, Reply, Request};
 
-use super::{listing, posting::Post};
+use super::{listing, posting::Post, slots};
 use crate::limits;
 
 const SCHEMA: &str = "
@@ -35,6 +35,9 @@ const SCHEMA: &str = "
         key INTEGER NOT NULL, posted_at_s INTEGER NOT NULL, bytes INTEGER NOT NULL,
         body_hash BLOB NOT NULL, signature BLOB NOT NULL, label BLOB NOT NULL, body BLOB NOT NULL,
         UNIQUE (mailbox, serial));
+    CREATE TABLE IF NOT EXISTS notes (
+        slot BLOB NOT NULL, author BLOB NOT NULL, note BLOB NOT NULL, posted_at_s INTEGER NOT NULL,
+        PRIMARY KEY (slot, author)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS parcels_by_key ON parcels (key, posted_at_s, bytes);";
 
 /// Why the mailboxes could not be opened.
@@ -72,6 +75,10 @@ impl Store {
     pub fn answer(&mut self, caller: Key, request: &Request, now_s: u32) -> Reply {
         let (run, is_full) = (self.run, self.size_bytes() >= self.capacity_bytes);
         let answered = self.transact(|database| match request {
+            Request::Slot { note, .. } if is_full && !note.is_empty() => Ok(Err(Refusal::NoSpace)),
+            Request::Slot { slot, note } => {
+                slots::exchange(database, *slot, caller, note, now_s).map(Ok)
+            }
             Request::Fetch { mailbox, serials } => {
                 listing::bodies(database, *mailbox, caller, serials).map(Ok)
             }
@@ -91,7 +98,7 @@ impl Store {
         answered.unwrap_or_else(Reply::Refused)
     }
 
-    /// Removes the parcels that have expired by this time, and the keys and mailboxes that have none left.
+    /// Removes the parcels and notes that have expired by this time, and the keys and mailboxes that have none left.
     pub fn expire(&mut self, now_s: u32) {
         let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
         _ = self.transact(|database| {
@@ -102,6 +109,7 @@ impl Store {
                 [before_s],
             )?;
             database.execute("DELETE FROM parcels WHERE posted_at_s < ?1", [before_s])?;
+            database.execute("DELETE FROM notes WHERE posted_at_s < ?1", [before_s])?;
             database.execute_batch(
                 "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row);
                  DELETE FROM mailboxes WHERE NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = mailboxes.row);",

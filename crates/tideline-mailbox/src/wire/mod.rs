@@ -8,4 +8,4 @@ mod request;
 
 pub use parcel::{Audience, KeyId, MailboxId, Parcel, Wrap, WrappedKey};
 pub use reply::{Listed, ListedKey, Page, Refusal, Reply};
-pub use request::{Collect, Cursor, PosterHint, Request, Serial, poster_hint};
+pub use request::{Collect, Cursor, PosterHint, Request, Serial, SlotId, poster_hint};

@@ -50,7 +50,11 @@ pub struct Collect {
     pub known_audience: [u8; 32],
 }
 
-/// A request about one mailbox.
+/// Names the place where the two parties to an invitation leave notes. Only they can work it out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotId(pub [u8; 32]);
+
+/// A request about one mailbox, or one slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Stores these keys and parcels, all or none, and then lists what is addressed to the caller.
@@ -71,6 +75,13 @@ pub enum Request {
         /// Of which parcels.
         serials: Vec<Serial>,
     },
+    /// Leaves a note in a slot, and sends the notes that are there.
+    Slot {
+        /// Where.
+        slot: SlotId,
+        /// What takes the place of the caller's last note, unless it is empty.
+        note: Vec<u8>,
+    },
 }
 
 impl Request {
@@ -87,6 +98,11 @@ impl Request {
                 collect.cursor.encode(out);
                 out.put_list(&collect.posters, |hint, out| out.put(hint));
                 out.put(&collect.known_audience);
+            }
+            Self::Slot { slot, note } => {
+                out.put_byte(2);
+                out.put(&slot.0);
+                out.put_bytes(note);
             }
             Self::Fetch { mailbox, serials } => {
                 out.put_byte(1);
@@ -115,6 +131,10 @@ impl Request {
             1 => Self::Fetch {
                 mailbox: MailboxId(from.array()?),
                 serials: from.list(limits::PAGE_PARCELS, "a fetch", Reader::number)?,
+            },
+            2 => Self::Slot {
+                slot: SlotId(from.array()?),
+                note: from.bytes(limits::NOTE_BYTES, "a note")?.into(),
             },
             _ => return Err(Malformed::Unknown("request to a mailbox")),
         };

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::Sealer;
+use tideline_mailbox::{Reply, Request, Sealer};
 use tideline_net::Hub;
 use tokio::sync::{Mutex, watch};
 
@@ -82,6 +82,17 @@ impl Peer {
     /// How the latest visit to a dossier's mailbox at `hub` ended, if one has since this peer started.
     pub fn last_visit(&self, id: OpId, hub: &Hub) -> Option<LastVisit> {
         self.state().mail.routes.get(&(id, hub.clone()))?.progress.borrow().last
+    }
+
+    /// Makes one request of a hub's mailboxes, apart from any visit.
+    pub(crate) async fn ask_mailboxes(
+        &self,
+        hub: &Hub,
+        request: &Request,
+    ) -> Result<Reply, MailError> {
+        let endpoint = self.0.endpoint.get().ok_or(MailError::NoAnswer)?;
+        let client = self.state().mail.clients.entry(hub.clone()).or_default().clone();
+        client.ask(endpoint, hub, request).await
     }
 
     /// The routes to a dossier's listed hubs.

@@ -7,7 +7,7 @@ use tideline_net::{Config, Connection, Endpoint, Traffic};
 use tokio::time::sleep;
 
 use super::{neighbours, partners, stream};
-use crate::{Error, Peer, limits, mail, peer::unix_seconds};
+use crate::{Error, Peer, invitation, limits, mail, peer::unix_seconds};
 
 /// How to go online.
 #[derive(Clone, Debug)]
@@ -103,6 +103,7 @@ impl Peer {
         self.state().network_since = Some(Instant::now());
         self.update_hubs();
         tokio::spawn(mail::keep_routes(self.clone(), endpoint.clone()));
+        tokio::spawn(invitation::tend_invitations(self.clone(), endpoint.clone()));
         tokio::spawn(partners::keep_company(self.clone(), endpoint.clone()));
         Ok(endpoint.listen_address())
     }

@@ -39,10 +39,10 @@ impl Drop for Forced {
 }
 
 /// Keeps a peer connected to a ticket's hubs. Once the copy is here, that says which hubs to use.
-struct TicketInUse(Peer, Arc<Ticket>);
+pub(crate) struct TicketInUse(Peer, Arc<Ticket>);
 
 impl TicketInUse {
-    fn new(peer: &Peer, ticket: &Ticket) -> Self {
+    pub fn new(peer: &Peer, ticket: &Ticket) -> Self {
         let ticket = Arc::new(ticket.clone());
         {
             let mut state = peer.state();

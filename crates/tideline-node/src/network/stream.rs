@@ -88,6 +88,10 @@ pub(crate) async fn answer(
         return;
     }
     let refusal = sleep(limits::REFUSAL_DELAY);
+    if let Some(answer) = peer.answer_note(&frame).await {
+        _ = sender.send(answer).await;
+        return;
+    }
     match Hello::decode(&frame) {
         Ok(hello) if is_heard(&peer, Key(link.connection.remote_key()), &hello).await => {
             peer.adopt(&link);

@@ -1,0 +1,193 @@
+//! Inviting by a link, and approving whoever asks to join with it.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_core::{self as core, Key, OpId, rule::Standing};
+use tideline_node::Invitation;
+use utoipa::ToSchema;
+
+use super::{
+    acts::{Acted, Agreement},
+    intention::{Grant, Intention},
+};
+use crate::{Answer, Kind, Problem, Role, Service, fingerprint::fingerprint, lookup};
+
+const USUAL_LIFETIME_S: u32 = 7 * 24 * 60 * 60;
+
+/// Makes a link with which one person can ask to join.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Invite {
+    /// The role that they will have.
+    pub role: Role,
+    /// What they will be called.
+    pub name: String,
+    /// For how many seconds it can be used and approved. By default, a week.
+    pub lifetime_s: Option<u32>,
+}
+
+/// An invitation that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Invited {
+    /// What to send.
+    pub link: String,
+}
+
+/// Those who are waiting to be approved.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JoinRequests {
+    /// In the order of their invitations.
+    pub requests: Vec<JoinRequest>,
+    /// The names on the invitations with which nobody has asked yet.
+    pub unanswered: Vec<String>,
+    /// Why there may be more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
+}
+
+/// Someone who has an invitation's link.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JoinRequest {
+    /// Their key.
+    pub key: String,
+    /// Its fingerprint, which the person who was invited should read out.
+    pub words: String,
+    /// The name on the invitation, which is no evidence of who this is.
+    pub name: String,
+    /// The role on it.
+    pub role: Role,
+    /// Why to take particular care, if there is a reason.
+    pub caution: Option<String>,
+}
+
+/// Grants what an invitation offered.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Approve {
+    /// The whole key of someone who has asked.
+    pub key: String,
+}
+
+/// An approval that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Approved {
+    /// The grant.
+    #[serde(flatten)]
+    pub acted: Acted,
+    /// What must still happen before the newcomer can join, if a hub could not be told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
+}
+
+/// Makes an invitation. It grants nothing until an approval.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/invite",
+    request_body = Invite, responses((status = OK, body = Invited)))]
+pub(crate) async fn invite(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(Invite { role, name, lifetime_s }): Json<Invite>,
+) -> Answer<Invited> {
+    lookup::new_person_name(&name)?;
+    service.with(&dossier, |desk| desk.require(core::Role::Admin)).await?;
+    let lifetime = Duration::from_secs(lifetime_s.unwrap_or(USUAL_LIFETIME_S).into());
+    let link =
+        service.peer.invite(service.find(&dossier).await?, role.into(), name, lifetime).await?;
+    Ok(Json(Invited { link: link.to_string() }))
+}
+
+/// Who has asked to join, here or at a hub, with an invitation that was made on this computer.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/requests",
+    responses((status = OK, body = JoinRequests)))]
+pub(crate) async fn requests(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<JoinRequests> {
+    let id = service.find(&dossier).await?;
+    let is_complete = service.check_invitations(id).await?;
+    let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
+    let standing = |key| copy.permissions().roster.standing(key);
+    let describe = |invitation: &Invitation, key: Key| {
+        let caution = match standing(key) {
+            Some(Standing::Removed(_)) => Some("This key was removed from the dossier."),
+            _ if invitation.requests.len() > 1 => {
+                Some("Several keys have asked with this link, so it has been passed on or stolen.")
+            }
+            _ => None,
+        };
+        JoinRequest {
+            key: key.to_string(),
+            words: fingerprint(key),
+            name: invitation.name.clone(),
+            role: invitation.role.into(),
+            caution: caution.map(String::from),
+        }
+    };
+    let waiting = waiting(&invitations, standing);
+    let unanswered = invitations.iter().filter(|invitation| invitation.requests.is_empty());
+    Ok(Json(JoinRequests {
+        requests: waiting.map(|(invitation, key)| describe(invitation, key)).collect(),
+        unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
+        caveat: (!is_complete).then(|| "No hub could be reached, and more may wait there.".into()),
+    }))
+}
+
+/// Grants an invitation's role to someone who has asked with it, and leaves them a copy at the hubs.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/approve",
+    request_body = Approve, responses((status = OK, body = Approved)))]
+pub(crate) async fn approve(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(Approve { key }): Json<Approve>,
+) -> Answer<Approved> {
+    let (id, who) = (service.find(&dossier).await?, lookup::key(&key)?);
+    service.check_invitations(id).await?;
+    let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
+    copy.now().require(service.peer.key(), core::Role::Admin)?;
+    let not_waiting = || {
+        let cause = "that key is not waiting with an invitation that is still good";
+        Kind::NotFound.because(cause, "`tideline requests` lists those that are")
+    };
+    let mut waiting = waiting(&invitations, |key| copy.permissions().roster.standing(key));
+    let (invitation, _) = waiting.find(|&(_, key)| key == who).ok_or_else(not_waiting)?;
+    if !service.peer.use_invitation(invitation, who).await? {
+        return Err(not_waiting());
+    }
+    let grant =
+        Grant { who: key, role: invitation.role.into(), name: Some(invitation.name.clone()) };
+    let acted = service.act(&dossier, Intention::Grant(grant), Agreement::default()).await?;
+
+    // The copy goes first, so that it is there when the newcomer hears.
+    let has_hubs = service.reach_for_hubs(id).await?;
+    let is_told = !has_hubs
+        || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
+    let caveat = "No hub could be told. They can join once Tideline has run here while online.";
+    Ok(Json(Approved { acted, caveat: (!is_told).then(|| caveat.into()) }))
+}
+
+/// The requests that could be approved. One whose invitation was used up for it is still waiting if
+/// a crash came before the grant.
+fn waiting(
+    invitations: &[Invitation],
+    standing: impl Fn(Key) -> Option<Standing>,
+) -> impl Iterator<Item = (&Invitation, Key)> {
+    let requests = invitations.iter().flat_map(|it| it.requests.iter().map(move |&key| (it, key)));
+    requests.filter(move |&(invitation, key)| match invitation.approved {
+        None => !matches!(standing(key), Some(Standing::Member(_))),
+        Some(approved) => approved == key && standing(key).is_none(),
+    })
+}
+
+impl Service {
+    /// Exchanges notes with a dossier's hubs, if it has invitations, and says whether that succeeded.
+    async fn check_invitations(&self, id: OpId) -> Result<bool, Problem> {
+        if self.peer.invitations(id).await?.is_empty() || !self.reach_for_hubs(id).await? {
+            return Ok(true);
+        }
+        Ok(self.peer.check_invitations(id).await?)
+    }
+}

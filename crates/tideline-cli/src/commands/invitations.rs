@@ -1,0 +1,119 @@
+//! Commands that invite by a link, approve, and join.
+
+use std::time::Duration;
+
+use tideline_api::{
+    self as api, Approve, Approved, Created, Identity, Invitation, Invited, JoinRequest,
+    JoinRequests, Kind,
+};
+use tideline_node::Link;
+
+use super::{Context, Outcome};
+use crate::{
+    arguments::{Consent, Invite},
+    client::within,
+};
+
+/// Asking again begins soon, for an admin who is on the telephone, and slows for one who is asleep.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+const SECONDS_A_DAY: f64 = 86_400.0;
+
+impl Context {
+    pub async fn invite(&self, Invite { dossier, role, name, days }: Invite) -> Outcome {
+        let lifetime_s = Some((days * SECONDS_A_DAY) as u32);
+        let request = api::Invite { role: role.into(), name, lifetime_s };
+        let invited: Invited = self.client.post(&within(&dossier, "invite"), &request).await?;
+        if let Some(Ok(link)) = Link::find(&invited.link) {
+            self.explain_ticket(&link.ticket.to_string());
+        }
+        self.console.report(&invited, |Invited { link }| {
+            vec![
+                format!("Send this to {}. It works once:", request.name),
+                format!("  tideline join {link}"),
+                "When they have run it, `tideline requests` shows what to check and approve."
+                    .into(),
+            ]
+        })
+    }
+
+    pub async fn requests(&self, dossier: &str) -> Outcome {
+        let found = self.client.get(&within(dossier, "requests")).await?;
+        self.console.report(&found, |JoinRequests { requests, unanswered, caveat }| {
+            let mut lines = Vec::new();
+            for request in requests {
+                lines.extend(describe(request));
+                lines.push(format!("Then: tideline approve {dossier:?} {}", request.key));
+                lines.push(String::new());
+            }
+            lines.extend(requests.is_empty().then(|| "Nobody is waiting to be approved.".into()));
+            lines.extend(
+                unanswered.iter().map(|name| format!("{name} has not used their link yet.")),
+            );
+            lines.extend(caveat.clone());
+            lines
+        })
+    }
+
+    pub async fn approve(&mut self, dossier: &str, key: String, consent: Consent) -> Outcome {
+        if !self.console.json {
+            let found: JoinRequests = self.client.get(&within(dossier, "requests")).await?;
+            // If there is no such request, the peer says so below, and nothing is signed.
+            if let Some(request) =
+                found.requests.iter().find(|it| it.key.eq_ignore_ascii_case(&key))
+            {
+                self.console.say(describe(request))?;
+                self.ask_to_sign(consent).await?;
+            } else if !consent.yes {
+                let hint = "`tideline requests` lists the whole keys of those who are";
+                return Err(Kind::NotFound.because("that key is not waiting to be approved", hint));
+            }
+        }
+        let approved = self.client.post(&within(dossier, "approve"), &Approve { key }).await?;
+        self.console.report(&approved, |Approved { caveat, .. }| {
+            vec![format!(
+                "Approved. {}",
+                caveat.as_deref().unwrap_or("Their `join` now goes ahead.")
+            )]
+        })
+    }
+
+    /// With a link, this waits for the admin's approval, and lets other commands use the home meanwhile.
+    pub async fn join(&mut self, ticket: String) -> Outcome {
+        let (invitation, mut pause, mut last_word) = (Invitation { ticket }, FIRST_PAUSE, None);
+        loop {
+            let request = self.client.post("/api/join", &invitation);
+            match self.client.with_progress("Fetching the dossier", request).await {
+                Err(problem) if problem.kind == Kind::Pending => {
+                    if last_word.is_none() {
+                        let Identity { fingerprint, .. } = self.client.get("/api/identity").await?;
+                        self.console.warn(&format!(
+                            "the admin will ask you for these words: {fingerprint}"
+                        ));
+                    }
+                    if last_word.as_ref() != Some(&problem.cause) {
+                        self.console.warn(&format!("{}; {}", problem.cause, problem.hint));
+                    }
+                    last_word = Some(problem.cause);
+                }
+                joined => {
+                    return self.console.report(&joined?, |Created { dossier }| {
+                        vec![format!("Joined {dossier}. Your copy is complete.")]
+                    });
+                }
+            }
+            self.client.release_during(&self.home, || std::thread::sleep(pause)).await?;
+            pause = LONGEST_PAUSE.min(pause * 5 / 4);
+        }
+    }
+}
+
+fn describe(JoinRequest { words, name, role, caution, .. }: &JoinRequest) -> Vec<String> {
+    let mut lines = vec![
+        format!("Someone asks to join as {name}, who would be {role}."),
+        format!("Have {name} read you their twelve words, in person or on a call. They must be:"),
+        format!("  {words}"),
+    ];
+    lines.extend(caution.clone());
+    lines
+}

@@ -1,0 +1,108 @@
+//! Invitation by one link, which expires, works once, and needs no two laptops online together.
+
+use std::{
+    process::{Child, Stdio},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tideline_harness::{HubProcess, Laptop, Sandbox};
+
+use crate::{colleague, founder, refusal};
+
+/// A `tideline join` that is waiting, and is killed if it is dropped.
+struct Joining(Child);
+
+impl Joining {
+    fn start(laptop: &Laptop, link: &str) -> Result<Self> {
+        let mut command = laptop.command(&format!("join 'Here it is: {link} See you.'"))?;
+        Ok(Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+    }
+
+    fn succeeds(mut self) -> Result<bool> {
+        within_a_minute(|| Ok(self.0.try_wait()?)).map(|status| status.success())
+    }
+}
+
+impl Drop for Joining {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn within_a_minute<T>(mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look()? {
+            return Ok(found);
+        }
+        ensure!(began.elapsed().as_secs() < 60, "it never happened");
+        sleep(Duration::from_millis(100));
+    }
+}
+
+fn await_requests(admin: &Laptop, count: usize) -> Result<Vec<Value>> {
+    let requests = || Ok(admin.json("requests d")?["requests"].as_array().cloned());
+    within_a_minute(|| requests().map(|found| found.filter(|it| it.len() == count)))
+}
+
+#[test]
+fn someone_joins_through_a_hub_without_ever_meeting_the_admin() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let link = ann.field("invite d --role editor --name Dee", "link")?;
+
+    let waiting = Joining::start(&dee, &link)?;
+    let request = await_requests(&ann, 1)?.remove(0);
+    // A command that waits does not keep the home from others.
+    assert_eq!(request["words"], dee.field("id", "fingerprint")?);
+    drop(waiting);
+    assert!(ann.json("members d")?["members"].get(&dee.key).is_none());
+
+    ann.field(&format!("approve d {}", dee.key), "op")?;
+    assert!(Joining::start(&dee, &link)?.succeeds()?);
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    assert_eq!(dee.json("members d")?["members"][&dee.key], "editor");
+    Ok(())
+}
+
+#[test]
+fn a_stolen_link_shows_as_two_requests_and_works_for_only_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let [dee, thief] = ["Dee", "Thief"].map(|name| Laptop::new(&sandbox, name));
+    let (dee, thief) = (dee?, thief?);
+    ann.up()?;
+    let link = ann.field("invite d --role reader --name Dee", "link")?;
+    assert!(refusal(&ann, &format!("approve d {} --yes", dee.key))?.contains("not waiting"));
+
+    let (dees, thiefs) = (Joining::start(&dee, &link)?, Joining::start(&thief, &link)?);
+    assert!(await_requests(&ann, 2)?.iter().all(|request| request["caution"].is_string()));
+    ann.run(&format!("approve d {} --yes", dee.key))?;
+    assert!(dees.succeeds()? && !thiefs.succeeds()?);
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    assert!(refusal(&thief, &format!("join {link}"))?.contains("someone else"));
+    assert!(refusal(&ann, &format!("approve d {} --yes", thief.key))?.contains("not waiting"));
+
+    // Nor does the link bring back the person for whom it was used.
+    ann.run("revoke d Dee --yes")?;
+    assert!(refusal(&ann, &format!("approve d {} --yes", dee.key))?.contains("not waiting"));
+    assert!(refusal(&dee, &format!("join {link}"))?.contains("removed"));
+    Ok(())
+}
+
+#[test]
+fn a_link_expires_and_only_an_admin_can_make_one() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let (ben, dee) = (colleague(&sandbox, &ann, "Ben", "editor")?, Laptop::new(&sandbox, "Dee")?);
+    refusal(&ben, "invite d --role reader --name Dee")?;
+    ann.up()?;
+    let link = ann.field("invite d --role reader --name Dee --days 0", "link")?;
+    assert!(refusal(&dee, &format!("join {link}"))?.contains("expired"));
+    await_requests(&ann, 0).map(drop)
+}

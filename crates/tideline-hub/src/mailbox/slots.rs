@@ -1,0 +1,33 @@
+//! Slots, in which an invitee and an admin leave short notes for each other. Whoever knows a slot's
+//! id may read it, and has one note in it.
+
+use rusqlite::{Connection, params};
+use tideline_core::Key;
+use tideline_mailbox::{
+    limits::SLOT_NOTES,
+    wire::{Reply, SlotId},
+};
+
+/// Puts `note` in the place of the caller's last, unless it is empty, and lists the slot.
+pub(super) fn exchange(
+    database: &Connection,
+    slot: SlotId,
+    caller: Key,
+    note: &[u8],
+    now_s: u32,
+) -> rusqlite::Result<Reply> {
+    if !note.is_empty() {
+        // A note that is already here is not written again, so that polling costs no sync of the disk.
+        database.execute(
+            "INSERT INTO notes VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+             SET note = excluded.note, posted_at_s = excluded.posted_at_s WHERE note != excluded.note",
+            params![slot.0, caller.0, note, now_s],
+        )?;
+    }
+    // The newest are listed, so that a crowd of old requests hides neither a new one nor the answer.
+    let mut notes = database.prepare_cached(
+        "SELECT note FROM notes WHERE slot = ?1 ORDER BY posted_at_s DESC LIMIT ?2",
+    )?;
+    let notes = notes.query_map(params![slot.0, SLOT_NOTES as u32], |row| row.get(0))?;
+    notes.collect::<Result<_, _>>().map(Reply::Bodies)
+}

@@ -1,0 +1,60 @@
+//! Asking to join.
+
+use tideline_mailbox::limits::NOTE_BYTES;
+use tokio::time::timeout;
+
+use super::{
+    Link,
+    note::{NOTE_FRAME, Note, slot_of},
+};
+use crate::{Peer, limits, network::request::TicketInUse, peer::unix_seconds};
+
+/// What has become of a request to join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// It has reached neither the admin nor a hub.
+    Undelivered,
+    /// It is with the admin, or waiting for them at a hub.
+    Pending,
+    /// The admin has granted this peer's key, so the link's ticket can now be used.
+    Approved,
+    /// The admin has used the invitation for another key.
+    Used,
+    /// Its time is over.
+    Expired,
+}
+
+impl Peer {
+    /// Asks to join, or asks again what has become of that.
+    pub async fn ask_to_join(&self, link: &Link) -> Decision {
+        let _in_use = TicketInUse::new(self, &link.ticket);
+        let request = Note::sign(self.signer(), &link.secret, None);
+        let mut exchanges = self.exchange_notes(&link.ticket.hubs, link.secret, &request);
+        exchanges.spawn(self.clone().hand_to_admin(link.clone(), request));
+
+        let admin = link.ticket.peers.first().map(|peer| peer.key);
+        let (mut decision, mut patience) = (Decision::Undelivered, limits::INVITATION_PATIENCE);
+        while let Ok(Some(answer)) = timeout(patience, exchanges.join_next()).await {
+            let Ok(Some(notes)) = answer else { continue };
+            let mut answers = notes.iter().filter(|note| Some(note.author) == admin);
+            match answers.find_map(|note| note.approved) {
+                Some(key) if key == self.key() => return Decision::Approved,
+                Some(_) => return Decision::Used,
+                // An admin who is away must not hold up each request for a whole dial.
+                None => (decision, patience) = (Decision::Pending, limits::INVITATION_GRACE),
+            }
+        }
+        if unix_seconds() >= link.expires_at_s { Decision::Expired } else { decision }
+    }
+
+    /// The connection is not kept, since the admin's peer still takes this one for a stranger.
+    async fn hand_to_admin(self, link: Link, request: Vec<u8>) -> Option<Vec<Note>> {
+        let admin = link.ticket.peers.first()?;
+        let connection = self.0.endpoint.get()?.dial(admin.key.0, &admin.addresses).await.ok()?;
+        let (mut sender, mut receiver) = connection.open_stream().await.ok()?;
+        sender.send([&[NOTE_FRAME][..], &slot_of(&link.secret).0, &request].concat()).await.ok()?;
+        let answer = receiver.receive(NOTE_BYTES).await;
+        connection.close("answered");
+        Note::check(&answer.ok()??, &link.secret).map(|note| vec![note])
+    }
+}

@@ -1,0 +1,183 @@
+//! The invitations that this peer's user has made, which only this home knows of.
+
+use std::{sync::PoisonError, time::Duration};
+
+use tideline_core::{
+    Key, Malformed, OpId, Role,
+    codec::{Put, Reader},
+    limits::NAME_BYTES,
+};
+use tideline_mailbox::limits::SLOT_NOTES;
+use tideline_net::Endpoint;
+use tideline_store::Durability;
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{
+    Link,
+    link::Secret,
+    note::{NOTE_FRAME, Note, slot_of},
+};
+use crate::{Error, Peer, limits, peer::unix_seconds};
+
+const RECORD: &str = "invitations";
+
+/// An invitation that has not expired.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Invitation {
+    /// To what.
+    pub dossier: OpId,
+    /// The role that approving it grants.
+    pub role: Role,
+    /// What its holder is to be called.
+    pub name: String,
+    /// Who has asked to join with it. If there are several, the link has been passed on or stolen.
+    pub requests: Vec<Key>,
+    /// The one of them for whom it was used.
+    pub approved: Option<Key>,
+    expires_at_s: u32,
+    secret: Secret,
+}
+
+impl Invitation {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put(&self.dossier.0);
+        out.put_byte(self.role as u8);
+        out.put_bytes(self.name.as_bytes());
+        out.put_list(&self.requests, |key, out| out.put(&key.0));
+        out.put_option(self.approved, |key, out| out.put(&key.0));
+        out.put_number(self.expires_at_s);
+        out.put(&self.secret);
+    }
+
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            dossier: OpId::decode(from)?,
+            role: *Role::ALL.get(usize::from(from.byte()?)).ok_or(Malformed::Unknown("role"))?,
+            name: from.text(NAME_BYTES, "a name")?.into(),
+            requests: from.list(SLOT_NOTES, "the requests", Key::decode)?,
+            approved: from.option(Key::decode)?,
+            expires_at_s: from.number()?,
+            secret: from.array()?,
+        })
+    }
+
+    fn hear(&mut self, note: Note) {
+        let has_room = self.approved.is_none() && self.requests.len() < SLOT_NOTES;
+        if has_room && note.approved.is_none() && !self.requests.contains(&note.author) {
+            self.requests.push(note.author);
+        }
+    }
+}
+
+impl Peer {
+    /// Makes an invitation. Whether the user may grant that role is checked when they approve it.
+    pub async fn invite(
+        &self,
+        dossier: OpId,
+        role: Role,
+        name: String,
+        lifetime: Duration,
+    ) -> Result<Link, Error> {
+        let lifetime_s = u32::try_from(lifetime.as_secs()).unwrap_or(u32::MAX);
+        let (secret, expires_at_s) = (rand::random(), unix_seconds().saturating_add(lifetime_s));
+        let (requests, approved) = (Vec::new(), None);
+        let new = Invitation { dossier, role, name, requests, approved, expires_at_s, secret };
+        self.revise_invitations(|all| all.push(new)).await?;
+        Ok(Link { ticket: self.ticket(dossier), expires_at_s, secret })
+    }
+
+    /// The invitations to a dossier, with the requests that have been collected so far.
+    pub async fn invitations(&self, dossier: OpId) -> Result<Vec<Invitation>, Error> {
+        let mut invitations = self.revise_invitations(|all| all.clone()).await?;
+        invitations.retain(|invitation| invitation.dossier == dossier);
+        Ok(invitations)
+    }
+
+    /// Uses up an invitation for `who`, and says whether it was still free to be used for them. The
+    /// caller signs the grant afterwards, so that no crash can let one invitation admit two people.
+    pub async fn use_invitation(&self, invitation: &Invitation, who: Key) -> Result<bool, Error> {
+        let secret = invitation.secret;
+        let claim = move |all: &mut Vec<Invitation>| {
+            let found = all.iter_mut().find(|invitation| invitation.secret == secret);
+            found.is_some_and(|invitation| *invitation.approved.get_or_insert(who) == who)
+        };
+        self.revise_invitations(claim).await
+    }
+
+    /// Collects a dossier's requests from its hubs, and leaves the answers there. It says whether
+    /// that was done at some hub for every invitation, as it trivially is if there are no hubs.
+    pub async fn check_invitations(&self, dossier: OpId) -> Result<bool, Error> {
+        let hubs = Vec::from_iter(self.state().mailbox_hubs(dossier).into_iter().map(|it| it.1));
+        let mut is_done = true;
+        for Invitation { secret, approved, .. } in self.invitations(dossier).await? {
+            let answer = approved.map(|key| Note::sign(self.signer(), &secret, Some(key)));
+            let heard = self.exchange_notes(&hubs, secret, &answer.unwrap_or_default());
+            let heard = Vec::from_iter(heard.join_all().await.into_iter().flatten());
+            is_done &= hubs.is_empty() || !heard.is_empty();
+            let hear = move |all: &mut Vec<Invitation>| {
+                let found = all.iter_mut().find(|invitation| invitation.secret == secret)?;
+                heard.into_iter().flatten().for_each(|note| found.hear(note));
+                Some(())
+            };
+            self.revise_invitations(hear).await?;
+        }
+        Ok(is_done)
+    }
+
+    /// The answer to a stranger's first frame, if that is a genuine note about an invitation here.
+    pub(crate) async fn answer_note(&self, frame: &[u8]) -> Option<Vec<u8>> {
+        let (&slot, note) = frame.strip_prefix(&[NOTE_FRAME])?.split_first_chunk()?;
+        let note = note.to_vec();
+        let hear = move |all: &mut Vec<Invitation>| {
+            let found = all.iter_mut().find(|invitation| slot_of(&invitation.secret).0 == slot)?;
+            found.hear(Note::check(&note, &found.secret)?);
+            Some((found.secret, found.approved))
+        };
+        let (secret, approved) = self.revise_invitations(hear).await.ok()??;
+        Some(Note::sign(self.signer(), &secret, approved))
+    }
+
+    /// Shows `change` the invitations that have not expired, and saves what it leaves of them.
+    async fn revise_invitations<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Vec<Invitation>) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let peer = self.clone();
+        let revise = move || {
+            let _turn = peer.0.revising_invitations.lock().unwrap_or_else(PoisonError::into_inner);
+            let records = peer.home().records();
+            let saved = records.get(RECORD)?.unwrap_or_default();
+            let decoded = Reader::new(&saved).list(usize::MAX, "invitations", Invitation::decode);
+            let before = decoded.unwrap_or_default();
+            let mut invitations = before.clone();
+            invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
+            let outcome = change(&mut invitations);
+            if invitations != before {
+                let mut bytes = Vec::new();
+                bytes.put_list(&invitations, Invitation::encode);
+                records.put(RECORD, &bytes, Durability::Durable)?;
+            }
+            Ok(outcome)
+        };
+        spawn_blocking(revise).await.map_err(|_| Error::ShuttingDown)?
+    }
+}
+
+/// Keeps the hubs' slots and this home's invitations in step, for as long as the peer is online.
+pub(crate) async fn tend_invitations(peer: Peer, endpoint: Endpoint) {
+    loop {
+        let is_roaming = peer.is_roaming();
+        let list = |all: &mut Vec<Invitation>| Vec::from_iter(all.iter().map(|it| it.dossier));
+        let mut dossiers = peer.revise_invitations(list).await.unwrap_or_default();
+        dossiers.sort_unstable();
+        dossiers.dedup();
+        for dossier in dossiers.into_iter().filter(|_| is_roaming) {
+            // What fails now is tried again in the next round.
+            _ = peer.check_invitations(dossier).await;
+        }
+        tokio::select! {
+            () = sleep(limits::INVITATION_ROUND) => {}
+            () = endpoint.closed() => return,
+        }
+    }
+}

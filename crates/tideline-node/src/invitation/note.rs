@@ -1,0 +1,80 @@
+//! What an invitee and an admin say to each other, and the carrying of it to a hub.
+//!
+//! A note is not encrypted, since it says only what a hub sees anyway: two keys. Its signature also
+//! covers the invitation's secret, which is never sent, so nobody without the link can make one.
+
+use tideline_core::{
+    Key, Malformed, Signer,
+    codec::{Put, Reader},
+    verify,
+};
+use tideline_mailbox::{Reply, Request, wire::SlotId};
+use tideline_net::Hub;
+use tokio::task::JoinSet;
+
+use super::link::Secret;
+use crate::Peer;
+
+/// Begins a frame that hands a note straight to an admin's peer. A slot and a note follow.
+pub(super) const NOTE_FRAME: u8 = 130;
+
+/// A request to join, or an admin's word that they have approved one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Note {
+    pub author: Key,
+    /// In an admin's note, whom the invitation was used for.
+    pub approved: Option<Key>,
+}
+
+/// Where the notes about an invitation are left.
+pub(super) fn slot_of(secret: &Secret) -> SlotId {
+    SlotId(blake3::derive_key("tideline 3: the slot of an invitation", secret))
+}
+
+impl Note {
+    pub fn sign(signer: &Signer, secret: &Secret, approved: Option<Key>) -> Vec<u8> {
+        let mut bytes = signer.key().0.to_vec();
+        bytes.put_option(approved, |key, out| out.put(&key.0));
+        let signature = signer.sign(&message(secret, &bytes));
+        [&bytes[..], &signature].concat()
+    }
+
+    /// The note in `bytes`, if it was signed with this secret.
+    pub fn check(bytes: &[u8], secret: &Secret) -> Option<Self> {
+        let (body, signature) = bytes.split_last_chunk()?;
+        let note = Self::decode(Reader::new(body)).ok()?;
+        verify(note.author, &message(secret, body), signature).then_some(note)
+    }
+
+    fn decode(mut from: Reader) -> Result<Self, Malformed> {
+        let note = Self { author: Key::decode(&mut from)?, approved: from.option(Key::decode)? };
+        from.finish().map(|()| note)
+    }
+}
+
+fn message(secret: &Secret, body: &[u8]) -> Vec<u8> {
+    [b"tideline 3: invitation ".as_slice(), secret, body].concat()
+}
+
+impl Peer {
+    /// Leaves `note` at each hub, unless it is empty. Each task gives the genuine notes at its hub,
+    /// or nothing if that could not be reached.
+    pub(super) fn exchange_notes(
+        &self,
+        hubs: &[Hub],
+        secret: Secret,
+        note: &[u8],
+    ) -> JoinSet<Option<Vec<Note>>> {
+        let exchange = |hub: &Hub| {
+            let (peer, hub) = (self.clone(), hub.clone());
+            let request = Request::Slot { slot: slot_of(&secret), note: note.into() };
+            async move {
+                let Reply::Bodies(notes) = peer.ask_mailboxes(&hub, &request).await.ok()? else {
+                    return None;
+                };
+                Some(notes.iter().filter_map(|note| Note::check(note, &secret)).collect())
+            }
+        };
+        hubs.iter().filter(|hub| hub.key().is_some()).map(exchange).collect()
+    }
+}

@@ -1,0 +1,95 @@
+// Inviting by a link, and approving whoever asks to join with it.
+
+import { useEffect, useState } from "preact/hooks";
+import { closeDialog, Done, openDialog } from "../parts/Dialog";
+import { Fingerprint } from "../parts/Fingerprint";
+import { Field, type Fields, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import { Shareable } from "../parts/Shareable";
+import type { JoinRequest, Role } from "../peer/types";
+import { listOf, STANDINGS } from "../words";
+import { NoHubWarning, useHubs } from "./Hubs";
+import { RoleChoice } from "./Invite";
+import type { Within } from "./Shell";
+
+const REQUESTS_PAUSE_MS = 2000;
+
+export function SendLink({ dossier }: Within) {
+  const [role, setRole] = useState<Role>("editor");
+  const hubs = useHubs(dossier).value?.hubs;
+  async function invite({ name }: Fields) {
+    const { link } = await dossier.post("invite", { role, name: name.trim() });
+    openDialog(
+      `Send this to ${name}`,
+      <>
+        <p class="soft">
+          They paste it under “Join with an invitation”. You then approve them here, under People.
+          It works once, within a week, and lets nobody in without your approval.
+        </p>
+        <Shareable what="link" text={link} />
+        <Done />
+      </>,
+    );
+  }
+  return (
+    <>
+      {hubs?.length === 0 && <NoHubWarning dossier={dossier} />}
+      <Form action="Make the link" submit={invite} cancel={closeDialog}>
+        <Field label="Their name">
+          <input name="name" required dir="auto" />
+        </Field>
+        <RoleChoice role={role} choose={setRole} />
+      </Form>
+    </>
+  );
+}
+
+export function JoinRequests({ dossier }: Within) {
+  const [round, setRound] = useState(0);
+  const { value } = useAnswer(() => dossier.get("requests"), [round, dossier.people.value]);
+  useEffect(() => {
+    const timer = setInterval(() => setRound((round) => round + 1), REQUESTS_PAUSE_MS);
+    return () => clearInterval(timer);
+  }, []);
+  const approve = (request: JoinRequest) =>
+    openDialog(`Is this ${request.name}?`, <Approve dossier={dossier} request={request} />);
+  return (
+    <>
+      {value?.requests.map((request) => (
+        <div key={request.key} class="note attention">
+          <p>
+            Someone has used the link for <bdi>{request.name}</bdi>, and is waiting.
+          </p>
+          <button onClick={() => approve(request)}>Check and approve…</button>
+        </div>
+      ))}
+      {!!value?.unanswered.length && (
+        <p class="soft">
+          Not yet used: the link for {listOf(value.unanswered)}. {value.caveat}
+        </p>
+      )}
+    </>
+  );
+}
+
+function Approve({ dossier, request }: Within & { request: JoinRequest }) {
+  const { key, name, role, words, caution } = request;
+  async function approve() {
+    const { caveat } = await dossier.post("approve", { key });
+    if (caveat) dossier.notices.message.value = caveat;
+    closeDialog();
+  }
+  return (
+    <Form action="The words match: approve" submit={approve} cancel={closeDialog}>
+      <p>
+        Anyone who saw the link could have used it. Have <bdi>{name}</bdi> read you the twelve words
+        on their screen, in person or on a call. They must be these:
+      </p>
+      <Fingerprint words={words} />
+      {caution && <p class="note warning">{caution}</p>}
+      <p class="soft">
+        Their role will be: {STANDINGS[role]}. They can then read everything, history included.
+      </p>
+    </Form>
+  );
+}
