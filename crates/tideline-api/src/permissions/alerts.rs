@@ -318,7 +318,7 @@ impl Alerts<'_> {
         self.remedies().vote(motion)
     }
 
-    fn remedies(&self) -> Remedies<'_> {
+    pub(super) fn remedies(&self) -> Remedies<'_> {
         Remedies { view: self.view, me: self.me }
     }
 

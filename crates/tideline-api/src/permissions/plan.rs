@@ -91,7 +91,7 @@ impl<'a> Plan<'a> {
             }
             Intention::Repair(Repair { undo: None, .. }) if view.lost_charter().is_some() => {
                 while plan.motions().next().is_none() {
-                    plan.add(|view, me| view.plan_later_charter(me))?;
+                    plan.add_vote(|voter| voter.supersede_lost_charter())?;
                 }
             }
             Intention::Repair(Repair { undo: None, .. }) => {
@@ -245,6 +245,7 @@ impl<'a> Plan<'a> {
             (act, unnamed) = plan_dropping_unnamed(voter, plan)?;
             Ok(act)
         })?;
+        unnamed.retain(|new| self.unnamed.iter().all(|old| old.motion != new.motion));
         self.unnamed.append(&mut unnamed);
         Ok(())
     }

@@ -61,6 +61,11 @@ impl Remedies<'_> {
         Some(Intention::Repair(Repair { drop, ..Repair::default() }))
     }
 
+    pub fn supersede_lost_charter(self) -> Option<Intention> {
+        let drop = self.drops_for(|voter| voter.supersede_lost_charter())?;
+        Some(Intention::Repair(Repair { drop, ..Repair::default() }))
+    }
+
     pub fn propose_again(
         self,
         Overtaken { trustees, quorum, .. }: &Overtaken,

@@ -7,7 +7,7 @@ use tideline_core::{Key, Permissions, Role};
 use super::{
     alerts::{Alert, Alerts, Concern, LISTED},
     finality,
-    intention::{Grant, Intention, Repair, Revoke},
+    intention::{Grant, Intention, Revoke},
 };
 use crate::Person;
 
@@ -89,8 +89,7 @@ impl Alerts<'_> {
             |it: &Person| format!("A charter by {it} was adopted, but only word of it has come.");
         let hint = "Until the rest arrives, the trustees' votes do not change who is sent the \
                     dossier. If this lasts, they should adopt a later charter.";
-        let can_help = self.view.plan_later_charter(self.me).is_ok();
-        let remedy = can_help.then_some(Intention::Repair(Repair::default()));
+        let remedy = self.remedies().supersede_lost_charter();
         Some(Alert { remedy, ..self.alert(Concern::LostCharter, author, message, hint) })
     }
 }

@@ -16,7 +16,7 @@ use crate::{Deed, Key, Op, View, limits, rule::Entry};
 pub struct Voter<'a> {
     pub(super) view: &'a View<'a>,
     pub(super) key: Key,
-    drops: Motions,
+    pub(super) drops: Motions,
     upholds: Motions,
 }
 
@@ -142,7 +142,7 @@ impl Voter<'_> {
     }
 
     /// Whether a charter is late enough, omits nothing, and does what the voter asks.
-    fn says_enough(&self, charter: Entry, terms: &Terms) -> bool {
+    pub(super) fn says_enough(&self, charter: Entry, terms: &Terms) -> bool {
         let (view, ledger) = (self.view, self.view.ledger());
         let mut upheld = view.upheld_through(terms.follows);
         upheld.extend(ledger.upholds(charter));
@@ -186,7 +186,7 @@ impl Voter<'_> {
     /// What is asked for, what is carried and what the writer has backed, but for what they drop. A
     /// plain yes "never upholds one that its author merely backed if that would change who is a member
     /// or what counts".
-    fn all_to_uphold(&self, terms: &Terms) -> Result<Motions, ActError> {
+    pub(super) fn all_to_uphold(&self, terms: &Terms) -> Result<Motions, ActError> {
         let view = self.view;
         let inherited = view.upheld_through(terms.follows);
         if !inherited.is_disjoint(&self.drops) {
