@@ -41,9 +41,20 @@ We thought of putting a count for each author in the setting, which a fork makes
 names the last copied edit of every branch, which needed nothing new in the format. What counts and is not in its past was
 left behind, on every peer alike, and the old dossier lists it by author. The editor pauses typing there, and `edit` warns.
 
+## What a review found
+
+- **A removal can miss the move too.** Eve removed Dee offline, Ann moved the dossier, and Eve followed into one where Dee was
+  an admin, with no word of it. The old dossier now names everyone whose role is lower than in the pointer's past. Repeating
+  the removal unasked was rejected, since the follower may not be the admin who meant it, and the mover may have known.
+- **Every admin was told to move, even after one had.** A second move copied the stale text and pointed everyone away from
+  those who had followed the first. It is now refused until the first is called off.
+- Word of a demotion was ignored, so that person became a founding admin.
+
 ## What remains
 
+- A removal that missed the move is named in the old dossier, and nothing in the new one mentions it.
 - Work that missed the move is named, and must be copied across by hand.
 - Only the mover holds the new dossier at first, so they must be reachable until someone has followed.
-- A crash between founding and pointing leaves a dossier of which nobody has heard, and no command deletes one.
+- A crash between founding and pointing leaves a dossier of which nobody has heard, and no command deletes one. The two
+  then share a name, and must be given by id: 4 of 10 kills, spread over one move, ended so. None lost any text.
 - The two dossiers have one name. Once the new one is complete the name means that, and the old one goes by its id.

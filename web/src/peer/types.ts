@@ -2236,6 +2236,11 @@ export interface components {
             is_joined: boolean;
             /** @description The work here that was not copied, since it was written later or had not reached the mover. */
             left_behind: components["schemas"]["Work"][];
+            /**
+             * @description The people whose removal or demotion here missed the move in the same way. It has no effect in
+             *     the new dossier, so an admin must repeat it there.
+             */
+            missed_removals: components["schemas"]["Person"][];
             /** @description The id of the new dossier. */
             to: string;
         };

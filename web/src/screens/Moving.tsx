@@ -92,7 +92,7 @@ function Move({ dossier }: Within) {
 
 /** Above every page of a dossier that has moved. Nothing is joined until its button is pressed. */
 export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
-  const { to, by, is_joined, left_behind } = moved;
+  const { to, by, is_joined, left_behind, missed_removals } = moved;
   const voice = new Voice(dossier);
   const { isBusy, failure, run } = useAction();
   const there = { dossier: to, page: "write" } as const;
@@ -111,6 +111,13 @@ export function MovedAway({ dossier, moved }: Within & { moved: Moved }) {
           <Fate work={work} fate="did not get copied to the new dossier" />
         </p>
       ))}
+      {left_behind.length > 0 && <p>To keep that work, copy it from here and paste it there.</p>}
+      {missed_removals.length > 0 && (
+        <p>
+          The removal or demotion of {voice.names(missed_removals)} missed the move. An admin must
+          repeat it in the new dossier, before anyone writes there.
+        </p>
+      )}
       <div class="buttons start">
         {is_joined ? (
           <a class="button" href={link(there)}>

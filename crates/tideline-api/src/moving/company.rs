@@ -25,16 +25,20 @@ pub(super) struct Member {
 
 impl Company {
     /// The members of a dossier, but for those whom the request leaves out or a notice removes.
+    /// Someone whom a notice demotes comes with the lower role.
     pub fn of(view: &View, me: Key, request: &Move) -> Result<Self, Problem> {
         let (ledger, roster) = (view.ledger(), view.roster());
         let find = |typed: &[String]| {
             typed.iter().map(|it| lookup::person(view, it)).collect::<Result<Vec<_>, _>>()
         };
-        let (permissions, mut unwanted) = (view.permissions(), find(&request.without)?);
-        unwanted
-            .extend(permissions.unsettled().filter(|&it| permissions.roster.role(it).is_none()));
-        let (left_out, mut coming): (Vec<_>, Vec<_>) =
-            roster.members().partition(|(key, _)| unwanted.contains(key) && *key != me);
+        let (access, unwanted) = (view.permissions().roster, find(&request.without)?);
+        let (mut left_out, mut coming) = (Vec::new(), Vec::new());
+        for (key, role) in roster.members() {
+            match access.role(key).filter(|_| key == me || !unwanted.contains(&key)) {
+                Some(noticed) => coming.push((key, role.min(noticed))),
+                None => left_out.push(key),
+            }
+        }
         coming.sort_by_cached_key(|&(key, role)| {
             let seats = ledger.seats_of(key).iter();
             let held = seats.filter(|seat| seat.role == role && roster.is_open(ledger, seat));
@@ -57,7 +61,7 @@ impl Company {
             |(key, role)| Member { key, role, name: view.person_name(key).map(String::from) };
         Ok(Self {
             members: coming.into_iter().map(member).collect(),
-            left_out: left_out.into_iter().map(|(key, _)| key).collect(),
+            left_out,
             quorum: trustees.len() as u32 / 2 + 1,
             trustees,
         })

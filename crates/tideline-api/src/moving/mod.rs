@@ -179,6 +179,12 @@ impl Service {
     async fn plan_move(&self, dossier: &str, request: Move) -> Result<(Dossier, Company), Problem> {
         let observe = |desk: &mut Desk| {
             desk.require(Role::Admin)?;
+            // A second copy would lack all that was written in the first, and split the members.
+            if desk.dossier().now().moved_to().is_some() {
+                let hint = "join the new one with `tideline follow`, or first undo that move with \
+                            `tideline move --call-off`";
+                return Err(Kind::Conflict.because("that dossier has moved already", hint));
+            }
             Ok(desk.dossier().clone())
         };
         let old = self.with(dossier, observe).await?;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{
     Dossier, Edit, Log, OpId, Role, Setting, View,
     graph::{Effect, Name, Piece},
+    rule::Roster,
 };
 use tideline_node::Peer;
 use utoipa::ToSchema;
@@ -24,6 +25,9 @@ pub struct Moved {
     pub is_joined: bool,
     /// The work here that was not copied, since it was written later or had not reached the mover.
     pub left_behind: Vec<Work>,
+    /// The people whose removal or demotion here missed the move in the same way. It has no effect in
+    /// the new dossier, so an admin must repeat it there.
+    pub missed_removals: Vec<Person>,
 }
 
 impl Moved {
@@ -41,11 +45,15 @@ impl Moved {
             !matches!(piece.effect(), Effect::Edit(Edit::Set { setting: Setting::MovedTo(_), .. }))
         };
         let edits = Vec::from_iter(pieces.filter(is_work).map(|it| (it.branch(), it.seqs())));
+        let then =
+            Roster::decide_among(view.ledger(), &|it| copied.contains(graph, graph.op_of(it)));
+        let lowered = then.members().filter(|&(who, role)| view.roster().role(who) < Some(role));
         Some(Self {
             to: to.to_string(),
             by: Person::of(view, graph.author(pointer)),
             is_joined: peer.has_complete_copy(to),
             left_behind: by_author(view, &edits),
+            missed_removals: lowered.map(|(who, _)| Person::of(view, who)).collect(),
         })
     }
 }

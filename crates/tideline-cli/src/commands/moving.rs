@@ -45,6 +45,7 @@ impl Context {
             "They chose its people and trustees, so follow only if you expected this of them."
                 .into(),
         ])?;
+        self.console.say(missed_removals(&moved))?;
         self.console.ask("Join it?", "nothing was joined", consent)?;
         let (path, follow) = (within(&status.dossier, "follow"), Follow { to: moved.to.clone() });
         let request = self.client.post(&path, &follow);
@@ -74,7 +75,7 @@ pub fn notice(Status { moved, dossier, .. }: &Status) -> Vec<String> {
         format!("! {} has moved the work to a new dossier, {:.12}.", moved.by, moved.to),
         "  What is written here does not go there.".into(),
     ];
-    lines.extend(left_behind(moved).map(|line| format!("  {line}")));
+    lines.extend(left_behind(moved).chain(missed_removals(moved)).map(|line| format!("  {line}")));
     lines.extend((!moved.is_joined).then(|| format!("  your step: tideline follow {dossier:.12}")));
     lines
 }
@@ -83,6 +84,16 @@ fn left_behind(moved: &Moved) -> impl Iterator<Item = String> {
     moved.left_behind.iter().map(|Work { author, edits, excerpt, .. }| {
         let excerpt = excerpt.as_ref().map_or(".".into(), |it| format!(": {it}"));
         format!("Only the old dossier has {} by {author}{excerpt}", count(*edits, "edit"))
+    })
+}
+
+fn missed_removals(moved: &Moved) -> Option<String> {
+    (!moved.missed_removals.is_empty()).then(|| {
+        format!(
+            "The removal or demotion of {} missed the move. An admin must repeat it in the new \
+             dossier, before anyone writes there.",
+            list(&moved.missed_removals, "and")
+        )
     })
 }
 

@@ -76,6 +76,45 @@ fn work_that_missed_the_move_is_named_whenever_it_was_written() -> Result<()> {
 }
 
 #[test]
+fn a_removal_that_missed_the_move_is_named() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Cat", "editor")?;
+    colleague(&sandbox, &ann, "Dee", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = id_of(&ann)?;
+    ann.run("revoke d Cat --yes")?;
+    ben.run("revoke d Dee --yes")?;
+    ann.run("move d --yes")?;
+
+    ben.receive(&old, &ann)?;
+    ann.receive(&old, &ben)?;
+    for laptop in [&ann, &ben] {
+        let status = laptop.json(&format!("status {old}"))?;
+        let [missed] = &status["moved"]["missed_removals"].as_array().unwrap()[..] else {
+            panic!()
+        };
+        assert_eq!(missed["name"], "Dee");
+    }
+    assert!(ben.run("status d")?.contains("missed the move"));
+    Ok(())
+}
+
+#[test]
+fn a_dossier_is_not_moved_twice_unless_the_first_move_is_called_off() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let old = id_of(&ann)?;
+    ann.run("move d --yes")?;
+    ben.receive(&old, &ann)?;
+    assert!(refusal(&ben, "move d --yes")?.contains("tideline follow"));
+    ben.run("move d --call-off")?;
+    ben.run("move d --yes")?;
+    Ok(())
+}
+
+#[test]
 fn only_a_sitting_admin_points_the_members_anywhere() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;

@@ -175,6 +175,84 @@ fn a_lost_charter_is_superseded_in_one_step() -> Result<()> {
     Ok(())
 }
 
+/// Has the voters adopt a charter of which `hearer` gets only word. Bob passes that on.
+fn lose_a_charter(
+    sandbox: &Sandbox,
+    voters: &[&Laptop],
+    upheld: Option<&str>,
+    [bob, hearer]: [&Laptop; 2],
+) -> Result<()> {
+    let mut lost = Intruder::on(sandbox, voters[0])?;
+    let (graph, roster) = (lost.dossier.graph(), lost.dossier.roster());
+    let (known, trustees, quorum) =
+        (graph.ledger().len(), roster.trustees().to_vec(), roster.quorum());
+    let ops = graph.ledger().entries().map(|entry| graph.op_of(entry));
+    let upholds = ops.filter(|&op| Some(&*graph.id(op).to_string()) == upheld).collect();
+    let mut author = lost.dossier.author(&lost.signer, 0);
+    let deed = Deed::Charter { follows: Op(0), trustees, quorum, upholds, drops: Vec::new() };
+    let charter = author.deed(&deed)?;
+    author.seal()?.commit();
+    for voter in voters {
+        let signer = Intruder::on(sandbox, voter)?.signer;
+        let mut author = lost.dossier.author(&signer, 0);
+        author.deed(&Deed::Endorse(charter))?;
+        author.seal()?.commit();
+    }
+    Intruder::on(sandbox, bob)?
+        .client(hearer)?
+        .tell(&Message::Notices(lost.notices_since(known)))?;
+    assert!(concerns(hearer)?.contains(&"lost_charter".into()));
+    Ok(())
+}
+
+#[test]
+fn superseding_a_lost_charter_keeps_the_removal_that_it_upheld() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let senior = colleague(&sandbox, &ann, "Cy", "admin")?;
+    let junior = colleague(&sandbox, &ann, "Dee", "admin")?;
+    let removal = junior.field(&format!("revoke d {} --yes", senior.key), "op")?;
+    ann.receive("d", &junior)?;
+    ann.up()?;
+    lose_a_charter(&sandbox, &[&ann], Some(&removal), [&bob, &ann])?;
+    assert_eq!(standing(&ann, &senior)?, "final");
+
+    ann.run("repair d --yes")?;
+    assert!(!concerns(&ann)?.contains(&"lost_charter".into()));
+    assert_eq!(standing(&ann, &senior)?, "final");
+    Ok(())
+}
+
+#[test]
+fn a_demoted_trustee_can_vote_to_supersede_a_lost_charter() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, bob, mut cy] = trustees(&sandbox, ["Ann", "Bob", "Cy"])?;
+    ann.run(&format!("grant d {} --role editor --yes", cy.key))?;
+    cy.receive("d", &ann)?;
+    cy.up()?;
+    lose_a_charter(&sandbox, &[&ann, &bob], None, [&bob, &cy])?;
+    cy.run("repair d --yes")?;
+    assert!(cy.run("repair d --yes").is_err(), "the vote has been cast");
+    Ok(())
+}
+
+#[test]
+fn a_move_heeds_a_demotion_of_which_only_word_has_come() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let cy = colleague(&sandbox, &ann, "Cy", "admin")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    bob.up()?;
+    let mut anns = Intruder::on(&sandbox, &ann)?;
+    let known = anns.dossier.graph().ledger().len();
+    anns.sign_deeds([revocation_of(&cy)?, Deed::Grant(cy.key.parse()?, Role::Reader)])?;
+    anns.client(&bob)?.tell(&Message::Notices(anns.notices_since(known)))?;
+    bob.run("move d --yes")?;
+    assert_eq!(standing(&bob, &cy)?, "reader");
+    Ok(())
+}
+
 /// Ann removes the other two trustees, who have typed what nobody else has, and go on typing.
 fn vote_out_the_founder(is_only_word: bool) -> Result<()> {
     let sandbox = Sandbox::new()?;
