@@ -63,3 +63,20 @@ reopen, and the peer's cautions about what is unusual. A key is shown only besid
 
 The peer's offer of a vote names the motions that it must drop. The editor strips those, and disables the button until each is ticked,
 so that "Vote" alone never drops one. The tests fail if a dialog or alert shows a word of the rule's, or a key, outside "Details".
+
+## Explained back
+
+A reviewer who had read neither the rule nor the source wrote down, for each of 41 screenshots, what was true, whose step was next
+and what the button would do. That was one reader, and not a practising lawyer. 29 were right, 6 were wrong, and 6 left a question open.
+
+| Screens | The reader | The truth | The screen now |
+|---|---|---|---|
+| Adding a fourth trustee (2, wrong) | Any two still decide | Three must | Names the number whenever it changes |
+| Dropping a decision (3, wrong) | Dee comes back in | An admin's removal of her still stands | Adds "nobody is let in or locked out by this", if so; and says that the box is a condition of the vote |
+| Two keys lost (1, wrong) | Either old key can get in alone | It takes both | "Former trustees have enough votes between them", and that an admin should move |
+| A change that was overtaken (1) | Which change? | | Names it |
+| Repair (4) | What is broken, and how do I "see it through"? | A former trustee's vote could undo a change | Says that, and to ask the others |
+| Work that missed a move (1) | Who does what about it? | Someone copies it by hand | Says so |
+
+The new wording has not been tried on a second fresh reader. These were understood but still jar: "1 to review" beside "You need do
+nothing"; "must vote" on one of two cards that are alternatives; and "could get back in" of a junior trustee, who needs another's vote.

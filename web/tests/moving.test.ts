@@ -49,7 +49,7 @@ test("after a second lost key the work is moved, and a member follows with one c
   await ann.disconnect();
   await office.insert(dee, 0, "Written on the train. ");
 
-  await expectSituation(anns, /Cat \(old key\).*No vote can now make the removal final/);
+  await expectSituation(anns, /Cat \(old key\).*enough votes between them/);
   await anns.locator(".situation").getByRole("button").first().click();
   await expectGist(anns, [/could still get back/, /1 document and 2 comments/, /one click/]);
   await agree(anns, "Move");

@@ -155,6 +155,8 @@ test("two changes begun apart are both made, by pressing whatever is offered", a
     await visit(page, "People");
     const button = situations(page).getByRole("button").first();
     const label = (await button.innerText()).replace("…", "");
+    if (label === "Propose again")
+      await expect(situations(page).first()).toContainText(/Your proposal to make.*3 of 4 needed/);
     await photograph(page);
     await button.click();
     await expectGist(page, [/\w/, /^This casts/, /\w/]);
@@ -181,7 +183,7 @@ test("an earlier decision is dropped only by each voter's separate choice", asyn
   await expectGist(anns, [
     /^The trustees are/,
     /drop their support for the removal of Dee/,
-    /must vote/,
+    /must vote too; nobody is let in or locked out/,
   ]);
   await agree(anns, "Propose");
 
@@ -191,7 +193,7 @@ test("an earlier decision is dropped only by each voter's separate choice", asyn
   await expectGist(cats, [
     /drop their support for the removal of Dee/,
     /deciding vote/,
-    /^Nobody else/,
+    /^Nobody else.*nobody is let in or locked out/,
   ]);
   await expect(dialog(cats).getByRole("button", { name: "Vote" })).toBeDisabled();
   await cats.getByLabel("Drop the trustees’ support for the removal of Dee").check();

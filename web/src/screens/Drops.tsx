@@ -68,8 +68,8 @@ function Required({ drops, decision }: { drops: Drops; decision: Droppable }) {
     return (
       <>
         <p>
-          <Sentence text={`This vote also takes back the trustees’ support for ${words}.`} /> Tick
-          the box if you want that, or else cancel.
+          <Sentence text={`This vote also takes back the trustees’ support for ${words}.`} /> You
+          cannot vote for the rest without that, so tick the box or else cancel.
         </p>
         <Box drops={drops} decision={decision} />
       </>

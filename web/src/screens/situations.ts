@@ -29,7 +29,7 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
     );
   if (concern === "overtaken")
     return tell(
-      "your change of trustees was not made, because another change was made first",
+      `your proposal${wishOf(dossier, remedy)} lost to another change of trustees`,
       "you decide whether to ask for it again",
       "Propose again",
       "puts your change to the vote, on top of the one that was made",
@@ -74,6 +74,14 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
   };
 }
 
+/** What an offer to propose again would ask for, as in " to make Dee a trustee". */
+function wishOf(dossier: Dossier, remedy?: Intention | null): string {
+  if (typeof remedy !== "object" || !remedy || !("propose" in remedy)) return "";
+  const { trustees, quorum } = remedy.propose;
+  const people = trustees.map((key) => dossier.person(key));
+  return quorum ? ` to ${new Voice(dossier).terms({ trustees: people, quorum, drops: [] })}` : "";
+}
+
 /** A charter that awaits votes. */
 export function proposed(dossier: Dossier, step: NextStep, remedy?: Intention | null): Situation {
   const voice = new Voice(dossier);
@@ -94,7 +102,7 @@ function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep):
     const does = "copies the documents, comments and members to one where they have no say";
     const offers = [{ label: "Move to a new dossier", does, take: () => move(dossier) }];
     const next =
-      "No vote can now make the removal final, because most of the trustees of their time are gone.";
+      "Former trustees have enough votes between them to do that, and no new vote can stop them, so an admin should move the work.";
     return {
       now,
       next,
@@ -104,7 +112,10 @@ function unsettled(dossier: Dossier, { person, remedy }: Alert, step: NextStep):
   const isSenior = step.seniors.some((senior) => voice.isYou(senior));
   const [label, does] =
     step.kind === "repair"
-      ? ["Repair", "adds your vote to redo the last change of trustees, so that it holds"]
+      ? [
+          "Repair",
+          "adds your vote for the present trustees again, so that a former one cannot undo their appointment",
+        ]
       : step.kind === "vote" && !isSenior
         ? ["Vote", `lets you check and add your vote to keep ${who} out`]
         : ["Confirm", `adds your signature to the removal of ${who}`];

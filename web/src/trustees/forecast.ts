@@ -11,7 +11,8 @@ export function whatIsSo(voice: Voice, act: Intention, foreseen?: Consequences):
   if (act === "contest")
     return `You have been ${voice.isRemoved ? "removed" : "demoted"}, but that is not yet final.`;
   if ("propose" in act) return sentence(voice.presentTrustees());
-  if ("repair" in act) return "A former trustee could still undo an earlier change of trustees.";
+  if ("repair" in act)
+    return "An earlier change of trustees is not yet safe, because a former trustee’s vote could still undo it.";
   if ("vote" in act) {
     const [subject] = foreseen?.subjects ?? [];
     if (foreseen?.charter && !foreseen.rewrites) return sentence(voice.proposal(foreseen.charter));
@@ -31,7 +32,8 @@ export function whatItDoes(voice: Voice, act: Intention, foreseen: Consequences)
 
 export function whatIsLeft(voice: Voice, act: Intention, foreseen: Consequences): string {
   const { step, people, after_votes } = foreseen;
-  if (!step) return "Nobody else needs to do anything.";
+  const unchanged = dropsInVain(foreseen) ? "; nobody is let in or locked out by this" : "";
+  if (!step) return `Nobody else needs to do anything${unchanged}.`;
   if (step.kind === "move") return sentence(voice.step(step));
   const unsettled = people.filter((it) => it.after === "contestable" && it.before !== "final");
   if (unsettled.length) {
@@ -45,12 +47,25 @@ export function whatIsLeft(voice: Voice, act: Intention, foreseen: Consequences)
       `To make the removal final, ${voice.step(step)}; until then, ${who} could get back in${threat}`,
     );
   }
-  if (step.kind === "sync" || step.kind === "confirm") return sentence(voice.step(step));
+  if (step.kind === "sync" || step.kind === "confirm") {
+    const until = isRepair(act) ? "; until then, the earlier change could still be undone" : "";
+    return sentence(voice.step(step) + until);
+  }
   const later = after_votes ? changed(after_votes).slice(0, CHANGES_NAMED) : [];
   const outcome = later.length
     ? `, which then ${listOf(later.map((change) => effect(voice, change)))}`
-    : "; until then, the trustees stay as they are";
+    : unchanged || "; until then, the trustees stay as they are";
   return sentence(voice.step(step) + outcome);
+}
+
+/** Whether a charter drops a decision that stands all the same, on an admin's own authority. */
+function dropsInVain(foreseen: Consequences): boolean {
+  const { charter, after_votes } = foreseen;
+  return !!charter?.drops.length && !changed(after_votes ?? foreseen).length;
+}
+
+function isRepair(act: Intention): boolean {
+  return act !== "contest" && ("repair" in act || ("vote" in act && !!act.vote.repair));
 }
 
 function isReplacement(act: Intention): boolean {

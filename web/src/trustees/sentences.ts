@@ -49,7 +49,7 @@ export class Voice {
   }
 
   /** What a charter would change, as in "make Dee a trustee in place of Cat". */
-  terms({ trustees, quorum, drops }: Charter): string {
+  terms({ trustees, quorum, drops }: Pick<Charter, "trustees" | "quorum" | "drops">): string {
     const lacking = (people: Person[], others: Person[]) =>
       people.filter(({ key }) => others.every((other) => other.key !== key));
     const [joining, leaving] = [lacking(trustees, this.sitting), lacking(this.sitting, trustees)];
@@ -61,7 +61,8 @@ export class Voice {
     ];
     const isMajority = quorum === Math.floor(trustees.length / 2) + 1;
     const change = changes.find(Boolean) || "keep the present trustees";
-    const rule = isMajority ? "" : `, with ${quorum} of ${trustees.length} needed to decide`;
+    const isAsNow = isMajority && quorum === this.dossier.people.value.quorum;
+    const rule = isAsNow ? "" : `, with ${quorum} of ${trustees.length} needed to decide`;
     const dropping = drops.length
       ? `, and to drop their support for ${withoutKeys(listOf(drops))}`
       : "";

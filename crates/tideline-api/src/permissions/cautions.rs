@@ -82,7 +82,7 @@ fn outsiders_charter(plan: &Plan) -> Option<String> {
 fn unfinished_repair(plan: &Plan) -> Option<String> {
     let charter = plan.charter().filter(|it| !plan.after.roster().line().contains(it))?;
     let caution = "This redoes an earlier change of trustees. Until it has enough votes, a former \
-        trustee may be able to cast the deciding one, so see it through.";
+        trustee may be able to cast the deciding one, so ask the others to see it through.";
     (plan.after.graph().ledger().follows(charter) != plan.before.roster().charter())
         .then(|| caution.into())
 }
