@@ -56,3 +56,15 @@ next change of trustees, and so must those who vote after them.
 while the finally removed sign what they like. After every step, a replica that hears everything must still carry each revocation that any
 of them has seen firm and final. `make mutants` breaks each voting rule in turn. Two of those mutants survived at first, and have tests of their own
 now: that voting for a charter backs what it upholds, and that what a charter drops is in its past. The solver's search is in [its own entry](checking-the-rule.md).
+
+## What honest trustees did by following their steps
+
+A reviewer had five real peers propose, confirm and take whatever step `status` showed, at random, while they heard from each other
+only now and then. In 24 such stories the removal always ended final, but two never ran out of steps. Both causes were in the acts.
+
+- **A rival that had lost was offered as a repair.** It counted as one if the charter in force was in its past, which is true of any
+  proposal written while another awaits votes. One former trustee's "your step" then displaced the charter in force, and a removal that
+  the new trustees had made firm was carried no more. A repair must now have the *adoption* in its past.
+- **"Propose again" stayed on offer** when someone else had already proposed the same, so each press wrote another charter.
+
+Superseding a lost charter had its own rules for voting, which left out what that charter upheld. It now shares the rules of every other vote.

@@ -124,3 +124,46 @@ fn a_final_removal_is_dropped_only_by_a_quorum_who_each_name_it() -> Result<()> 
     assert!(cy.run("log d")?.contains(&format!(r#""drops":["{revocation}"]"#)));
     Ok(())
 }
+
+/// The arguments that name these trustees.
+fn naming(trustees: &[&Laptop]) -> String {
+    Vec::from_iter(trustees.iter().map(|it| format!("--trustee {}", it.key))).join(" ")
+}
+
+#[test]
+fn a_rival_that_lost_is_not_offered_as_a_repair() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    let first = ann.field(&format!("propose d {} --yes", naming(&[&ann, &ben, &dee])), "op")?;
+    ben.receive("d", &ann)?;
+    cat.receive("d", &ann)?;
+    ben.run(&format!("vote d {first} --yes"))?;
+    cat.run(&format!("propose d {} --yes", naming(&[&ann, &cat, &dee])))?;
+    ann.receive("d", &ben)?;
+    ben.receive("d", &ann)?;
+    ben.receive("d", &cat)?;
+    assert_eq!(alerts(&ben)?, Vec::<serde_json::Value>::new());
+    Ok(())
+}
+
+#[test]
+fn an_overtaken_change_is_not_offered_again_while_it_awaits_votes() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    let with_dee = format!("propose d {} --yes", naming(&[&ann, &ben, &cat, &dee]));
+    ben.receive("d", &ann)?;
+    cat.receive("d", &ann)?;
+    dee.run(&with_dee)?;
+    let first = ben.field(&format!("propose d {} --yes", naming(&[&ann, &ben, &cat])), "op")?;
+    cat.receive("d", &ben)?;
+    cat.run(&format!("vote d {first} --yes"))?;
+    dee.receive("d", &cat)?;
+    let is_offered = || Ok::<_, anyhow::Error>(dee.run("status d")?.contains("propose it again"));
+    assert!(is_offered()?);
+    cat.run(&with_dee)?;
+    dee.receive("d", &cat)?;
+    assert!(!is_offered()?);
+    Ok(())
+}

@@ -311,6 +311,11 @@ impl Roster {
             .any(|step| step.successor == charter && step.was_seen_by(who, present))
     }
 
+    /// Whether the votes that adopted the charter in force are in the past of `entry`.
+    pub(crate) fn knew_of_adoption(&self, ledger: &Ledger, entry: Entry) -> bool {
+        self.line.steps(ledger).last().is_none_or(|step| step.is_adopted_as_of(&[entry]))
+    }
+
     /// The motions that were once carried, by the votes that are `present`, and are carried no more
     /// though no charter on the line drops them. Each exception to a firm motion's lasting ends so, and
     /// so does a motion that was overtaken before it was firm.

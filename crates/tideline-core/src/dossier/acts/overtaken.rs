@@ -30,6 +30,7 @@ struct Change {
 
 impl View<'_> {
     /// The last change of trustees that `author` began, if it has been overtaken and is still to do.
+    /// It is not, while anyone's proposal of the same awaits votes.
     pub fn overtaken_change(&self, author: Key) -> Option<Overtaken> {
         let (ledger, roster) = (self.ledger(), self.roster());
         let in_force = roster.charter()?;
@@ -51,10 +52,13 @@ impl View<'_> {
         let margin = change.margin.unwrap_or(self.margin_of(in_force));
         let quorum = (majority_of(trustees.len()) + margin).min(trustees.len() as u32);
         let terms = Terms { trustees, quorum, ..Terms::like(ledger, in_force, in_force) };
-        (terms != Terms::like(ledger, in_force, in_force) && quorum > 0).then(|| Overtaken {
-            charter: self.graph().op_of(charter),
-            trustees: terms.trustees.into_iter().collect(),
-            quorum,
+        let is_pending = self.pending_charters().iter().any(|&it| terms.names_the_same(ledger, it));
+        (terms != Terms::like(ledger, in_force, in_force) && quorum > 0 && !is_pending).then(|| {
+            Overtaken {
+                charter: self.graph().op_of(charter),
+                trustees: terms.trustees.into_iter().collect(),
+                quorum,
+            }
         })
     }
 

@@ -24,11 +24,14 @@ impl View<'_> {
     }
 
     /// Whether a charter follows the one in force, or is a repair. A repair follows an earlier charter
-    /// on the line, and was written in the knowledge of the one in force.
+    /// on the line, and was written in the knowledge that the one in force was adopted. One written
+    /// while that still awaited votes is a rival that lost, and a vote for it could undo a firm removal.
     pub(super) fn is_open_to_votes(&self, charter: Entry) -> bool {
-        let (ledger, line) = (self.ledger(), self.roster().line());
-        ledger.follows(charter).is_some_and(|followed| line.binary_search(&followed).is_ok())
-            && line.last().is_some_and(|&in_force| ledger.in_past(in_force, charter))
+        let (ledger, roster) = (self.ledger(), self.roster());
+        let Some(followed) = ledger.follows(charter) else { return false };
+        roster.charter() == Some(followed)
+            || roster.line().binary_search(&followed).is_ok()
+                && roster.knew_of_adoption(ledger, charter)
     }
 
     /// The latest proposal that has the trustees and the quorum of `terms`, and does no more than they
