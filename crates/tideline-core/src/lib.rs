@@ -76,6 +76,7 @@ pub mod graph;
 pub mod limits;
 mod operation;
 pub mod pack;
+mod packed;
 mod paged;
 mod ranges;
 #[doc(hidden)]

@@ -71,16 +71,6 @@ impl<T: Clone> Paged<T> {
         self.seal_if_full();
     }
 
-    /// Sets the elements at these indexes, which must exist.
-    pub fn fill(&mut self, indexes: Range<usize>, element: T) {
-        let Range { start, end } = indexes;
-        for number in start / Self::PAGE..end.div_ceil(Self::PAGE) {
-            let first = number * Self::PAGE;
-            self.page_mut(number)[start.saturating_sub(first)..Self::PAGE.min(end - first)]
-                .fill(element.clone());
-        }
-    }
-
     pub fn resize(&mut self, length: usize, element: T) {
         self.truncate(length);
         self.extend(std::iter::repeat_n(element, length - self.len()));
@@ -164,8 +154,6 @@ mod tests {
             assert_eq!(paged.get(start).copied(), (start < length).then_some(start));
             if start <= length {
                 assert!(paged.range(start..length).copied().eq(start..length));
-                paged.fill(start..length, 0);
-                assert_eq!(paged.iter().sum::<usize>(), (0..start).sum::<usize>());
             }
         }
     }

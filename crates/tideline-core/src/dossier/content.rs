@@ -118,7 +118,7 @@ impl<'a> View<'a> {
 
     /// The text of the document with this root.
     pub fn text(&self, root: Char) -> String {
-        self.shown_chars(root).flat_map(|chars| self.graph().chars(chars)).collect()
+        self.graph().spell(self.shown_chars(root))
     }
 
     /// The shown characters after `from` in its document, in reading order.

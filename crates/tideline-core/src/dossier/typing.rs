@@ -27,7 +27,7 @@ impl Dossier {
 
     /// As much of the text at some positions as there is.
     pub fn text_at(&self, root: Char, positions: Range<u32>) -> String {
-        self.text.chars_at(root, positions).flat_map(|chars| self.graph.chars(chars)).collect()
+        self.graph.spell(self.text.chars_at(root, positions))
     }
 
     /// How many shown characters of its document come before `char`, which may itself be hidden.

@@ -119,7 +119,7 @@ impl Graph {
         let first = self.chars.len() as Char;
         let body = match edit {
             Edit::Insert { anchor, text } => {
-                self.chars.extend(text.chars());
+                self.chars.extend_from_text(text);
                 match first..self.chars.len() as Char {
                     chars if chars.len() == 1 => Body::Typing { anchor: *anchor, first },
                     chars => self.single(Single::Paste { anchor: *anchor, chars }),
@@ -129,7 +129,7 @@ impl Graph {
                 Body::Erasing { first: ranges[0].start, backward: false }
             }
             Edit::NewDocument { name } => {
-                self.chars.push('\0');
+                self.chars.extend_from_text("\0");
                 self.single(Single::Document { name: name.clone(), root: first })
             }
             other => self.single(Single::Edit(other.clone())),
@@ -158,7 +158,7 @@ impl Graph {
             id = hasher.typing(id, char);
             id
         }));
-        self.chars.extend(text.chars());
+        self.chars.extend_from_text(text);
         self.extend_last_run(&ids);
     }
 

@@ -27,6 +27,8 @@ pub struct Branch {
     pub author: Key,
     /// Which of their two.
     pub log: Log,
+    /// The first branch of that log, which stands for the log where a key would take too much room.
+    pub(crate) first_of_log: BranchId,
     /// The branch that holds the `prev` of its first operation.
     pub parent: Option<BranchId>,
     /// The seqs of its operations. Never empty.
@@ -145,6 +147,7 @@ impl Graph {
         let mut branch = Branch {
             author,
             log,
+            first_of_log: self.branches_of(author, log).first().copied().unwrap_or(id),
             parent: None,
             seqs: 0..0,
             tip_id: OpId([0; 32]),

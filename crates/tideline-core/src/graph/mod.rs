@@ -41,6 +41,7 @@ pub use piece::{Effect, Piece};
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
     bits::Groups,
+    packed::Packed,
     paged::Paged,
     rule::{Entry, Ledger},
 };
@@ -98,7 +99,8 @@ pub struct Graph {
     /// The grants that an edit names, for the few that name any.
     claims: OrdMap<Op, Arc<[Op]>>,
 
-    chars: Paged<char>,
+    /// The code point of each character.
+    chars: Packed,
     /// The runs that made characters, in order.
     char_runs: Paged<u32>,
     char_run_of_char: Groups,
@@ -125,7 +127,7 @@ impl Graph {
             singles: Paged::default(),
             afters: Paged::default(),
             claims: OrdMap::new(),
-            chars: Paged::default(),
+            chars: Packed::default(),
             char_runs: Paged::default(),
             char_run_of_char: Groups::default(),
             branches: Vec::new(),
@@ -191,11 +193,20 @@ impl Graph {
 
     /// The characters with these handles.
     pub fn chars(&self, range: Range<Char>) -> impl DoubleEndedIterator<Item = char> + Clone {
-        self.chars.range(range.start as usize..range.end as usize).copied()
+        range.map(|char| self.char(char))
+    }
+
+    /// The text of some stretches of characters.
+    pub fn spell(&self, ranges: impl IntoIterator<Item = Range<Char>>) -> String {
+        let mut text = String::new();
+        for Range { start, end } in ranges {
+            self.chars.append_text(start as usize..end as usize, &mut text);
+        }
+        text
     }
 
     fn char(&self, char: Char) -> char {
-        self.chars[char as usize]
+        char::from_u32(self.chars.get(char as usize)).unwrap_or_default()
     }
 
     /// The operation that made a character, and all the characters that it made.

@@ -66,7 +66,7 @@ fn read_ops(end: Op, from: &mut Reader) -> Result<Vec<Op>, Malformed> {
 
 impl Graph {
     pub(crate) fn write_snapshot(&self, out: &mut Vec<u8>) {
-        out.put_bytes(String::from_iter(self.chars.iter()).as_bytes());
+        out.put_bytes(self.spell(Some(0..self.char_count())).as_bytes());
         // A permission operation is hashed again as it enters the ledger, so its id goes unread.
         out.put_count(self.checkpoints.ids.len());
         self.checkpoints.ids.iter().for_each(|id| out.put(&id.0));
@@ -151,7 +151,7 @@ impl Graph {
 impl Graph {
     pub(crate) fn read_snapshot(dossier: OpId, from: &mut Reader) -> Result<Self, Refusal> {
         let mut graph = Graph::new(dossier);
-        graph.chars.extend(from.text(usize::MAX, WHAT)?.chars());
+        graph.chars.extend_from_text(from.text(usize::MAX, WHAT)?);
         let count = from.number()? as usize;
         let checkpoints = from.take(count * size_of::<OpId>())?.as_chunks().0;
         let end = Op(from.number()?);

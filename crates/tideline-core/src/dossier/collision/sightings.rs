@@ -1,10 +1,13 @@
 //! What each author has said they had seen of each colleague's log: a sparse version vector that
 //! [`Edit::Seen`] revises, and that every edit inherits along `prev`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
 use crate::{
-    Edit, Key, Op,
+    Edit, Key, Log, Op,
     graph::{BranchId, Effect, Graph, Piece},
     limits,
 };
@@ -21,17 +24,44 @@ struct OnBranch {
     earlier: Option<BranchId>,
     /// The number of its first record.
     first_number: u32,
-    /// The seq of each of its records.
-    seqs: Vec<u32>,
-    /// Each tip that a record names, with that record's number. No tip means nothing at all.
-    by_colleague: BTreeMap<Key, Vec<(u32, Option<Op>)>>,
+    /// Each of its records, with its seq.
+    records: Vec<(u32, Op)>,
+    /// What those records say. Most branches are never asked, so this is built when one is.
+    sightings: OnceLock<BTreeSet<Sighting>>,
 }
+
+/// The first branch of a colleague's log, the number of a record, and a tip of that log which the record
+/// names. No tip means nothing at all.
+type Sighting = (BranchId, u32, Option<Op>);
 
 impl OnBranch {
     /// How many records the edit at `seq` reaches, itself included.
     fn reached_from(&self, seq: u32) -> u32 {
-        self.first_number + self.seqs.partition_point(|&it| it <= seq) as u32
+        self.first_number + self.records.partition_point(|&(it, _)| it <= seq) as u32
     }
+
+    fn sightings(&self, graph: &Graph) -> &BTreeSet<Sighting> {
+        self.sightings.get_or_init(|| {
+            let records = (self.first_number..).zip(&self.records);
+            records.flat_map(|(number, &(_, record))| sightings_in(graph, record, number)).collect()
+        })
+    }
+}
+
+/// A colleague who has no log cannot have been seen, so forgetting them says nothing.
+fn sightings_in(graph: &Graph, record: Op, number: u32) -> impl Iterator<Item = Sighting> {
+    let (tips, forgotten) = match graph.piece(record).effect() {
+        Effect::Edit(Edit::Seen { tips, forgotten }) => (&tips[..], &forgotten[..]),
+        _ => Default::default(),
+    };
+    let seen = tips
+        .iter()
+        .map(move |&tip| (graph.branch(graph.position(tip).0).first_of_log, number, Some(tip)));
+    seen.chain(forgotten.iter().filter_map(move |&key| Some((log_of(graph, key)?, number, None))))
+}
+
+fn log_of(graph: &Graph, colleague: Key) -> Option<BranchId> {
+    graph.branches_of(colleague, Log::Edits).first().copied()
 }
 
 impl Sightings {
@@ -47,13 +77,13 @@ impl Sightings {
             });
             self.by_branch.push(inherited.unwrap_or_default().into());
         }
-        let Effect::Edit(Edit::Seen { tips, forgotten }) = effect else { return };
-        let branch = Arc::make_mut(&mut self.by_branch[piece.branch().index()]);
-        let number = branch.first_number + branch.seqs.len() as u32;
-        branch.seqs.push(piece.seqs().start);
-        let named = tips.iter().map(|&tip| (graph.author(tip), Some(tip)));
-        for (colleague, tip) in named.chain(forgotten.iter().map(|&key| (key, None))) {
-            branch.by_colleague.entry(colleague).or_default().push((number, tip));
+        if let Effect::Edit(Edit::Seen { .. }) = effect {
+            let branch = Arc::make_mut(&mut self.by_branch[piece.branch().index()]);
+            let number = branch.first_number + branch.records.len() as u32;
+            branch.records.push((piece.seqs().start, piece.first()));
+            if let Some(sightings) = branch.sightings.get_mut() {
+                sightings.extend(sightings_in(graph, piece.first(), number));
+            }
         }
     }
 
@@ -66,27 +96,44 @@ impl Sightings {
         colleague: Key,
         records: u32,
     ) -> impl Iterator<Item = Op> {
+        log_of(graph, colleague)
+            .into_iter()
+            .flat_map(move |log| self.tips_of_log(graph, edit, log, records))
+    }
+
+    fn tips_of_log(
+        &self,
+        graph: &Graph,
+        edit: Op,
+        log: BranchId,
+        records: u32,
+    ) -> impl Iterator<Item = Op> {
         let (id, seq) = graph.position(edit);
         let mut branch = &self.by_branch[id.index()];
         let mut end = branch.reached_from(seq);
         let oldest = end.saturating_sub(records);
-        let found = loop {
-            let named = branch.by_colleague.get(&colleague).map_or(&[][..], Vec::as_slice);
-            let named = &named[..named.partition_point(|&(number, _)| number < end)];
+        let mut found = loop {
+            let earlier = branch.sightings(graph).range(..(log, end, None)).rev();
+            let mut named = earlier.take_while(move |it| it.0 == log && it.1 >= oldest).peekable();
             match branch.earlier {
-                Some(earlier) if named.is_empty() && branch.first_number > oldest => {
+                Some(earlier) if named.peek().is_none() && branch.first_number > oldest => {
                     (end, branch) = (branch.first_number, &self.by_branch[earlier.index()]);
                 }
                 _ => break named,
             }
         };
-        let latest = found.last().map(|&(number, _)| number).filter(|&number| number >= oldest);
-        found.iter().rev().take_while(move |it| Some(it.0) == latest).filter_map(|it| it.1)
+        let latest = found.peek().map(|&&(_, number, _)| number);
+        found.take_while(move |it| Some(it.1) == latest).filter_map(|it| it.2)
     }
 
     /// The end of the seqs on a branch that the author of `edit` had seen on making it.
     pub fn horizon(&self, graph: &Graph, edit: Op, branch: BranchId) -> u32 {
-        let tips = self.tips(graph, edit, graph.branch(branch).author, limits::RECORDS_IN_FORCE);
+        let tips = self.tips_of_log(
+            graph,
+            edit,
+            graph.branch(branch).first_of_log,
+            limits::RECORDS_IN_FORCE,
+        );
         tips.chain([edit]).map(|tip| graph.end_reached(tip, branch)).max().unwrap_or(0)
     }
 }

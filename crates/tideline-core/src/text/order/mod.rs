@@ -12,7 +12,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 
 use super::depth::Depth;
-use crate::{Char, Side, bits::Bits, paged::Paged};
+use crate::{Char, Side, bits::Bits, packed::Packed, paged::Paged};
 
 /// The children of a branch node, and the spans of a leaf.
 const FANOUT: usize = 32;
@@ -109,7 +109,7 @@ pub(super) struct Order {
     last_leaf: u32,
     inners: Paged<Inner>,
     root: u32,
-    leaf_of: Paged<u32>,
+    leaf_of: Packed,
     shown: Bits,
 }
 
@@ -121,7 +121,7 @@ impl Default for Order {
             last_leaf: 0,
             inners: Paged::from_iter([Inner { parent: None, over_leaves: true, children }]),
             root: 0,
-            leaf_of: Paged::default(),
+            leaf_of: Packed::default(),
             shown: Bits::default(),
         }
     }
@@ -262,7 +262,8 @@ impl Order {
     /// of their time waiting on memory, and here the waits overlap.
     pub fn fetch(&self, chars: impl Iterator<Item = Char>) {
         const SPANS_PER_CACHE_LINE: usize = 64 / size_of::<Span>();
-        let leaves = chars.filter_map(|char| self.leaf_of.get(char as usize).copied());
+        let leaves = chars.map(|char| char as usize).filter(|&char| char < self.leaf_of.len());
+        let leaves = leaves.map(|char| self.leaf_of.get(char));
         let leaves = ArrayVec::<u32, FETCH_CHARS>::from_iter(leaves.take(FETCH_CHARS));
         let leaves =
             ArrayVec::<_, FETCH_CHARS>::from_iter(leaves.iter().map(|&leaf| self.spans(leaf)));
@@ -276,7 +277,7 @@ impl Order {
     }
 
     fn locate(&self, char: Char) -> (u32, usize) {
-        let leaf = self.leaf_of[char as usize];
+        let leaf = self.leaf_of.get(char as usize);
         (leaf, self.spans(leaf).iter().take_while(|span| !span.holds(char)).count())
     }
 

@@ -7,6 +7,7 @@ use crate::{
     Malformed,
     bits::Bits,
     codec::{Put, Reader},
+    packed::Packed,
 };
 
 /// Nodes are rebuilt with some room, so that the next edits do not split them all.
@@ -31,7 +32,8 @@ impl Order {
             return Ok(Self::default());
         }
         let (leaves, inners) = Default::default();
-        let leaf_of = std::iter::repeat_n(0, chars as usize).collect();
+        // The pages start wide enough for the last leaf.
+        let leaf_of = Packed::repeat(count.div_ceil(FILL) as u32, chars as usize);
         let mut order = Self { leaves, last_leaf: 0, inners, root: 0, leaf_of, shown };
         let mut level = Vec::new();
         for first in (0..count).step_by(FILL) {

@@ -41,7 +41,7 @@ impl Order {
 
     fn insert_span(&mut self, gap: Gap, span: Span) {
         let (leaf, slot) = self.open(gap);
-        self.leaf_of.resize(span.chars().end as usize, leaf);
+        self.leaf_of.extend(span.chars().map(|_| leaf));
         let spans = &mut self.leaves[leaf as usize].spans;
         if let Some(previous) = spans[..slot].last_mut()
             && previous.chars().end == span.start
@@ -62,7 +62,7 @@ impl Order {
     /// Makes `gap` fall between two spans of a leaf with room for another.
     fn open(&mut self, gap: Gap) -> (u32, usize) {
         let leaf = match gap {
-            Gap::Before(char) | Gap::After(char) => self.leaf_of[char as usize],
+            Gap::Before(char) | Gap::After(char) => self.leaf_of.get(char as usize),
             Gap::End => self.last_leaf,
         };
         if self.spans(leaf).len() + 2 > FANOUT {
