@@ -28,11 +28,13 @@ impl Bits {
     }
 
     /// The `length` bits from `start`, lowest first. `length` is 1 to 64.
+    #[inline]
     pub fn window(&self, start: u32, length: u32) -> u64 {
         let pair = u128::from(self.word(start / 64 + 1)) << 64 | u128::from(self.word(start / 64));
         (pair >> (start % 64)) as u64 & low_bits(length)
     }
 
+    #[inline]
     pub fn word(&self, word: u32) -> u64 {
         self.0.get(word as usize).copied().unwrap_or(0)
     }

@@ -111,6 +111,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a number in its shortest form.
+    #[inline]
     pub fn number(&mut self) -> Result<u32, Malformed> {
         let mut number = 0u64;
         for shift in [0, 7, 14, 21, 28] {

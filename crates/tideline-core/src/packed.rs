@@ -61,10 +61,9 @@ impl Page {
 }
 
 impl Packed {
-    /// So many copies of a number.
-    pub fn repeat(number: u32, length: usize) -> Self {
-        let page = Page::of(&[number; PAGE]);
-        Self { full: vec![page; length / PAGE], tail: vec![number; length % PAGE] }
+    pub fn from_slice(numbers: &[u32]) -> Self {
+        let (pages, tail) = numbers.as_chunks::<PAGE>();
+        Self { full: pages.iter().map(|page| Page::of(page)).collect(), tail: tail.into() }
     }
 
     pub fn len(&self) -> usize {
@@ -128,18 +127,19 @@ impl Packed {
         self.extend(text.chars().map(u32::from));
     }
 
-    /// Appends to `text` the characters whose code points are at these indexes.
-    pub fn append_text(&self, indexes: Range<usize>, text: &mut String) {
+    /// Appends the UTF-8 of the characters whose code points are at these indexes.
+    pub fn append_utf8(&self, indexes: Range<usize>, out: &mut Vec<u8>) {
         let offset = indexes.start % PAGE;
         if let Some(Page::Narrow(page)) = self.full.get(indexes.start / PAGE)
             && let Some(bytes) = page.get(offset..offset + indexes.len())
-            && let Ok(ascii) = str::from_utf8(bytes)
-            && ascii.is_ascii()
+            && bytes.is_ascii()
         {
             reads::record();
-            text.push_str(ascii);
+            out.extend_from_slice(bytes);
         } else {
-            text.extend(indexes.filter_map(|index| char::from_u32(self.get(index))));
+            for char in indexes.filter_map(|index| char::from_u32(self.get(index))) {
+                out.extend_from_slice(char.encode_utf8(&mut [0; 4]).as_bytes());
+            }
         }
     }
 }
@@ -154,7 +154,8 @@ mod tests {
 
     #[test]
     fn pages_widen_as_needed_and_a_clone_does_not_see_it() {
-        let (mut packed, mut plain) = (Packed::repeat(7, 3 * PAGE + 5), vec![7; 3 * PAGE + 5]);
+        let (mut packed, mut plain) =
+            (Packed::from_slice(&[7; 3 * PAGE + 5]), vec![7; 3 * PAGE + 5]);
         let clone = packed.clone();
         for (step, number) in [0xff, 0x100, 3, 0xffff, 0x1_0000, u32::MAX].into_iter().enumerate() {
             let indexes = step * 1700 + 1..step * 1700 + 3790;
@@ -171,11 +172,11 @@ mod tests {
     fn text_of_every_width_comes_back() {
         // The two characters of "Ã©" are the two bytes of "é".
         let text = ["a", "Ã©", "b", "潮", "🌊"].map(|part| part.repeat(PAGE + 1000)).concat();
-        let (mut packed, mut back) = (Packed::default(), String::new());
+        let (mut packed, mut back) = (Packed::default(), Vec::new());
         packed.extend_from_text(&text);
         for start in (0..packed.len()).step_by(62) {
-            packed.append_text(start..packed.len().min(start + 62), &mut back);
+            packed.append_utf8(start..packed.len().min(start + 62), &mut back);
         }
-        assert_eq!(back, text);
+        assert_eq!(back, text.as_bytes());
     }
 }

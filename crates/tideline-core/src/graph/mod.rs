@@ -198,11 +198,12 @@ impl Graph {
 
     /// The text of some stretches of characters.
     pub fn spell(&self, ranges: impl IntoIterator<Item = Range<Char>>) -> String {
-        let mut text = String::new();
-        for Range { start, end } in ranges {
-            self.chars.append_text(start as usize..end as usize, &mut text);
+        let mut utf8 = Vec::new();
+        // With the ranges in hand, the waits on memory for their characters overlap.
+        for Range { start, end } in Vec::from_iter(ranges) {
+            self.chars.append_utf8(start as usize..end as usize, &mut utf8);
         }
-        text
+        String::from_utf8(utf8).unwrap_or_default()
     }
 
     fn char(&self, char: Char) -> char {

@@ -118,6 +118,7 @@ impl<'a> Piece<'a> {
     }
 
     /// What it does.
+    #[inline]
     pub fn effect(&self) -> Effect<'a> {
         let (skipped, count) = (self.skipped(), self.count());
         match self.run.body {

@@ -31,14 +31,14 @@ impl Order {
         if count == 0 {
             return Ok(Self::default());
         }
-        let (leaves, inners) = Default::default();
-        // The pages start wide enough for the last leaf.
-        let leaf_of = Packed::repeat(count.div_ceil(FILL) as u32, chars as usize);
+        let (leaves, inners, leaf_of) = Default::default();
         let mut order = Self { leaves, last_leaf: 0, inners, root: 0, leaf_of, shown };
-        let mut level = Vec::new();
+        // Scattered writes to shared pages would each wait for the last, so they go to a plain array.
+        let (mut level, mut leaf_of) = (Vec::new(), vec![0; chars as usize]);
         for first in (0..count).step_by(FILL) {
-            level.push(order.read_leaf(FILL.min(count - first), from)?);
+            level.push(order.read_leaf(FILL.min(count - first), &mut leaf_of, from)?);
         }
+        order.leaf_of = Packed::from_slice(&leaf_of);
         let mut over_leaves = true;
         while over_leaves || level.len() > 1 {
             level = level.chunks(FILL).map(|children| order.adopt(children, over_leaves)).collect();
@@ -47,7 +47,12 @@ impl Order {
         Ok(order)
     }
 
-    fn read_leaf(&mut self, count: usize, from: &mut Reader) -> Result<Child, Malformed> {
+    fn read_leaf(
+        &mut self,
+        count: usize,
+        leaf_of: &mut [u32],
+        from: &mut Reader,
+    ) -> Result<Child, Malformed> {
         let leaf = self.leaves.len() as u32;
         let mut spans = ArrayVec::new();
         for _ in 0..count {
@@ -57,7 +62,7 @@ impl Order {
         }
         for span in &mut spans {
             let chars = span.chars();
-            self.leaf_of.fill(chars.start as usize..chars.end as usize, leaf);
+            leaf_of[chars.start as usize..chars.end as usize].fill(leaf);
             span.shown = self.count_shown(chars) as u8;
         }
         if let Some(previous) = self.leaves.last_mut() {
