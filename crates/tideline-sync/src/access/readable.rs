@@ -1,18 +1,18 @@
-//! The content that someone who is no member may read. It goes by the applied roster, since the
-//! past of a notice is not here to be seen.
+//! The content that someone who is no member may read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Key, Permissions,
     graph::{Cut, Graph},
-    rule::{Entry, Roster},
+    rule::{Entry, Roster, Seat},
 };
 
 use crate::limits;
 
 /// For each of someone's seats, the past that all the revocations behind its closing share. Because
-/// it is what they *share*, a revocation of one's own on newer heads widens nothing.
+/// it is what they *share*, a later revocation widens nothing, whoever signs it. The past of a notice
+/// is not here to be seen, so a seat that one closes gives nothing to read.
 #[derive(Debug, Default)]
 pub(crate) struct ReadablePast {
     /// By those revocations. What they share changes only if they do.
@@ -43,7 +43,7 @@ impl ReadablePast {
 
     /// Works out what `who` may read on the laptop of `me`.
     pub fn update(&mut self, permissions: Permissions, me: Key, who: Key) {
-        let (ledger, roster) = (permissions.graph.ledger(), permissions.applied_roster);
+        let ledger = permissions.graph.ledger();
         let mut known = std::mem::take(self).parts;
         // A revocation whose whole past is provable. No seat that it closes can add to that, and the
         // latest seats come first because what closes them usually closes all the others.
@@ -52,8 +52,7 @@ impl ReadablePast {
             if covering.is_some_and(|revocation| ledger.closes(revocation, seat)) {
                 continue;
             }
-            let mut revocations = roster.behind_closure(ledger, seat);
-            revocations.sort_unstable();
+            let Some(revocations) = applied_behind_closure(permissions, seat) else { continue };
             let first =
                 revocations.first().copied().filter(|&it| ledger.get(it).who() == Some(who));
             let part = self.add(permissions, revocations, &mut known);
@@ -82,12 +81,24 @@ impl ReadablePast {
     }
 }
 
+/// The revocations behind the closing of a seat in either roster, in order of arrival, unless one of
+/// them is a notice.
+fn applied_behind_closure(permissions: Permissions, seat: &Seat) -> Option<Vec<Entry>> {
+    let Permissions { graph, applied_roster, ledger, roster, notices } = permissions;
+    let mut revocations = BTreeSet::from_iter(applied_roster.behind_closure(graph.ledger(), seat));
+    if !notices.is_empty() {
+        revocations.extend(roster.behind_closure(ledger, seat));
+    }
+    revocations.into_iter().map(|entry| permissions.op_of(entry).map(|_| entry)).collect()
+}
+
 /// The latest revocations for which `me` has voted, and that would make the trustee `who` a member
 /// again if they were carried. A trustee cannot vote for a motion without its past. So by casting
 /// such a vote, which says that the trustee should not have been removed, `me` shows it to them.
 fn motions_that_would_restore(permissions: Permissions, me: Key, who: Key) -> Vec<Entry> {
     let Permissions { ledger, roster, .. } = permissions;
-    if !roster.trustees().contains(&who) {
+    // Someone who is barred may look like a member, whom any motion at all would leave one.
+    if !roster.trustees().contains(&who) || roster.role(who).is_some() {
         return Vec::new();
     }
     let endorsed = ledger.authored_by(me).iter().rev().filter_map(|&entry| ledger.motion(entry));

@@ -52,7 +52,9 @@ impl NoticeInbox {
             let author = self.notice(&head).permission.author;
             if !charges.is_refused(author) {
                 let past = self.with_past(vec![head], &ready);
-                let waiting = past.iter().map(|id| &self.waiting[id]);
+                // An outsider can replay what is held, and must not spend its author's pace.
+                let new = past.iter().filter(|&&id| permissions.ledger.find(id).is_none());
+                let waiting = new.map(|id| &self.waiting[id]);
                 let sizes = waiting.map(|it| (it.notice.permission.author, it.size_bytes));
                 if charges.try_charge(author, sizes, now) {
                     ready.extend(past);

@@ -8,12 +8,12 @@ use tideline_sync::{Access, Incoming, Message, Notice, Opening};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
-fn serves(office: &Office, on: &str, whom: &str) -> bool {
+pub fn serves(office: &Office, on: &str, whom: &str) -> bool {
     office.peer(on).replica.access(key(whom)) == Access::Member
 }
 
 /// The notices of deeds that someone signs on a copy.
-fn sign_notices(by: &str, mut copy: Dossier, deeds: &[Deed]) -> Result<Vec<Notice>> {
+pub fn sign_notices(by: &str, mut copy: Dossier, deeds: &[Deed]) -> Result<Vec<Notice>> {
     let (signer, known) = (signer_named(by), copy.graph().ledger().len());
     let mut author = copy.author(&signer, 0);
     deeds.iter().try_for_each(|deed| author.deed(deed).map(drop))?;
@@ -32,7 +32,7 @@ fn deliver(office: &mut Office, from: &str, notices: &[Notice], to: &str) -> Res
     office.fleet.run(1000)
 }
 
-fn send_notices(
+pub fn send_notices(
     office: &mut Office,
     by: &str,
     copy: Dossier,
@@ -49,7 +49,7 @@ fn sign_unchecked(office: &mut Office, by: &str, deeds: &[Deed]) -> Result<()> {
     laptop.sign(now, |author| deeds.iter().try_for_each(|deed| author.deed(deed).map(drop)))
 }
 
-fn revocation(of: &str) -> [Deed; 1] {
+pub fn revocation(of: &str) -> [Deed; 1] {
     [Deed::Revoke(key(of), Vec::new())]
 }
 
@@ -243,19 +243,17 @@ fn a_restart_does_not_let_an_admins_notices_come_faster() -> Result<()> {
 }
 
 #[test]
-fn a_first_copy_hears_of_a_removal_before_its_content_has_come() -> Result<()> {
+fn a_first_copy_knows_of_a_removal_before_its_content_has_come() -> Result<()> {
     let mut office = Office::of_editors(&["bob", "mal"])?;
     office.type_keys("ann", 'a', 400_000)?;
     office.remove("ann", "mal")?;
     office.start("bob", Home::default());
     let link = Link { bytes_per_ms: 3, ..Link::OFFICE };
     office.fleet.connect(key("bob"), key("ann"), Opening::Requested, link)?;
-    let knows = |fleet: &Fleet| {
-        let replica = &fleet.laptops()[&key("bob")].replica;
-        replica.dossier().roster().role(key("mal")).is_some()
-            && replica.access(key("mal")) == Access::Outsider
-    };
-    office.fleet.run_until(60_000, knows)?.context("half a copy served him throughout")?;
+    let lists_mal =
+        |fleet: &Fleet| fleet.laptops()[&key("bob")].dossier().roster().role(key("mal")).is_some();
+    office.fleet.run_until(60_000, lists_mal)?.context("it came in one pack")?;
+    assert!(!serves(&office, "bob", "mal"));
     Ok(())
 }
 

@@ -15,6 +15,7 @@ mod large_work;
 mod office;
 mod outcomes;
 mod quotas;
+mod removal_by_notice;
 mod secrecy;
 mod set_aside;
 mod spreading;

@@ -3,7 +3,7 @@
 
 use tideline_core::{Action, Notice, Permissions, graph::Cut, rule::Entry};
 
-use crate::notice::NoticeOutbox;
+use crate::{Tips, notice::NoticeOutbox};
 
 #[derive(Debug, Default)]
 pub(super) enum Lane {
@@ -42,6 +42,35 @@ impl Lane {
         }
         held.merge(confirmed);
         outbox.next(permissions, || urgent_entries(permissions), held)
+    }
+}
+
+/// The notices that go on the main stream, ahead of a session's first pack. The lane may open a round
+/// trip later, and meanwhile the peer would pass that pack on to someone whom we know to be removed.
+///
+/// An edit links the revocations that its author had applied, so it cannot arrive ahead of those. But
+/// it does not link a notice. A first copy is long, and is told of every removal.
+#[derive(Debug)]
+pub(super) struct Preface {
+    is_for_first_copy: bool,
+    outbox: NoticeOutbox,
+}
+
+impl Preface {
+    /// The preface for a peer that has sent these tips.
+    pub fn after(tips: &Tips) -> Self {
+        let names_none = tips.names.as_ref().is_some_and(|query| query.names.is_empty());
+        let is_for_first_copy = names_none && tips.summary.is_empty();
+        Self { is_for_first_copy, outbox: NoticeOutbox::default() }
+    }
+
+    pub fn poll(&mut self, permissions: Permissions, confirmed: &Cut) -> Option<Vec<Notice>> {
+        let entries = || match self.is_for_first_copy {
+            true => urgent_entries(permissions),
+            false if permissions.notices.is_empty() => Vec::new(),
+            false => Vec::from_iter(permissions.needed_notices()),
+        };
+        self.outbox.next(permissions, entries, confirmed)
     }
 }
 

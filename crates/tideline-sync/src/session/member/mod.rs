@@ -8,8 +8,8 @@ mod relaying;
 mod tips;
 
 use agreement::{Agreement, Check};
-use lane::Lane;
 pub(crate) use lane::urgent_entries;
+use lane::{Lane, Preface};
 use pace::Pace;
 use packs::{Backlog, Trial, Unwanted, ends_beyond};
 use tideline_core::{
@@ -70,6 +70,8 @@ struct Epoch {
     their_request: Option<Request>,
     /// If their tips showed that they take us for no member: the notices that say otherwise.
     standing_outbox: Option<NoticeOutbox>,
+    /// There is one if their tips came before the lane had opened.
+    preface: Option<Preface>,
 }
 
 /// Beginning an epoch.
@@ -109,12 +111,17 @@ impl Member {
         self.epoch.announced = local.graph.whole();
     }
 
+    /// There is none while a notice changes who is served, since it would go before the [`Preface`].
     pub fn early_pack(&mut self, local: Local, unshared: Op) -> Option<Message> {
+        if local.permissions.unsettled().next().is_some() {
+            return None;
+        }
         self.epoch.backlog.early_pack(local, unshared)
     }
 
     /// Returns the answer to their query. `request` is what our own tips ask for.
     pub fn on_tips(&mut self, local: Local, tips: &Tips, request: Request) -> Option<Message> {
+        self.epoch.preface = matches!(self.lane, Lane::Closed).then(|| Preface::after(tips));
         let (graph, Epoch { holdings, backlog, their_request, standing_outbox, .. }) =
             (local.graph, &mut self.epoch);
         if tips.pull {
@@ -299,7 +306,7 @@ impl Member {
         local: Local,
         may_serve: bool,
     ) -> Option<(Message, usize)> {
-        if let Some(notices) = self.standing_notices(local) {
+        if let Some(notices) = self.preface(local).or_else(|| self.standing_notices(local)) {
             return Some((notices, 0));
         }
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
@@ -351,6 +358,11 @@ impl Member {
 
     pub fn status(&mut self, local: Local) -> Option<Status> {
         Some(self.agreement.status(local))
+    }
+
+    fn preface(&mut self, local: Local) -> Option<Message> {
+        let Epoch { holdings, preface, .. } = &mut self.epoch;
+        preface.as_mut()?.poll(local.permissions, &holdings.confirmed).map(Message::Notices)
     }
 
     /// The notices that decide our standing and theirs, if they take us for no member.
