@@ -63,3 +63,9 @@ fn a_grant_waives_a_revocation_that_stands_only_by_a_notice() -> Result<()> {
 fn a_signature_that_was_wrongly_left_out_is_sent_in_the_end() -> Result<()> {
     [7914, 49_628].into_iter().try_for_each(|seed| run(seed).map(drop))
 }
+
+#[test]
+fn a_founder_whose_contest_was_lost_settles_it_by_another() -> Result<()> {
+    assert_eq!(run_day(1728, Day::OfCharters)?.without_admin, 0);
+    Ok(())
+}

@@ -11,6 +11,7 @@ mod incremental;
 mod lapsed;
 mod limits;
 mod links;
+mod lost_notices;
 mod names;
 mod office;
 mod people;

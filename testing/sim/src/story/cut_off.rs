@@ -30,7 +30,7 @@ impl Story {
     }
 
     /// Takes the step that each alert calls for, after which every member must converge. Returns how
-    /// many stay cut off, which they may only if the notices leave no honest person able to act.
+    /// many stay cut off, which they may only if the notices leave the dossier with no admin.
     pub(super) fn let_members_back_in(&mut self) -> Result<usize> {
         for _ in 0..MOST_ROUNDS {
             let all = self.pool_within_reach()?;
@@ -41,7 +41,11 @@ impl Story {
             for name in &cut_off {
                 has_acted |= self.let_back_in(name, &all)?;
             }
+            if !has_acted && !cut_off.is_empty() {
+                has_acted = self.contest_afresh(&all)?;
+            }
             if !has_acted {
+                self.check_that_no_admin_is_left(&all, &cut_off)?;
                 return Ok(cut_off.len());
             }
             self.heal(&HONEST)?;
@@ -92,6 +96,39 @@ impl Story {
         laptop.act(now, |view, by| view.plan_grant(by, who, role))?;
         ensure!(laptop.dossier().permissions().roster.role(who) == Some(role), "that was in vain");
         Ok(true)
+    }
+
+    /// Has someone who is an admin only by a notice contest their removal again. Says whether anyone did.
+    fn contest_afresh(&mut self, all: &Dossier) -> Result<bool> {
+        let can_contest = |name: &&str| {
+            let (laptop, key) = (self.laptop_of(name), self.key(name));
+            self.is_admin_by_access(name)
+                && all.roster().role(key) < Some(Role::Admin)
+                && laptop.dossier().now().plan_contest(key).is_ok()
+        };
+        let Some(name) = HONEST.into_iter().find(can_contest) else { return Ok(false) };
+        let now = self.fleet.now;
+        self.steps.push(format!("{now:6} {name} contests afresh"));
+        self.laptop(name)?.act(now, |view, by| view.plan_contest(by))?;
+        Ok(true)
+    }
+
+    /// A notice means what its operation means, and an operation can remove the last admin. Then
+    /// nobody could undo it if it had arrived whole, either. An admin whose only grant is a notice can
+    /// sign nothing, and so is none.
+    fn check_that_no_admin_is_left(&self, all: &Dossier, cut_off: &[&str]) -> Result<()> {
+        for name in HONEST.into_iter().filter(|_| !cut_off.is_empty()) {
+            let mut seats = all.graph().ledger().seats_of(self.key(name)).iter();
+            let can_sign = seats.any(|seat| seat.role == Role::Admin);
+            ensure!(!(can_sign && self.is_admin_by_access(name)), "the admin {name} has no step");
+        }
+        Ok(())
+    }
+
+    fn is_admin_by_access(&self, name: &str) -> bool {
+        let laptop = self.laptop_of(name);
+        let role = laptop.dossier().permissions().roster.role(laptop.key());
+        laptop.replica.is_complete() && role == Some(Role::Admin)
     }
 
     pub(super) fn laptop_of(&self, name: &str) -> &Laptop {

@@ -23,9 +23,17 @@ struct UnderSeat {
 }
 
 impl View<'_> {
-    /// Contests the removal or demotion of `by`, whether that is applied or only a notice.
+    /// Contests the removal or demotion of `by`, whether that is applied or only a notice. If it
+    /// is overturned only by a notice, such as an earlier contest that was lost, it is contested afresh.
     pub fn plan_contest(&self, by: Key) -> Result<Act, ActError> {
-        let permissions = self.permissions();
+        let access = self.permissions();
+        match access.roster.role(by) > self.roster().role(by) {
+            true => self.contest_among(Permissions::applied(self.graph(), self.roster()), by),
+            false => self.contest_among(access, by),
+        }
+    }
+
+    fn contest_among(&self, permissions: Permissions, by: Key) -> Result<Act, ActError> {
         let Permissions { ledger, roster, .. } = permissions;
         let is_trustee = roster.trustees().contains(&by);
         if roster.standing(by) == Some(Standing::Removed(Removal::Final)) {

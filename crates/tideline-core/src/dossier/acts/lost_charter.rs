@@ -1,10 +1,13 @@
 //! Superseding a charter that is on the line only as a notice.
 //!
 //! Nothing that is signed here can have that charter in its past, so no vote cast here carries
-//! anything in the access roster. A later follower of the same charter takes it off the line.
+//! anything in the access roster. A later follower of the same charter takes it off the line, so that
+//! one must say the same, or it would undo what the trustees decided.
+
+use std::collections::BTreeSet;
 
 use super::{Act, ActError, Voter, backing::Motions, terms::Terms};
-use crate::{Permissions, View, limits, rule::Entry};
+use crate::{Deed, Key, Permissions, Role, View, limits, rule::Entry};
 
 impl View<'_> {
     /// The first charter on the access roster's line that is not on the applied roster's.
@@ -13,26 +16,57 @@ impl View<'_> {
         let mut line = roster.line().iter().enumerate();
         line.find(|&(place, it)| applied_roster.line().get(place) != Some(it)).map(|it| *it.1)
     }
+
+    /// The terms of a follower of `follows` that does what the access roster says was decided, and the
+    /// revocations that must be signed afresh for it to uphold, since they too are only notices.
+    fn terms_of_lost_line(&self, follows: Entry) -> (Terms, Vec<Deed>) {
+        let permissions = self.permissions();
+        let Permissions { ledger, roster, .. } = permissions;
+        let mut terms = Terms::like(ledger, roster.charter().unwrap_or(follows), follows);
+        let (applied, lost): (Motions, Motions) =
+            roster.carried(ledger).partition(|&it| permissions.op_of(it).is_some());
+        terms.upholds = &applied - &self.upheld_through(follows);
+        let revocations = lost.into_iter().filter(|&it| ledger.is_revocation(it));
+        let subjects = revocations.filter_map(|it| ledger.get(it).who());
+        let is_out =
+            |&who: &Key| roster.role(who).is_none() && self.roster().standing(who).is_some();
+        let mut deeds = Vec::new();
+        for who in BTreeSet::from_iter(subjects.filter(is_out)) {
+            match self.revocation_to_uphold(who) {
+                Some(revocation) => _ = terms.upholds.insert(revocation),
+                None => deeds.push(self.fresh_revocation(who)),
+            }
+        }
+        terms.keep_members(roster);
+        // A trustee whose grant is a notice cannot be named yet.
+        let unnamed = terms.trustees.iter().filter(|&&who| !self.was_ever_admin(who));
+        Vec::from_iter(unnamed.copied()).into_iter().for_each(|who| terms.leave_out(who));
+        if terms.trustees.is_empty() {
+            terms = Terms { upholds: terms.upholds, ..Terms::like(ledger, follows, follows) };
+            terms.keep_members(roster);
+        }
+        (terms, deeds)
+    }
+
+    fn was_ever_admin(&self, who: Key) -> bool {
+        self.passed_seats(who).any(|seat| seat.role == Role::Admin)
+    }
 }
 
 impl Voter<'_> {
-    /// Takes the next step toward a charter that is later than the lost one. It keeps the applied
-    /// roster's trustees, and upholds all that is here of what either roster carries. Height makes a
+    /// Takes the next step toward a charter that repeats the lost one and is later. Height makes a
     /// charter later, so the step may be a copy for which nobody votes. The caller plans again until
     /// it is a vote.
     pub fn supersede_lost_charter(&self) -> Result<Act, ActError> {
-        let (view, applied, permissions) = (self.view, self.view.ledger(), self.view.permissions());
-        let Permissions { ledger, roster, .. } = permissions;
+        let (view, applied) = (self.view, self.view.ledger());
+        let ledger = view.permissions().ledger;
         let lost = view.lost_charter().ok_or(ActError::NothingToRepair)?;
         let follows = ledger.follows(lost).ok_or(ActError::NothingToRepair)?;
         if !ledger.trustees_of(follows).contains(&self.key) {
             return Err(ActError::NotTrustee);
         }
-        let mut terms = Terms::like(applied, view.charter_in_force()?, follows);
-        let is_here = |&it: &Entry| permissions.op_of(it).is_some_and(|op| view.holds(op));
-        let carried = Motions::from_iter(roster.carried(ledger).filter(is_here));
-        terms.upholds = &(&carried - &view.upheld_through(follows)) - &self.drops;
-        terms.keep_members(&view.roster_carrying(&(&view.carried() | &terms.upholds)));
+        let (mut terms, revocations) = view.terms_of_lost_line(follows);
+        terms.upholds.retain(|motion| !self.drops.contains(motion));
 
         // What a demoted trustee writes does not pass, but their vote for it counts.
         let is_heeded = |it| view.roster().passed(it) || applied.get(it).author == self.key;
@@ -40,7 +74,8 @@ impl Voter<'_> {
         let copies = Vec::from_iter(applied.entries().filter(is_copy));
         let asked = self.all_to_uphold(&terms)?;
         let will_do = |&it: &Entry| {
-            ledger.lateness(it) > ledger.lateness(lost)
+            revocations.is_empty()
+                && ledger.lateness(it) > ledger.lateness(lost)
                 && view.does_no_more(it, &asked, &self.drops)
                 && self.says_enough(it, &terms)
         };
@@ -48,7 +83,7 @@ impl Voter<'_> {
         match latest.filter(will_do) {
             Some(copy) => self.vote_for(copy, follows),
             None if copies.len() >= limits::CHARTER_COPIES => Err(ActError::BeyondRepair),
-            None => Ok(Act { endorses: false, ..self.write(&terms, Vec::new())? }),
+            None => Ok(Act { endorses: false, ..self.write(&terms, revocations)? }),
         }
     }
 }

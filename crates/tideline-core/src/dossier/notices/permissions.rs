@@ -26,7 +26,7 @@ pub struct Permissions<'a> {
 
 impl<'a> Permissions<'a> {
     /// Those of a graph with this roster, when no notice is held.
-    pub(super) fn applied(graph: &'a Graph, roster: &'a Roster) -> Self {
+    pub(crate) fn applied(graph: &'a Graph, roster: &'a Roster) -> Self {
         Self { graph, applied_roster: roster, ledger: graph.ledger(), roster, notices: &[] }
     }
 
