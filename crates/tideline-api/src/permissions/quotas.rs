@@ -1,5 +1,7 @@
 //! What people are told when someone's work comes faster than its daily quota, or is not kept.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{Dossier, Key, Op, Role, View};
 use tideline_node::{LeftBehind, QuotaUse, Report};
 
@@ -38,7 +40,7 @@ fn heavy_writer(alerts: &Alerts, quota_use: &QuotaUse) -> Option<Alert> {
     if !is_member(sponsor) && (!is_removed || is_counted) {
         return None;
     }
-    let link = first.filter(|_| !is_member(sponsor)).and_then(|op| first_link(view, sponsor, op));
+    let link = first.filter(|_| !is_member(sponsor)).and_then(|op| first_link(view, op));
     let (culprit, since) = match link {
         _ if is_member(sponsor) => (sponsor, first),
         Some(link) => (graph.author(link), Some(link)),
@@ -53,20 +55,35 @@ fn heavy_writer(alerts: &Alerts, quota_use: &QuotaUse) -> Option<Alert> {
             bytes.div_ceil(1 << 20)
         )
     };
-    let hint = "If it is real work, nothing need be done. If it is junk, removing them as of its \
-                beginning ends it.";
+    let hint = if is_member(sponsor) || link.is_some() {
+        "If it is real work, nothing need be done. If it is junk, removing them as of its beginning \
+         ends it."
+    } else {
+        "Nothing here builds on it. They may only be passing on someone else's doing, so ask them, \
+         and remove them only if they are its source."
+    };
     let since = since.map(|op| graph.id(op).to_string());
     let remedy = Some(Intention::Revoke(Revoke { who: culprit.to_string(), since }));
     (is_member(culprit) && culprit != alerts.me)
         .then(|| Alert { remedy, ..alerts.alert(Concern::HeavyWriter, culprit, message, hint) })
 }
 
-/// The first edit that counts and links one by `author`, among the operations from `start` on.
-fn first_link(view: &View, author: Key, start: Op) -> Option<Op> {
+/// The first operation that counts and builds on the work of `start`'s author from `start` on. It may
+/// do so through other excluded work, such as a puppet's.
+fn first_link(view: &View, start: Op) -> Option<Op> {
     let graph = view.graph();
-    let is_theirs = |link: Op| link >= start && graph.author(link) == author;
-    let counted = graph.pieces(start..graph.end()).filter(|piece| view.counts(piece.first()));
-    counted.filter(|piece| piece.links().into_iter().any(is_theirs)).map(|it| it.first()).next()
+    let mut authors = BTreeSet::from([graph.author(start)]);
+    for piece in graph.pieces(start..graph.end()) {
+        let is_junk =
+            |link: Op| link >= start && authors.contains(&graph.author(link)) && !view.counts(link);
+        if piece.links().into_iter().any(is_junk) {
+            if view.counts(piece.first()) {
+                return Some(piece.first());
+            }
+            authors.insert(graph.author(piece.first()));
+        }
+    }
+    None
 }
 
 /// What a sync says in place of being done, if it left excluded work with its author.

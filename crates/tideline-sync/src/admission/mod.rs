@@ -3,16 +3,16 @@
 //!
 //! Work is charged to its author's [account](account), whoever sends it. There are three rules:
 //!
-//! 1. All new work must fit a daily [quota](quota). The quota for what a member relays is four
+//! 1. New work must fit a daily [quota](quota). The quota for what a member relays is four
 //!    times that for what an author sends, so that peers who were shown different work can converge.
-//! 2. Excluded work that no member says is needed must also fit a small [allowance](allowance).
+//! 2. Excluded work that no member says is needed must fit a small [allowance](allowance) instead.
 //! 3. On a disk that is nearly full, no account may take more space than it leaves.
 
 mod account;
 mod allowance;
 mod quota;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::{Account, accounts_of, sponsor_of};
 use allowance::Totals;
@@ -65,23 +65,30 @@ impl Offer<'_> {
             let (sponsor, author) = (account.sponsor(), graph.branch(branches[0]).author);
             let is_relayed = self.is_needed && may_relay && sponsor != self.sender;
             let is_wanted = is_relayed || (self.is_needed && is_member);
-            for log in [Log::Edits, Log::Permissions] {
-                let needs_allowance = !is_wanted
-                    && branches.iter().any(|&id| graph.branch(id).log == log)
-                    && !self.may_write(&roster, account, log);
-                // Work is set aside only when there is a great deal, so it uses up any allowance.
-                if needs_allowance
-                    && (self.set_aside.has_work_of(sponsor, log)
-                        || !totals.fits_allowance(account, log))
-                {
-                    return Err(Decline::Allowance(sponsor));
-                }
+            let needs_allowance = |log| !is_wanted && !self.may_write(&roster, account, log);
+            let logs = BTreeSet::from_iter(branches.iter().map(|&id| graph.branch(id).log));
+            // Work is set aside only when there is a great deal, so it uses up any allowance.
+            let is_used_up = |log| {
+                self.set_aside.has_work_of(sponsor, log) || !totals.fits_allowance(account, log)
+            };
+            if logs.iter().any(|&log| needs_allowance(log) && is_used_up(log)) {
+                return Err(Decline::Allowance(sponsor));
             }
-            if self.free_bytes < limits::SPARE_DISK_BYTES && totals.bytes(account) > self.free_bytes
+            // Likewise it has had the share of a small disk that is due to someone who may not edit.
+            let has_had_share = self.set_aside.has_work_of(sponsor, Log::Edits)
+                && !self.may_write(&roster, account, Log::Edits);
+            if self.free_bytes < limits::SPARE_DISK_BYTES
+                && (has_had_share || totals.bytes(account) > self.free_bytes)
             {
                 return Err(Decline::Space(author));
             }
-            if !self.is_exempt {
+            // An allowance bounds only what is excluded, and a notice excludes nothing.
+            let may_count = |&id: &BranchId| {
+                self.batch.dossier().roster().role(graph.branch(id).author) >= Some(Role::Editor)
+            };
+            let is_bounded =
+                logs.into_iter().all(needs_allowance) && !branches.iter().any(may_count);
+            if !self.is_exempt && !is_bounded {
                 let before = self.batch.dossier().permissions().roster;
                 let is_removed = matches!(before.standing(sponsor), Some(Standing::Removed(_)));
                 let charge = Charge {

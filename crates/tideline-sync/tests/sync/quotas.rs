@@ -222,3 +222,39 @@ fn a_member_is_not_done_with_a_peer_who_takes_them_for_removed() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn whoever_passes_on_a_removed_persons_allowance_is_not_reported_to_admins() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "dee", "mal"])?;
+    office.remove("ann", "mal")?;
+    office.sync("bob", "ann")?;
+    flood(&mut office, &["bob"])?;
+    office.sync("bob", "ann")?;
+    assert!(forks(&office, "ann", "mal") > 100);
+    assert_eq!(Vec::from_iter(office.peer("ann").replica.heavy_quota_uses()), []);
+    Ok(())
+}
+
+#[test]
+fn setting_a_former_editors_junk_aside_gives_it_no_second_half_of_a_small_disk() -> Result<()> {
+    let mut office = Office::of_editors(&["mal", "old"])?;
+    let (backup, mut held) = (office.peer("old").home(), Vec::new());
+    office.remove("ann", "old")?;
+    office.peer("ann").replica.disk().set_capacity(32 * MIB);
+    for first_word in ["One", "Two"] {
+        office.start("old", backup.clone());
+        let mut known = office.peer("old").dossier().graph().whole();
+        office.insert("old", None, &(first_word.to_owned() + &prose(4)))?;
+        let old = office.copy("old");
+        office.dial_by_hand("mal", "ann", Opening::Accepted)?;
+        for bytes in old.graph().packs(&mut known, &old.graph().whole())? {
+            office.say("mal", "ann", &Message::Pack { epoch: 0, spare: None, bytes })?;
+        }
+        held.push(office.weight("ann") / MIB);
+        office.fleet.laptop(key("ann"))?.set_junk_aside(STEPS)?;
+        office.start("ann", office.peer("ann").home());
+        office.peer("ann").replica.disk().set_capacity(28 * MIB);
+    }
+    assert_eq!(held, [8, 0]);
+    Ok(())
+}

@@ -1,15 +1,15 @@
-//! What one key can cost a peer, at the full size of its quotas. `make test-attacks` runs these, and
-//! each takes several gigabytes of memory.
+//! What one key can cost a peer, at the full size of its quotas. `make test-attacks` runs most of these, and
+//! each of those takes several gigabytes of memory.
 
 use anyhow::{Context, Result};
-use tideline_core::{Edit, Links, Op, Signer};
+use tideline_core::{Anchor, Deed, Edit, Links, Op, Role, Signer};
 use tideline_harness::{Laptop, Sandbox, size_of_files};
 use tideline_lab::hostile_client::Answer;
 use tideline_store::Home;
 use tideline_sync::limits::{FIRST_HAND_BYTES, RELAYED_BYTES};
 
-use super::intruder::{Intruder, is_beyond_quota};
-use crate::{await_agreement, colleague, connect, founder, refusal};
+use super::intruder::{Intruder, is_beyond_quota, made_up_signer};
+use crate::{await_agreement, colleague, connect, founder, refusal, standing};
 
 const PASTE_BYTES: usize = 250_000;
 /// So many pastes have a size of 126 MiB, which is just within what one peer takes first hand.
@@ -114,5 +114,43 @@ fn a_former_editors_key_with_a_members_stops_at_the_quota_and_the_member_is_name
     ann.run(&offered_step(&ann)?)?;
     assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");
     assert_eq!(ann.json("status d")?["alerts"].to_string(), "[]");
+    Ok(())
+}
+
+#[test]
+fn admins_are_offered_the_removal_of_whoever_built_on_a_flood_and_not_of_its_carrier() -> Result<()>
+{
+    for is_by_puppet in [false, true] {
+        let sandbox = Sandbox::new()?;
+        let mut ann = founder(&sandbox)?;
+        let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+        let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+        let old = colleague(&sandbox, &ann, "Old", "admin")?;
+        let mut intruder = Intruder::on(&sandbox, &old)?;
+        ann.run("revoke d Old --yes")?;
+        bob.receive("d", &ann)?;
+        bob.up()?;
+
+        let (puppet, mals) = (made_up_signer(0), Intruder::on(&sandbox, &mal)?);
+        let author = if is_by_puppet { puppet.key() } else { intruder.key() };
+        intruder.sign_deeds([Deed::Grant(puppet.key(), Role::Editor)])?;
+        intruder.other_signers = vec![puppet, mals.signer.clone()];
+        let root = intruder.begin_typing(author, 1)?;
+        let forks = intruder.fork(root, 70)?;
+        let mut last = intruder.begin_typing(mals.key(), 1)?;
+        for fork in forks {
+            let anchor = Anchor::after(intruder.dossier.graph().chars_of(fork).start);
+            let links = Links::following(mals.key(), last);
+            last = intruder.write(|draft| Ok(draft.type_text(links, anchor, "m")?))?;
+        }
+        assert_eq!(mals.client(&bob)?.offer_all(&intruder.take_packs())?, Answer::Read);
+        ann.up()?;
+        bob.sync("d", &ann)?;
+
+        let status = ann.run("status d")?;
+        assert!(status.contains("Bob (") && status.contains("built on it"), "{status}");
+        ann.run(&offered_step(&ann)?)?;
+        assert_eq!([standing(&ann, &mal)?, standing(&ann, &bob)?], ["final", "editor"]);
+    }
     Ok(())
 }
