@@ -304,7 +304,10 @@ fn collect_typing(pair: &Laptops, world: &mut World, keystrokes: usize) -> Resul
     for pack in here.packs_beyond(dossier, &names(world.graph(), &known, &Cut::default()))? {
         world.absorb(&pack)?;
     }
-    let arrived = world.graph().whole().count_beyond(world.graph(), &known);
+    // Beside a keystroke, a peer may sign a note of what its author had seen.
+    let whole = world.graph().whole();
+    let new = world.graph().pieces_between(&known, &whole);
+    let arrived: usize = new.filter(|piece| !piece.is_note()).map(|it| it.count() as usize).sum();
     ensure!(arrived == keystrokes, "{keystrokes} keystrokes were saved, and {arrived} are there");
     Ok(())
 }
