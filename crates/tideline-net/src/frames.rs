@@ -69,11 +69,26 @@ impl FrameReceiver {
     /// Memory grows with the bytes that arrive, not with the length that the peer claims.
     /// Cancel-safe: a partial frame is kept for the next call.
     pub async fn receive(&mut self, limit_bytes: usize) -> Result<Option<Vec<u8>>, StreamError> {
+        self.receive_reporting(limit_bytes, |_| {}).await
+    }
+
+    /// As [`FrameReceiver::receive`], and calls `report` with the length of each part of the frame
+    /// that arrives, but the last.
+    pub async fn receive_reporting(
+        &mut self,
+        limit_bytes: usize,
+        mut report: impl FnMut(usize),
+    ) -> Result<Option<Vec<u8>>, StreamError> {
         let Some(length_bytes) = self.next_length().await? else { return Ok(None) };
         if length_bytes > limit_bytes {
             return Err(StreamError::TooLarge { length_bytes, limit_bytes });
         }
-        fill(&mut self.stream, &mut self.frame, length_bytes).await?;
+        while self.frame.len() < length_bytes {
+            let count_bytes = read_some(&mut self.stream, &mut self.frame, length_bytes).await?;
+            if self.frame.len() < length_bytes {
+                report(count_bytes);
+            }
+        }
         self.prefix.clear();
         Ok(Some(std::mem::take(&mut self.frame)))
     }
@@ -111,8 +126,19 @@ async fn fill(
     length_bytes: usize,
 ) -> Result<(), StreamError> {
     while buffer.len() < length_bytes {
-        let chunk = stream.read_chunk(length_bytes - buffer.len()).await?;
-        buffer.extend_from_slice(&chunk.ok_or(StreamError::Truncated)?);
+        read_some(stream, buffer, length_bytes).await?;
     }
     Ok(())
+}
+
+/// Reads towards a buffer of `length_bytes`, and says how many bytes came.
+async fn read_some(
+    stream: &mut RecvStream,
+    buffer: &mut Vec<u8>,
+    length_bytes: usize,
+) -> Result<usize, StreamError> {
+    let chunk = stream.read_chunk(length_bytes - buffer.len()).await?;
+    let chunk = chunk.ok_or(StreamError::Truncated)?;
+    buffer.extend_from_slice(&chunk);
+    Ok(chunk.len())
 }

@@ -25,7 +25,9 @@ pub const EVENTS: usize = 1024;
 pub const QUEUED_BYTES: usize = 256 << 10;
 /// Frames from this size are checked, and packs compressed, off the network's threads.
 pub const HEAVY_FRAME_BYTES: usize = 2048;
-/// How often the reading of such a frame's pack is abandoned for the user's sake. Right after one
+/// A dossier is told at most this often that a long frame is arriving.
+pub const ARRIVAL_PAUSE: Duration = Duration::from_millis(100);
+/// How often the reading of a heavy frame's pack is abandoned for the user's sake. Right after one
 /// keystroke there is time for it before the next, so it seldom takes more than once.
 pub const COURTESIES: u32 = 2;
 /// What a frame is charged besides the time that it is seen to take. Each wakes the dossier's thread,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, Op, Permissions, Refusal, VerifiedPack};
+use tideline_core::{Key, Op, Permissions, Refusal, VerifiedPack, graph::Cut};
 
 use crate::{
     Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Opening, Progress,
@@ -12,7 +12,7 @@ use crate::{
     incoming::Content,
     limits,
     replica::{Delivery, NotTaken, Origin},
-    session::{Local, Request, Session, Timing},
+    session::{Local, Request, Serving, Session, Timing},
 };
 
 /// Why a stream must be closed, with nothing more said on it.
@@ -135,6 +135,7 @@ impl<D: Disk> Replica<D> {
             copy: self.copy_state(),
             no_room_for: &self.no_room_for,
             partners: self.sessions.len(),
+            is_receiving_bulk: self.is_receiving_bulk(now),
             now,
         }
     }
@@ -145,8 +146,9 @@ impl<D: Disk> Replica<D> {
         now: Millis,
         act: impl FnOnce(&mut BTreeMap<Key, Session>, Local) -> T,
     ) -> T {
+        let is_receiving_bulk = self.is_receiving_bulk(now);
         let mut sessions = std::mem::take(&mut self.sessions);
-        let local = Local { partners: sessions.len(), ..self.local(now) };
+        let local = Local { partners: sessions.len(), is_receiving_bulk, ..self.local(now) };
         let outcome = act(&mut sessions, local);
         self.sessions = sessions;
         outcome
@@ -193,7 +195,15 @@ impl<D: Disk> Replica<D> {
             (_, Timing::OutOfPhase) => Err(Violation::OutOfTurn),
             // A stale pack's operations are as good as any.
             (Content::Pack { epoch, spare, pack }, _) => {
-                self.handle_pack(Arrival { peer, epoch, spare, pack }, is_interrupted, now)
+                let work = pack.work();
+                let handled =
+                    self.handle_pack(Arrival { peer, epoch, spare, pack }, is_interrupted, now);
+                if let Some(session) = self.sessions.get_mut(&peer)
+                    && !matches!(handled, Ok(Handled::PutAside(_)))
+                {
+                    session.download.on_pack(work, now);
+                }
+                handled
             }
             (Content::Other(_), Timing::Stale) => Ok(Handled::NoNews),
             (Content::Other(message), Timing::InPhase) => {
@@ -241,6 +251,7 @@ impl<D: Disk> Replica<D> {
             Message::Presence(bytes) if self.access(peer) == Access::Member => {
                 self.events.push_back(Event::Presence(peer, bytes));
             }
+            Message::Pong(bytes) if bytes > 0 => self.handle_pong(peer, bytes, now),
             other => drop(self.with_session(peer, now, |it, local| it.on_message(local, other))),
         }
         Ok(())
@@ -325,7 +336,7 @@ impl<D: Disk> Replica<D> {
     fn follow_up(&mut self, peer: Key, pack: &VerifiedPack, new: u32, now: Millis) -> Handled {
         let graph = self.dossier.graph();
         let Some(session) = self.sessions.get_mut(&peer) else { return Handled::NoNews };
-        session.on_taken(graph, pack, new, now);
+        session.on_taken(graph, pack, new);
         // Whatever is waiting is read again now, which a mere keystroke must not excuse.
         let is_news = is_mostly_new(graph, pack, &mut session.delivered)
             && session.orphans.work() <= 4 * pack.work();
@@ -374,27 +385,38 @@ impl<D: Disk> Replica<D> {
     /// The next message for a peer's lane: a stream of its own, which the host sends, reads and
     /// hands over ahead of the main one. Call this only when the lane can take a message.
     pub fn poll_lane(&mut self, peer: Key, now: Millis) -> Option<Message> {
-        self.with_session(peer, now, Session::poll_lane)?
+        let may_serve = self.may_serve(peer, now);
+        let (message, served_bytes) =
+            self.with_session(peer, now, |session, local| session.poll_lane(local, may_serve))??;
+        self.charge_serving(peer, served_bytes, now);
+        Some(message)
     }
 
     /// The next message for a peer's main stream. Call this only when the stream can take one.
     pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
-        let may_serve = self.account(peer).served.empty_until(limits::SERVED, now).is_none();
+        let mut underway = Cut::default();
+        let others = self.sessions.values().filter(|session| session.peer != peer);
+        others.filter_map(Session::recent_upload).for_each(|sent| underway.merge(sent));
+        let serving = Serving { is_allowed: self.may_serve(peer, now), underway: &underway };
         let (message, served_bytes) =
-            self.with_session(peer, now, |session, local| session.poll(local, may_serve))??;
+            self.with_session(peer, now, |session, local| session.poll(local, serving))??;
         self.charge_serving(peer, served_bytes, now);
         Some(message)
+    }
+
+    fn may_serve(&mut self, peer: Key, now: Millis) -> bool {
+        self.account(peer).served.empty_until(limits::SERVED, now).is_none()
     }
 
     /// When to call [`Replica::handle_timeout`], and then poll every session.
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
         let end = self.dossier.graph().end();
-        let ticks = self.sessions.values().filter_map(|session| session.next_tick(end));
+        let ticks = self.sessions.values().filter_map(|session| session.next_tick(end, now));
         let refills = self
             .accounts
             .values()
             .filter_map(|account| account.served.empty_until(limits::SERVED, now));
-        ticks.chain(refills).min()
+        ticks.chain(refills).chain(self.next_clearance(now)).min()
     }
 
     /// Does whatever has fallen due.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | a stream opens or ends | calls [`Replica::attach`] or [`Replica::detach`] |
 //! | a frame arrives | waits out [`Replica::deaf_until`], calls [`Replica::set_wall_clock`], then [`Incoming::check`] and [`Replica::handle_frame`] |
+//! | a long frame is still arriving | calls [`Replica::handle_arrival`] |
 //! | it has spent time on a frame that was [no news](Handled::NoNews) | calls [`Replica::charge_time`] |
 //! | a stream can take a frame | sends [`Replica::poll_message`] |
 //! | a lane can take a frame | sends [`Replica::poll_lane`] |
@@ -20,6 +21,7 @@ mod access;
 mod admission;
 mod blocks;
 mod bucket;
+mod clearances;
 mod compression;
 mod damage;
 mod enforcement;

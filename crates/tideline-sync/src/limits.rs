@@ -14,7 +14,9 @@ pub const HELLO_BYTES: usize = 80 << 10;
 pub const LONG_HELLO_BYTES: usize = 4 << 20;
 /// The longest frame on a lane.
 pub const LANE_FRAME_BYTES: usize = 2 * NOTICES_BYTES;
-/// The longest frame after that.
+/// The longest frame on a lane that has anything but notices. A pack is no longer than its size.
+pub(crate) const LIVE_FRAME_BYTES: usize = 2 * LIVE_SIZE as usize;
+/// The longest frame on a main stream after the first.
 pub const FRAME_BYTES: usize = tideline_core::limits::PACK_BYTES + 1024;
 /// The most names in a message, and the most of a peer's that are remembered while they are unknown.
 pub const NAMES: usize = 32_768;
@@ -120,7 +122,8 @@ pub(crate) const PULL_PATIENCE: Millis = 150;
 pub(crate) const PUSHED_PAST: usize = 3;
 /// The most live operations that wait to go ahead of a long transfer.
 pub(crate) const LIVE_OPERATIONS: usize = 256;
-/// The most size of one of those, with what it reaches by `prev` that the peer lacks.
+/// The most size of one of those, with what it reaches by `prev` that the peer lacks. Anything
+/// larger is a bulk.
 pub(crate) const LIVE_SIZE: u64 = 64 << 10;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
@@ -135,13 +138,37 @@ pub(crate) const DISTANCE_PENALTY: Millis = 4;
 pub(crate) const NEWS_PACE: Millis = 20;
 /// However many partners there are, each is given the news this often.
 pub(crate) const NEWS_PERIOD: Millis = 300;
-/// The patience for a whole catch-up, when several partners were dialled at once.
+/// How long others wait, besides two round trips, for a partner that has been asked for everything,
+/// or for the next bytes from one that has been cleared to send a bulk.
 pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
-/// So many operations are a bulk: whoever brings one earns that patience afresh, and nothing is
-/// pushed to a peer that lacks one and is fetching it elsewhere.
-pub(crate) const BULK_OPERATIONS: usize = 10_000;
-/// The size of so many keystrokes. Fewer operations of this size earn that patience too.
-pub(crate) const BULK_SIZE: u64 = (BULK_OPERATIONS * SERVED_OPERATION_BYTES) as u64;
+/// The longest that a partner waits to be cleared while nothing of its bulk comes from elsewhere. A
+/// full pack of pasted text takes half of this at 0.5 Mbit/s.
+pub(crate) const LONGEST_WAIT: Millis = 20_000;
+/// How long the speed of a bulk is measured before a partner that waits is pinged.
+pub(crate) const PING_MEASURE: Millis = 1000;
+/// That partner is asked for as many bytes as the bulk brings in this time,
+pub(crate) const PONG_MOMENT: Millis = 300;
+/// but for at least this many,
+pub(crate) const LEAST_PONG_BYTES: usize = 512;
+/// and at most this many. No ping or pong is longer.
+pub(crate) const PONG_BYTES: usize = 32 << 10;
+/// The next ping waits for this many times as long as a pong takes of the line.
+pub(crate) const PING_REST: Millis = 12;
+/// The length of the ping by which an author measures their line to a partner.
+pub(crate) const PING_BYTES: usize = 8 << 10;
+/// A full pack of pasted text is about as long as this many such pings.
+pub(crate) const PINGS_A_PACK: Millis = 75;
+/// So much of a ping's delay, beyond the round trip, is not put down to the line.
+pub(crate) const PING_JITTER: Millis = 10;
+/// The longest that an author holds back a bulk from a partner who is gaining none of it elsewhere.
+pub(crate) const LONGEST_HOLD: Millis = 15_000;
+/// How long a partner who has received an author's bulk is given to pass it on, unless
+/// uploading it took less.
+pub(crate) const RELAY_GRACE: Millis = 2000;
+/// How much of what a partner lacks is weighed, to see whether one author's work fills it.
+pub(crate) const WEIGHED_SIZE: u64 = 4 * MIB;
+/// Other people's work goes ahead of an author's that has most of that, and at least this much.
+pub(crate) const HEAVY_SIZE: u64 = MIB;
 /// How long a dossier must be still before digests are compared.
 pub(crate) const STILLNESS: Millis = 1000;
 /// The longest wait between attempts to repair a difference of digests.

@@ -23,6 +23,10 @@ mod tag {
     pub const STORED: u8 = 10;
     pub const DIGEST: u8 = 11;
     pub const PRESENCE: u8 = 12;
+    pub const REQUEST_TO_SEND: u8 = 13;
+    pub const CLEAR_TO_SEND: u8 = 14;
+    pub const PING: u8 = 15;
+    pub const PONG: u8 = 16;
 }
 
 /// The first frame each way.
@@ -47,6 +51,8 @@ pub struct Tips {
     pub careful: bool,
     /// Send all that the sender lacks.
     pub pull: bool,
+    /// The sender is receiving a bulk from someone else, so ask before sending one.
+    pub busy: bool,
     /// The end of each branch that is not summarised, also to be answered as a [`Message::Probe`].
     /// Only members are told.
     pub names: Option<Query>,
@@ -171,6 +177,19 @@ pub enum Message {
     Digest(Digest),
     /// Where the sender's cursor is, in whatever form editors like.
     Presence(Vec<u8>),
+    /// The sender has a bulk that includes this operation, or else has none any more.
+    RequestToSend(Option<Name>),
+    /// The receiver may send its bulk.
+    ClearToSend,
+    /// Measures how fast the line is, in one direction or the other.
+    Ping {
+        /// How many bytes pad this message.
+        padding: usize,
+        /// How many are to pad the answer.
+        answer: usize,
+    },
+    /// Answers a ping, with this many bytes of padding.
+    Pong(usize),
 }
 
 impl Message {
@@ -190,7 +209,7 @@ impl Message {
                 out.put_list(&hello.credentials, Notice::encode);
             }
             Self::Tips(tips) => {
-                out.put(&[tag::TIPS, tips.careful.into(), tips.pull.into()]);
+                out.put(&[tag::TIPS, tips.careful.into(), tips.pull.into(), tips.busy.into()]);
                 out.put_number(tips.epoch);
                 out.put_option(tips.names.as_ref(), Query::encode);
                 for digests in [&tips.summary.essential, &tips.summary.excluded] {
@@ -220,6 +239,15 @@ impl Message {
             Self::Stored(end) => end.encode(tagged(tag::STORED, out)),
             Self::Digest(digest) => tagged(tag::DIGEST, out).put(&digest.0),
             Self::Presence(bytes) => tagged(tag::PRESENCE, out).put_bytes(bytes),
+            Self::RequestToSend(mark) => {
+                tagged(tag::REQUEST_TO_SEND, out).put_option(mark.as_ref(), Name::encode);
+            }
+            Self::ClearToSend => out.put_byte(tag::CLEAR_TO_SEND),
+            Self::Ping { padding, answer } => {
+                tagged(tag::PING, out).put_count(*answer);
+                out.put_bytes(&vec![0; *padding]);
+            }
+            Self::Pong(padding) => tagged(tag::PONG, out).put_bytes(&vec![0; *padding]),
         }
         frame
     }
@@ -236,7 +264,20 @@ impl Message {
 
     /// Whether a frame is of a kind that may come by a lane.
     pub fn is_for_lane(frame: &[u8]) -> bool {
-        frame.first() == Some(&tag::NOTICES)
+        match frame.first() {
+            Some(&(tag::GOT | tag::PULL | tag::PACK | tag::CLEAR_TO_SEND)) => {
+                frame.len() <= limits::LIVE_FRAME_BYTES
+            }
+            tag => tag == Some(&tag::NOTICES),
+        }
+    }
+
+    /// Whether it is short, and means the same if it overtakes what was said before it.
+    pub(crate) fn may_overtake(&self) -> bool {
+        match self {
+            Self::Got(names) | Self::Pull(names) => names.len() <= limits::NAMES_A_MESSAGE,
+            other => *other == Self::ClearToSend,
+        }
     }
 
     /// Reads a frame. A stranger's must go to [`Hello::decode`] instead, which never decompresses.
@@ -248,6 +289,7 @@ impl Message {
             tag::TIPS => Self::Tips(Tips {
                 careful: from.flag()?,
                 pull: from.flag()?,
+                busy: from.flag()?,
                 epoch: from.number()?,
                 names: from.option(Query::decode)?,
                 summary: TipSummary { essential: digests(from)?, excluded: digests(from)? },
@@ -285,6 +327,13 @@ impl Message {
             tag::PRESENCE => {
                 Self::Presence(from.bytes(limits::PRESENCE_BYTES, "a message of presence")?.into())
             }
+            tag::REQUEST_TO_SEND => Self::RequestToSend(from.option(Name::decode)?),
+            tag::CLEAR_TO_SEND => Self::ClearToSend,
+            tag::PING => Self::Ping {
+                answer: from.count(limits::PONG_BYTES, "a pong")?,
+                padding: from.bytes(limits::PONG_BYTES, "a ping")?.len(),
+            },
+            tag::PONG => Self::Pong(from.bytes(limits::PONG_BYTES, "a pong")?.len()),
             _ => return Err(Malformed::Unknown("kind of message")),
         };
         reader.finish()?;

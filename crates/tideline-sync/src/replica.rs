@@ -105,6 +105,8 @@ pub struct Replica<D> {
     pub(crate) notice_pacer: NoticePacer,
 
     pub(crate) sessions: BTreeMap<Key, Session>,
+    /// No partner that waits to send a bulk is pinged before then.
+    pub(crate) next_ping: Millis,
     /// See [`Replica::shared`].
     pub(crate) shared: Op,
     /// The sponsors whose allowance is used up. Our tips tell every member.
@@ -134,6 +136,7 @@ impl<D: Disk> Replica<D> {
             loss,
             notice_pacer: NoticePacer::default(),
             sessions: BTreeMap::new(),
+            next_ping: 0,
             no_room_for: manifest.sponsors(),
             set_aside: SetAside::new(manifest),
             accounts: BTreeMap::new(),

@@ -10,6 +10,7 @@ use crate::{
 impl<D: Disk> Replica<D> {
     /// Asks for whatever is on offer and is not already on its way from elsewhere.
     pub(crate) fn pull_news(&mut self, now: Millis) {
+        self.clear_senders(now);
         // Only asking for everything can complete a copy. An outsider offers nothing unasked.
         let must_be_asked = |session: &&Session| {
             session.is_in_reserve() && (!self.is_complete || session.access() == Access::Outsider)

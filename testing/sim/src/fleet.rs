@@ -15,7 +15,7 @@ use crate::{
     Link,
     disk::MemoryDisk,
     laptop::{Home, Laptop},
-    pipe::{Pipe, Pipes, Route},
+    pipe::{Arrival, Bottleneck, Pipe, Pipes, Route},
 };
 
 /// So many events in one instant mean that the protocol is spinning.
@@ -29,9 +29,22 @@ pub type Tap = Box<dyn FnMut(&Replica<MemoryDisk>, Key, &Message) -> Result<()>>
 /// What the clock brings next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Happening {
-    Frame { route: Route, from: Key, to: Key },
+    /// Of the connections that wait for one line, the one that had its turn longest ago goes first.
+    Departure {
+        last_turn: u64,
+        from: Key,
+        to: Key,
+    },
+    Frame {
+        route: Route,
+        from: Key,
+        to: Key,
+    },
     Timeout(Key),
-    Redial { attacker: Key, target: Key },
+    Redial {
+        attacker: Key,
+        target: Key,
+    },
 }
 
 /// Everyone who has anything to do with one dossier.
@@ -48,6 +61,10 @@ pub struct Fleet {
     laptops: BTreeMap<Key, Laptop>,
     attackers: BTreeMap<Key, (Attacker, Link)>,
     pipes: BTreeMap<(Key, Key), Pipes>,
+    /// The two directions of each line that a laptop's connections share.
+    uplinks: BTreeMap<Key, Bottleneck>,
+    downlinks: BTreeMap<Key, Bottleneck>,
+    segments_sent: u64,
     timeouts: BTreeMap<Key, Millis>,
     redials: BTreeMap<(Key, Key), Millis>,
     /// Those who may have something new to send.
@@ -67,6 +84,9 @@ impl Fleet {
             laptops: BTreeMap::from([(founder.key(), founder)]),
             attackers: BTreeMap::new(),
             pipes: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
+            downlinks: BTreeMap::new(),
+            segments_sent: 0,
             timeouts: BTreeMap::new(),
             redials: BTreeMap::new(),
             stirred: BTreeSet::new(),
@@ -122,6 +142,12 @@ impl Fleet {
         self.laptop(from)?.replica.attach(to, opening, 2 * link.delay, now);
         self.laptop(to)?.replica.attach(from, Opening::Accepted, 2 * link.delay, now);
         Ok(())
+    }
+
+    /// Has all of a peer's connections share one line from now on, of this speed each way.
+    pub fn share_line(&mut self, who: Key, bytes_per_ms: u64) {
+        self.uplinks.insert(who, Bottleneck::new(bytes_per_ms));
+        self.downlinks.insert(who, Bottleneck::new(bytes_per_ms));
     }
 
     /// Whether two peers have a stream.
@@ -194,7 +220,14 @@ impl Fleet {
 
     fn next(&self) -> Option<(Millis, Happening)> {
         let frames = self.pipes.iter().filter_map(|(&(from, to), pipes)| {
-            pipes.next().map(|(due, route)| (due, Happening::Frame { route, from, to }))
+            let arrival = pipes.next_arrival();
+            let arrival = arrival.map(|(due, route)| (due, Happening::Frame { route, from, to }));
+            let departure = pipes.next_departure().map(|due| {
+                let lines = self.uplinks.get(&from).into_iter().chain(self.downlinks.get(&to));
+                let due = lines.map(Bottleneck::due).fold(due.max(self.now), Millis::max);
+                (due, Happening::Departure { last_turn: pipes.last_turn, from, to })
+            });
+            arrival.into_iter().chain(departure).min()
         });
         let timeouts = self.timeouts.iter().map(|(&who, &due)| (due, Happening::Timeout(who)));
         let redials = self
@@ -207,6 +240,12 @@ impl Fleet {
     fn happen(&mut self, happening: Happening) -> Result<()> {
         match happening {
             Happening::Frame { route, from, to } => return self.deliver(route, from, to),
+            Happening::Departure { from, to, .. } => {
+                let pipes = self.pipes.get_mut(&(from, to)).context("a segment has no pipe")?;
+                self.segments_sent += 1;
+                pipes.last_turn = self.segments_sent;
+                pipes.depart([self.uplinks.get_mut(&from), self.downlinks.get_mut(&to)], self.now);
+            }
             Happening::Redial { attacker, target } => self.redial(attacker, target),
             Happening::Timeout(who) => {
                 self.stirred.insert(who);
@@ -250,11 +289,17 @@ impl Fleet {
             pipe.deaf_until = until;
             return Ok(());
         }
-        if !pipe.has_room() {
-            self.stirred.insert(from);
-        }
-        self.stirred.insert(to);
-        let frame = pipe.pop().context("a pipe has no frame")?;
+        let was_full = !pipe.has_room();
+        let frame = match pipe.pop().context("a pipe has no frame")? {
+            Arrival::Frame(frame) => frame,
+            Arrival::Part(bytes) => {
+                if let Some(laptop) = self.laptops.get_mut(&to).filter(|_| route == Route::Main) {
+                    laptop.replica.handle_arrival(from, bytes, self.now);
+                }
+                return Ok(());
+            }
+        };
+        self.stirred.extend([to].into_iter().chain(was_full.then_some(from)));
         if let Some((attacker, _)) = self.attackers.get_mut(&to) {
             attacker.handle_frame(from, &frame, self.now);
             return Ok(());
@@ -307,8 +352,7 @@ impl Fleet {
                     && let Some(frame) = self.next_frame(route, who, partner)?
                 {
                     *self.sent_bytes.entry((who, partner)).or_default() += frame.len();
-                    let now = self.now;
-                    self.pipe(route, who, partner)?.push(frame, now);
+                    self.pipe(route, who, partner)?.push(frame);
                 }
             }
         }
@@ -336,7 +380,9 @@ impl Fleet {
         };
         let Some(message) = message else { return Ok(None) };
         (self.tap)(replica, to, &message)?;
-        Ok(Some(message.encode()))
+        let frame = message.encode();
+        ensure!(route == Route::Main || Message::is_for_lane(&frame), "a lane has {message:?}");
+        Ok(Some(frame))
     }
 }
 

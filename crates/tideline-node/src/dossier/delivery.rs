@@ -50,6 +50,10 @@ impl Relay {
         };
         let (frame, spent) =
             if is_heavy { tokio::task::spawn_blocking(check).await.ok()? } else { check() };
+        // A stream's first frame must not overtake the job that begins its session.
+        let is_light = !is_heavy && self.handled.is_some();
+        let is_urgent = is_light || self.delivery.route == Route::Lane;
+        let urgency = if is_urgent { Urgency::Lane } else { Urgency::Network };
         let (done, is_done) = oneshot::channel();
         if let Some(earlier) = self.handled.replace(is_done)
             && let Some(until) = earlier.await.ok()?
@@ -57,7 +61,9 @@ impl Relay {
             sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
         }
         let courtesies = if is_heavy { limits::COURTESIES } else { 0 };
-        self.delivery.clone().post(&self.worker, Checked { frame, spent, courtesies, done });
+        self.delivery
+            .clone()
+            .post(&self.worker, Checked { frame, spent, urgency, courtesies, done });
         Some(())
     }
 }
@@ -67,6 +73,7 @@ struct Checked {
     frame: Result<Incoming, Refusal>,
     /// The processor time that they took.
     spent: Duration,
+    urgency: Urgency,
     /// How many more times its pack may be put aside for the user, and begun again.
     courtesies: u32,
     /// Told when to read the next frame, if not at once. Dropping it ends the stream.
@@ -76,15 +83,14 @@ struct Checked {
 impl Delivery {
     fn post(self, worker: &Worker, checked: Checked) {
         let own_worker = worker.clone();
-        let urgency = if self.route == Route::Lane { Urgency::Lane } else { Urgency::Network };
-        worker.post_as(urgency, move |open| self.hand_over(open, &own_worker, checked));
+        worker.post_as(checked.urgency, move |open| self.hand_over(open, &own_worker, checked));
     }
 
     fn hand_over(self, open: &mut OpenDossier, worker: &Worker, checked: Checked) {
         if !open.is_current(self.remote, &self.queues) {
             return;
         }
-        let Checked { frame, spent, courtesies, done } = checked;
+        let Checked { frame, spent, urgency, courtesies, done } = checked;
         let (now, start) = (open.peer.now(), ThreadTime::now());
         open.replica.set_wall_clock(crate::peer::unix_seconds());
         let is_interrupted = || courtesies > 0 && worker.is_user_waiting();
@@ -109,7 +115,7 @@ impl Delivery {
             Ok(Handled::PutAside(frame)) => {
                 self.post(
                     worker,
-                    Checked { frame: Ok(frame), spent, courtesies: courtesies - 1, done },
+                    Checked { frame: Ok(frame), spent, urgency, courtesies: courtesies - 1, done },
                 );
             }
             Err(violation) => {

@@ -22,7 +22,7 @@ pub(crate) type Job = Box<dyn FnMut(Result<&mut OpenDossier, Error>) -> bool + S
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     User,
-    /// A frame from a lane.
+    /// A frame from a lane, or a short one, which need not wait for every partner's long pack.
     Lane,
     Network,
 }

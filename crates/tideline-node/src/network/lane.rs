@@ -1,5 +1,5 @@
-//! The lane: a second stream beside a dossier's main one, so that a revocation never waits behind
-//! content. Each side opens its own when it first has something for it, and only writes to it.
+//! The lane: a second stream beside a dossier's main one, so that a revocation or a live edit never
+//! waits behind a bulk. Each side opens its own when it first has something for it, and only writes to it.
 
 use std::future::pending;
 

@@ -15,6 +15,7 @@ use tokio::{
 };
 
 use super::{
+    arrivals::Arrivals,
     connections::Link,
     gossip::Gossip,
     greeting::{first_frame, is_heard},
@@ -127,6 +128,7 @@ struct Task {
     remote: Key,
     round_trip: Millis,
     receiver: FrameReceiver,
+    arrivals: Arrivals,
     queues: SendQueues,
     gossip: Gossip,
     has_heard: bool,
@@ -155,6 +157,7 @@ impl Task {
             round_trip: link.connection.round_trip().unwrap_or_default().as_millis() as Millis,
             queues: queues.clone(),
             has_heard: hello.is_some(),
+            arrivals: Arrivals::default(),
             ending: Ending::Other,
             worker: None,
             peer,
@@ -316,8 +319,9 @@ impl Task {
     /// The next frame of the sync protocol. Gossip is dealt with on the way. Cancel-safe.
     async fn next_frame(&mut self, limit_bytes: usize) -> Option<Vec<u8>> {
         loop {
+            let report = |bytes| self.arrivals.add(bytes, self.remote, self.worker.as_ref());
             let received = tokio::select! {
-                received = self.receiver.receive(limit_bytes) => received.ok()?,
+                received = self.receiver.receive_reporting(limit_bytes, report) => received.ok()?,
                 news = self.gossip.next_news(), if self.has_heard => {
                     self.queues.main.send_frame(news);
                     continue;

@@ -53,6 +53,12 @@ impl Conversation {
         self.outbox.pop_front()
     }
 
+    /// The first message that [may overtake](Message::may_overtake) the others.
+    pub fn next_overtaking(&mut self) -> Option<Message> {
+        let place = self.outbox.iter().position(Message::may_overtake)?;
+        self.outbox.remove(place)
+    }
+
     pub fn is_silent(&self) -> bool {
         self.outbox.is_empty()
     }

@@ -34,15 +34,7 @@ impl Fetch {
 
     /// Beginning again earns no more time, or a peer could keep others waiting for ever.
     pub fn await_catch_up(&mut self, now: Millis) {
-        match self.due() {
-            Some(due) => self.awaited = Awaited::CatchUp { due },
-            None => self.await_rest_of_catch_up(now),
-        }
-    }
-
-    /// A good part of a catch-up has come, which does earn more.
-    pub fn await_rest_of_catch_up(&mut self, now: Millis) {
-        let due = now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip;
+        let due = self.due().unwrap_or(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
         self.awaited = Awaited::CatchUp { due };
     }
 

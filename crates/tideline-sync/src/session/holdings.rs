@@ -26,13 +26,14 @@ pub(super) struct Holdings {
     /// It ends at the tips that they last told of, whose signatures they must have had.
     pub signed: Cut,
     /// What they have been sent besides.
-    sent: Cut,
+    pub sent: Cut,
     /// What they hold, we lack, and we have not asked them for.
     pub offered: BTreeSet<Name>,
     /// What they hold, we lack, and we have asked them for.
     pub asked: BTreeSet<Name>,
     pub listing: Listing,
     unanswered: BTreeMap<u32, Vec<Op>>,
+    has_answered: bool,
     /// The branches on which they have denied holding something.
     denied: BTreeSet<BranchId>,
     probed: BTreeSet<BranchId>,
@@ -146,6 +147,7 @@ impl Holdings {
 
     /// Takes an answer. One to a query of an earlier epoch says nothing.
     pub fn on_holds(&mut self, graph: &Graph, number: u32, bits: &[u8]) {
+        self.has_answered |= self.unanswered.contains_key(&number);
         for (index, op) in self.unanswered.remove(&number).into_iter().flatten().enumerate() {
             if bits.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1) {
                 self.confirmed.insert(graph, op);
@@ -157,6 +159,11 @@ impl Holdings {
 
     pub fn is_waiting(&self) -> bool {
         !self.unanswered.is_empty()
+    }
+
+    /// Whether they have answered the query in our tips, which is the first of an epoch.
+    pub fn has_answered_tips(&self) -> bool {
+        self.has_answered || !self.is_waiting()
     }
 
     /// Whether nothing should be sent until probes are answered.

@@ -21,6 +21,8 @@ pub(crate) struct Local<'a> {
     pub no_room_for: &'a [Key],
     /// How many sessions there are.
     pub partners: usize,
+    /// Whether some partner is known to be bringing a bulk.
+    pub is_receiving_bulk: bool,
     pub now: Millis,
 }
 

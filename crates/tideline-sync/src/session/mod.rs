@@ -3,7 +3,9 @@
 //! A [`Session`] is a [`Conversation`], which keeps the [phase](phase::Phase) and knows whose turn it
 //! is, and a [`Treatment`], which knows what to say: to a [`Member`], or to an [`Outsider`].
 
+mod bulk;
 mod conversation;
+mod download;
 mod fetch;
 mod holdings;
 mod local;
@@ -14,6 +16,8 @@ mod report;
 
 use conversation::Conversation;
 pub(crate) use conversation::Request;
+use download::Pong;
+pub(crate) use download::{Download, Transfer, Waiter};
 use fetch::Fetch;
 use holdings::Holdings;
 pub(crate) use local::{Essentials, Local};
@@ -30,7 +34,7 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, Decline, End, Hello, Message, Millis, Notice, Tips, limits,
+    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Tips, limits,
     notice::{NoticeInbox, NoticePacer},
 };
 
@@ -45,6 +49,15 @@ pub enum Opening {
     Chosen,
     /// Hellos were exchanged while the dossier was closed here.
     Woken,
+}
+
+/// What bears on the packs that a peer may be sent now.
+#[derive(Clone, Copy)]
+pub(crate) struct Serving<'a> {
+    /// Whether its budget allows any.
+    pub is_allowed: bool,
+    /// What other partners are being sent in bulk, or have just been.
+    pub underway: &'a Cut,
 }
 
 #[derive(Debug)]
@@ -65,6 +78,7 @@ pub(crate) struct Session {
     pub orphans: OrphanBuffer,
     notices: NoticeInbox,
     pub fetch: Fetch,
+    pub download: Download,
     /// What was here when the session began, and what the peer has brought since, first or not.
     pub delivered: Cut,
     conversation: Conversation,
@@ -98,6 +112,7 @@ impl Session {
             orphans: OrphanBuffer::new(limits::SESSION_ORPHANS),
             notices: NoticeInbox::default(),
             fetch: Fetch::new(round_trip, now),
+            download: Download::Idle,
             delivered: Cut::default(),
             conversation: Conversation::new(phase),
             treatment: match access {
@@ -146,6 +161,7 @@ impl Session {
                 self.conversation.agree();
                 self.is_welcome = Some(true);
                 self.fetch.await_nothing();
+                self.download = Download::Idle;
             }
             _ => self.restart(local, Request::Everything),
         }
@@ -172,7 +188,18 @@ impl Session {
 
     fn send_tips(&mut self, local: Local, epoch: u32, careful: bool, request: Request) {
         let pull = request == Request::Everything;
-        let mut tips = Tips { epoch, careful, pull, ..Tips::default() };
+        // A sync that the user has just asked for never waits, and nor does an outsider, who must not
+        // learn that others are writing.
+        let must_wait = (self.opening, epoch) != (Opening::Requested, 0)
+            && (self.access() == Access::Member || local.copy == CopyState::Incomplete);
+        let busy = must_wait && local.is_receiving_bulk && self.download.live(local.now).is_none();
+        match self.download {
+            _ if busy || !pull => self.download = Download::Idle,
+            // Beginning again earns no more time, or a peer could keep others waiting for ever.
+            Download::Cleared(_) => {}
+            _ => self.download.clear(self.round_trip, local.now),
+        }
+        let mut tips = Tips { epoch, careful, pull, busy, ..Tips::default() };
         if let Treatment::Member(member) = &mut self.treatment {
             member.complete_tips(&mut self.conversation, local, &mut tips);
         }
@@ -218,6 +245,7 @@ impl Session {
 
     /// Says whether the peer has now sent all that it has, at our request.
     pub fn on_flushed(&mut self, local: Local, end: End) -> bool {
+        self.download = Download::Idle;
         if self.conversation.declined().is_some() {
             return false;
         }
@@ -290,9 +318,19 @@ impl Session {
 
     /// Takes any message that does not change the phase.
     pub fn on_message(&mut self, local: Local, message: Message) {
-        match &mut self.treatment {
-            Treatment::Member(member) => member.on_message(&mut self.conversation, local, message),
-            Treatment::Outsider(it) => it.on_message(&mut self.conversation, local, message),
+        let (is_member, conversation) = (self.access() == Access::Member, &mut self.conversation);
+        match (message, &mut self.treatment) {
+            (Message::RequestToSend(None), _) => self.download = Download::Idle,
+            // The request has crossed our clearance, or else that was lost with an earlier epoch.
+            (Message::RequestToSend(_), _) if matches!(self.download, Download::Cleared(_)) => {
+                conversation.say(Message::ClearToSend);
+            }
+            (Message::RequestToSend(mark), _) => {
+                self.download.on_request(mark.filter(|_| is_member), local.now);
+            }
+            (Message::Ping { answer: 0, .. }, _) => conversation.say(Message::Pong(0)),
+            (other, Treatment::Member(member)) => member.on_message(conversation, local, other),
+            (other, Treatment::Outsider(it)) => it.on_message(conversation, local, other),
         }
     }
 
@@ -304,18 +342,10 @@ impl Session {
         }
     }
 
-    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u32, now: Millis) {
+    pub fn on_taken(&mut self, graph: &Graph, pack: &Pack, new: u32) {
         match &mut self.treatment {
             Treatment::Member(member) => member.on_taken(graph, pack),
             Treatment::Outsider(outsider) => outsider.on_taken(graph, pack),
-        }
-        // An import is very few operations, so their size counts too.
-        let new_size = || graph.pieces(Op(graph.end().0 - new)..graph.end()).map(|it| it.size());
-        let is_bulk = || {
-            new as usize >= limits::BULK_OPERATIONS || new_size().sum::<u64>() >= limits::BULK_SIZE
-        };
-        if self.is_catching_up() && is_bulk() {
-            self.fetch.await_rest_of_catch_up(now);
         }
         self.statistics.received += u64::from(new);
         self.statistics.duplicates += pack.operations() as u64 - u64::from(new);
@@ -378,9 +408,9 @@ impl Session {
     }
 
     /// When [`Session::tick`] next has something to do, given the end of the graph.
-    pub fn next_tick(&self, end: Op) -> Option<Millis> {
+    pub fn next_tick(&self, end: Op, now: Millis) -> Option<Millis> {
         let own = match &self.treatment {
-            Treatment::Member(member) => member.next_tick(&self.conversation, end),
+            Treatment::Member(member) => member.next_tick(&self.conversation, end, now),
             Treatment::Outsider(_) => self.expiry(),
         };
         let resume = self.conversation.pause().map(|(until, _)| until);
@@ -395,7 +425,7 @@ impl Session {
                 member.on_pause_over();
             }
         } else if let Treatment::Member(member) = &mut self.treatment
-            && member.tick(&mut self.conversation, local)
+            && member.tick(&mut self.conversation, local, self.download.is_expected(local.now))
         {
             self.begin_epoch(local, true, Request::Everything);
         }
@@ -410,24 +440,22 @@ impl Session {
 
 /// Speaking.
 impl Session {
-    pub fn poll_lane(&mut self, local: Local) -> Option<Message> {
+    /// The next message for the lane, with what it takes of the peer's budget.
+    pub fn poll_lane(&mut self, local: Local, may_serve: bool) -> Option<(Message, usize)> {
         match &mut self.treatment {
-            Treatment::Member(member) => member.poll_lane(local),
+            Treatment::Member(member) => member.poll_lane(&mut self.conversation, local, may_serve),
             Treatment::Outsider(_) => None,
         }
     }
 
-    /// The next message for the main stream, with what it takes of the peer's budget. There are packs
-    /// only if that says that we `may_serve`.
-    pub fn poll(&mut self, local: Local, may_serve: bool) -> Option<(Message, usize)> {
+    /// The next message for the main stream, with what it takes of the peer's budget.
+    pub fn poll(&mut self, local: Local, serving: Serving) -> Option<(Message, usize)> {
         let conversation = &mut self.conversation;
         let next = match (conversation.next_message(), conversation.phase(), &mut self.treatment) {
             (Some(queued), ..) => (queued, 0),
-            (_, Phase::Open(..), Treatment::Member(it)) => {
-                it.poll(conversation, local, may_serve)?
-            }
+            (_, Phase::Open(..), Treatment::Member(it)) => it.poll(conversation, local, serving)?,
             (_, Phase::Open(..), Treatment::Outsider(it)) => {
-                it.poll(conversation, local, may_serve)?
+                it.poll(conversation, local, serving.is_allowed)?
             }
             _ => return None,
         };
@@ -440,6 +468,25 @@ impl Session {
         if let Treatment::Member(member) = &mut self.treatment {
             member.pull(&mut self.conversation, local, names);
             self.fetch.await_pull(local.now);
+        }
+    }
+
+    /// Lets the peer send the bulk that it has asked to.
+    pub fn clear_to_send(&mut self, local: Local) {
+        // A member must first hear what we hold, or they would send that too.
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.tell_holdings(&mut self.conversation, local);
+        }
+        self.download.clear(self.round_trip, local.now);
+        self.conversation.say(Message::ClearToSend);
+    }
+
+    /// Asks a peer that waits to send a bulk for so many bytes, `within` a time and a round trip.
+    pub fn ping(&mut self, bytes: usize, within: Millis, now: Millis) {
+        if let Download::Requested(waiter) = &mut self.download {
+            waiter.pong = Some(Pong { bytes, due: now + self.round_trip + within });
+            waiter.place = now;
+            self.conversation.say(Message::Ping { padding: 0, answer: bytes });
         }
     }
 

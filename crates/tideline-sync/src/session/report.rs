@@ -136,6 +136,14 @@ impl Session {
         self.conversation.request() == Request::Everything && self.conversation.has_received_all()
     }
 
+    /// All that a member has been sent, if a bulk of it is on its way or has only just arrived.
+    pub fn recent_upload(&self) -> Option<&Cut> {
+        match &self.treatment {
+            Treatment::Member(member) => member.recent_upload(),
+            Treatment::Outsider(_) => None,
+        }
+    }
+
     /// Whether we have compared tips without asking for everything.
     pub fn is_in_reserve(&self) -> bool {
         matches!(self.conversation.phase(), Phase::Open(..))

@@ -19,3 +19,4 @@ mod removal_by_notice;
 mod secrecy;
 mod set_aside;
 mod spreading;
+mod thin_lines;

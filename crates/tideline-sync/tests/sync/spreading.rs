@@ -64,8 +64,8 @@ fn a_laptop_that_returns_to_a_busy_dossier_is_sent_what_it_missed_once() -> Resu
         office.fleet.isolate(key(partner));
         office.write(partner, "x")?;
     }
-    // A very slow link stands in for a large difference: the pack, padded to 3 kB, takes 150 ms.
-    let link = Link { delay: 40, bytes_per_ms: 20 };
+    // A very slow link stands in for a large difference: the pack, padded to 3 kB, takes a second.
+    let link = Link { delay: 40, bytes_per_ms: 3 };
     for partner in partners {
         office.fleet.connect(key("dee"), key(partner), Opening::Chosen, link)?;
     }

@@ -125,10 +125,14 @@ impl Agreement {
         }
     }
 
-    pub fn check(&mut self, local: Local) -> Check {
+    /// While a bulk `is_moving` between the two, digests differ rightly, and a repair would send it again.
+    pub fn check(&mut self, local: Local, is_moving: bool) -> Check {
         let before = self.ours;
         let digest = self.tell(local);
-        if before == self.ours {
+        if before == self.ours && is_moving {
+            self.still_since = local.now;
+            Check::Nothing
+        } else if before == self.ours {
             self.backoff = (2 * self.backoff).min(limits::REPAIR_BACKOFF);
             Check::Repair
         } else if before.is_some_and(|(told, _)| told == digest) {

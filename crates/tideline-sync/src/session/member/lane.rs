@@ -1,4 +1,4 @@
-//! What goes to a member by the lane: revocations, votes, grants to the revoked, and notices.
+//! What always goes to a member by the lane: revocations, votes, grants to the revoked, and notices.
 //! The lane is a stream of its own, so nothing here waits for a pack, a pause or a new epoch.
 
 use tideline_core::{Action, Notice, Permissions, graph::Cut, rule::Entry};

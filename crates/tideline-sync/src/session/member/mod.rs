@@ -6,6 +6,7 @@ mod pace;
 mod packs;
 mod relaying;
 mod tips;
+mod upload;
 
 use agreement::{Agreement, Check};
 pub(crate) use lane::urgent_entries;
@@ -17,8 +18,10 @@ use tideline_core::{
     graph::{BranchId, Cut, Graph, Name},
 };
 use tips::AllTips;
+use upload::Upload;
 
 use super::{
+    Serving,
     conversation::{Conversation, Request},
     holdings::{Holdings, Listing},
     local::Local,
@@ -57,6 +60,9 @@ pub(super) struct Member {
     lane: Lane,
     agreement: Agreement,
     pace: Pace,
+    round_trip: Millis,
+    /// No ping is answered with padding before then.
+    next_pong: Millis,
 }
 
 /// What starts afresh whenever the two compare tips.
@@ -64,6 +70,7 @@ pub(super) struct Member {
 struct Epoch {
     holdings: Holdings,
     backlog: Backlog,
+    upload: Upload,
     /// What they know us to hold.
     announced: Cut,
     /// What their tips asked for, once those have come.
@@ -72,6 +79,15 @@ struct Epoch {
     standing_outbox: Option<NoticeOutbox>,
     /// There is one if their tips came before the lane had opened.
     preface: Option<Preface>,
+}
+
+/// What there is to send of the operations that a member has asked for.
+enum Next {
+    /// This, which takes so much of their budget.
+    Pack(Message, usize),
+    /// Something that must wait.
+    Later,
+    Nothing,
 }
 
 /// Beginning an epoch.
@@ -84,6 +100,8 @@ impl Member {
             lane: Lane::default(),
             agreement: Agreement::new(round_trip, now),
             pace: Pace::new(peer),
+            round_trip,
+            next_pong: 0,
         }
     }
 
@@ -122,10 +140,13 @@ impl Member {
     /// Returns the answer to their query. `request` is what our own tips ask for.
     pub fn on_tips(&mut self, local: Local, tips: &Tips, request: Request) -> Option<Message> {
         self.epoch.preface = matches!(self.lane, Lane::Closed).then(|| Preface::after(tips));
-        let (graph, Epoch { holdings, backlog, their_request, standing_outbox, .. }) =
+        let (graph, Epoch { holdings, backlog, upload, their_request, standing_outbox, .. }) =
             (local.graph, &mut self.epoch);
         if tips.pull {
             backlog.requested = graph.whole();
+        }
+        if tips.pull && !tips.busy {
+            upload.on_cleared_by_tips();
         }
         backlog.is_careful |= tips.careful;
         self.unwanted.announced.clone_from(&tips.no_room_for);
@@ -163,7 +184,7 @@ impl Member {
 /// Hearing from the peer.
 impl Member {
     pub fn on_message(&mut self, conversation: &mut Conversation, local: Local, message: Message) {
-        let (graph, Epoch { holdings, backlog, .. }) = (local.graph, &mut self.epoch);
+        let (graph, Epoch { holdings, backlog, upload, .. }) = (local.graph, &mut self.epoch);
         let find = |name: &Name| graph.locate(name);
         match message {
             Message::Probe(Query { number, names }) => {
@@ -172,7 +193,7 @@ impl Member {
             Message::Holds(number, bits) => holdings.on_holds(graph, number, &bits),
             Message::Got(names) => drop(holdings.note_tips(graph, &names, find)),
             Message::Pull(names) => {
-                let is_behind = !holdings.covers(&backlog.requested);
+                let is_behind = !holdings.covers(&backlog.requested) || upload.fills_stream();
                 for op in names.iter().filter_map(find) {
                     backlog.requested.insert(graph, op);
                     if is_behind && local.essentials.cut.contains(graph, op) {
@@ -181,8 +202,15 @@ impl Member {
                 }
             }
             Message::Digest(digest) => self.agreement.on_digest(digest, local.now),
+            Message::ClearToSend => upload.on_cleared(),
+            Message::Ping { answer, .. } if self.next_pong <= local.now => {
+                self.next_pong = local.now + limits::PING_MEASURE / 2;
+                conversation.say(Message::Pong(answer));
+            }
+            Message::Pong(_) => upload.on_pong(self.round_trip, local.now),
             _ => {}
         }
+        upload.on_confirmed(graph, &holdings.confirmed, local.now);
     }
 
     pub fn on_taken(&mut self, graph: &Graph, pack: &Pack) {
@@ -210,6 +238,7 @@ impl Member {
             && author.is_some_and(|author| delayed.insert(author));
         if is_first || is_new {
             self.epoch.holdings.forget_sent();
+            self.epoch.upload.on_declined();
         }
     }
 
@@ -229,8 +258,7 @@ impl Member {
 /// Hearing from the replica.
 impl Member {
     pub fn on_growth(&mut self, local: Local, growth: &Growth) {
-        let (graph, Epoch { holdings, backlog, their_request, .. }) =
-            (local.graph, &mut self.epoch);
+        let (graph, Epoch { holdings, backlog, .. }) = (local.graph, &mut self.epoch);
         self.agreement.on_growth(growth.source == Source::Peer(self.peer), local.now);
         let branches = || growth.branches.iter().map(|&id| graph.branch(id));
         branches().for_each(|branch| holdings.grew(graph, branch, branch.end_before(growth.first)));
@@ -250,9 +278,7 @@ impl Member {
             }
             branches().for_each(|branch| backlog.expedite(branch.tip()));
         }
-        if *their_request != Some(Request::Offers) || lacking < limits::BULK_OPERATIONS {
-            pushed.into_iter().for_each(|tip| backlog.requested.insert(graph, tip));
-        }
+        pushed.into_iter().for_each(|tip| backlog.requested.insert(graph, tip));
     }
 
     pub fn permissions_changed(&mut self) {
@@ -263,15 +289,24 @@ impl Member {
             .for_each(NoticeOutbox::reconsider);
     }
 
-    pub fn next_tick(&self, conversation: &Conversation, end: Op) -> Option<Millis> {
-        self.digest_due(conversation, end).into_iter().chain(self.pace.news_due).min()
+    pub fn next_tick(&self, conversation: &Conversation, end: Op, now: Millis) -> Option<Millis> {
+        let upload = self.epoch.upload.next_tick(now);
+        [self.digest_due(conversation, end), self.pace.news_due, upload].into_iter().flatten().min()
     }
 
     /// Says whether tips must be compared again, because the digests still differ.
-    pub fn tick(&mut self, conversation: &mut Conversation, local: Local) -> bool {
+    pub fn tick(
+        &mut self,
+        conversation: &mut Conversation,
+        local: Local,
+        expects_bulk: bool,
+    ) -> bool {
         self.pace.tick(local.now);
+        self.epoch.upload.tick(local.now);
         if self.digest_due(conversation, local.graph.end()).is_some_and(|due| due <= local.now) {
-            match self.agreement.check(local) {
+            let upload = &self.epoch.upload;
+            let is_moving = expects_bulk || upload.is_recent() || upload.waiting().is_some();
+            match self.agreement.check(local, is_moving) {
                 Check::Nothing => {}
                 Check::Send(digest) => conversation.say(Message::Digest(digest)),
                 Check::Repair => return true,
@@ -289,14 +324,36 @@ impl Member {
 
 /// Speaking.
 impl Member {
-    /// The next message for the lane.
-    pub fn poll_lane(&mut self, local: Local) -> Option<Message> {
-        let Epoch { holdings, their_request, standing_outbox, .. } = &self.epoch;
+    /// The next message for the lane, with what it takes of their budget. Notices always go by it.
+    /// Live edits, and the offers and pulls that spread them, do while a bulk fills the main stream.
+    pub fn poll_lane(
+        &mut self,
+        conversation: &mut Conversation,
+        local: Local,
+        may_serve: bool,
+    ) -> Option<(Message, usize)> {
+        let Epoch { holdings, upload, their_request, standing_outbox, .. } = &self.epoch;
         let is_welcome = their_request.is_some() && standing_outbox.is_none();
         if matches!(self.lane, Lane::Closed) && is_welcome && !holdings.is_waiting() {
             self.lane.open(&holdings.confirmed);
         }
-        self.lane.poll(local.permissions, &holdings.confirmed).map(Message::Notices)
+        if let Some(notices) = self.lane.poll(local.permissions, &holdings.confirmed) {
+            return Some((Message::Notices(notices), 0));
+        }
+        // Nothing may overtake our tips, and until those are answered they may still be on their way.
+        let is_open = is_welcome && matches!(self.lane, Lane::Open { .. });
+        if !(is_open && upload.fills_stream() && holdings.has_answered_tips()) {
+            return None;
+        }
+        let Epoch { holdings, backlog, .. } = &mut self.epoch;
+        if may_serve
+            && conversation.may_send()
+            && let Some(pack) = backlog.overtaking_pack(local.graph, holdings, conversation)
+        {
+            return Some(pack);
+        }
+        self.announce(conversation, local, true);
+        Some((conversation.next_overtaking()?, 0))
     }
 
     /// The next message for the main stream, with what it takes of their budget.
@@ -304,56 +361,85 @@ impl Member {
         &mut self,
         conversation: &mut Conversation,
         local: Local,
-        may_serve: bool,
+        serving: Serving,
     ) -> Option<(Message, usize)> {
         if let Some(notices) = self.preface(local).or_else(|| self.standing_notices(local)) {
             return Some((notices, 0));
         }
-        let Epoch { holdings, backlog, .. } = &mut self.epoch;
-        backlog.settle_guess(local.graph, holdings);
+        let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
+        if let Some(last) = backlog.settle_guess(local.graph, holdings) {
+            upload.on_sent(last, local.now);
+        }
         let may_send = conversation.may_send() || conversation.may_send_in_part();
         let owes = may_send && !backlog.is_empty(holdings);
-        if owes
-            && may_serve
-            && let Some(pack) = self.next_pack(conversation, local)
-        {
-            return Some(pack);
-        }
-        let is_finished = (may_serve || !owes) && !self.epoch.holdings.is_waiting();
+        let progress = match owes {
+            true if serving.is_allowed => self.next_pack(conversation, local, serving.underway),
+            true => Next::Later,
+            false => Next::Nothing,
+        };
+        let is_finished = match progress {
+            Next::Pack(message, cost) => return Some((message, cost)),
+            Next::Later => false,
+            Next::Nothing => !self.epoch.holdings.is_waiting(),
+        };
         let is_flushing = is_finished && conversation.owes_flushed();
         // The end of a catch-up never waits for the pace.
         self.announce(conversation, local, !is_flushing);
-        let message = conversation
-            .next_message()
-            .or_else(|| is_flushing.then(|| conversation.flush(self.status(local))));
-        Some((message?, 0))
+        if let Some(message) = conversation.next_message() {
+            return Some((message, 0));
+        } else if is_finished {
+            self.epoch.upload.finish(conversation, is_flushing);
+        }
+        let flushed = is_flushing.then(|| conversation.flush(self.status(local)));
+        Some((flushed.or_else(|| conversation.next_message())?, 0))
     }
 
-    /// The one place where a pack is made for a member whose tips are known.
-    fn next_pack(
-        &mut self,
-        conversation: &mut Conversation,
-        local: Local,
-    ) -> Option<(Message, usize)> {
-        let Epoch { holdings, backlog, .. } = &mut self.epoch;
-        let choice = backlog.choose(conversation, holdings, &self.unwanted, local)?;
-        let pack = backlog.pack(local.graph, holdings, conversation, choice)?;
+    /// The one place where a pack is made for a member's main stream, once their tips are known.
+    fn next_pack(&mut self, conversation: &mut Conversation, local: Local, underway: &Cut) -> Next {
+        let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
+        // Choosing is not cheap, so it is done again for a bulk that waits only if it may have changed.
+        if let Some(mark) = upload.waiting()
+            && backlog.is_as_chosen()
+            && !holdings.confirmed.contains(local.graph, mark)
+            && !upload.may_send(conversation, local, mark, underway)
+        {
+            return Next::Later;
+        }
+        let Some(choice) = backlog.choose(conversation, holdings, &self.unwanted, local) else {
+            return Next::Nothing;
+        };
+        let mark = choice.mark;
+        if mark.is_some_and(|mark| !upload.may_send(conversation, local, mark, underway)) {
+            return Next::Later;
+        }
+        let Some((message, cost, last)) = backlog.pack(local.graph, holdings, conversation, choice)
+        else {
+            return Next::Nothing;
+        };
+        if mark.is_some() {
+            upload.on_sent(last, local.now);
+        }
         if !backlog.is_empty(holdings) {
             // Others' live edits are offered between the packs of a long transfer.
             self.announce(conversation, local, true);
         }
-        Some(pack)
+        Next::Pack(message, cost)
     }
 
     /// Asks for operations that they have offered.
     pub fn pull(&mut self, conversation: &mut Conversation, local: Local, names: Vec<Name>) {
         // They must first hear what we hold, or they would send that too.
-        if self.epoch.their_request.is_some() {
-            self.send_news(conversation, local);
-        }
+        self.tell_holdings(conversation, local);
         let holdings = &mut self.epoch.holdings;
         holdings.asked.extend(names.iter().filter_map(|name| holdings.offered.take(name)));
         conversation.say(Message::Pull(names));
+    }
+
+    /// Tells them what we have gained, without waiting for the pace.
+    pub fn tell_holdings(&mut self, conversation: &mut Conversation, local: Local) {
+        if self.epoch.their_request.is_some() {
+            self.send_news(conversation, local);
+        }
     }
 
     pub fn status(&mut self, local: Local) -> Option<Status> {
@@ -409,6 +495,11 @@ impl Member {
 impl Member {
     pub fn holdings(&self) -> &Holdings {
         &self.epoch.holdings
+    }
+
+    /// All that they have been sent, if a bulk of it is on its way or has only just arrived.
+    pub fn recent_upload(&self) -> Option<&Cut> {
+        self.epoch.upload.is_recent().then_some(&self.epoch.holdings.sent)
     }
 
     /// Whether the user has excluded edits that they are not known to hold, and will not keep.

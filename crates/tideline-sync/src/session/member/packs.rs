@@ -2,8 +2,9 @@
 //! reader costs nothing.
 //!
 //! Live edits go first, if they need nothing that the peer lacks. Then comes what is *needed*: the
-//! essentials and their past. Excluded work follows an author at a time, marked *spare*, so that the
-//! receiver can decline one person's flood and still take another's lost afternoon.
+//! essentials and their past. If one author's work would fill the pack, everyone else's goes first.
+//! Excluded work follows an author at a time, marked *spare*, so that the receiver can decline one
+//! person's flood and still take another's lost afternoon.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,7 @@ use crate::{
     fair_share::served_bytes,
     limits,
     session::{
+        bulk::{bulk_mark, heavy_author},
         conversation::Conversation,
         holdings::{Estimate, Holdings},
         local::Local,
@@ -31,6 +33,10 @@ pub(super) struct Backlog {
     pub requested: Cut,
     /// Recent operations that may go ahead of the rest.
     live: Vec<Op>,
+    /// What has gone by the lane, ahead of a bulk.
+    overtaken: Cut,
+    /// What had been requested when the last choice was made, if that was of a bulk.
+    chosen_from: Cut,
     /// Our early pack, until their tips show whether it fitted.
     guess: Option<Guess>,
     /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
@@ -91,6 +97,8 @@ pub(super) struct Choice {
     want: Cut,
     /// If they are excluded work that nobody is obliged to take: whose.
     spare: Option<Key>,
+    /// If they are a bulk: one of them, by which to name it.
+    pub mark: Option<Op>,
 }
 
 impl Backlog {
@@ -105,6 +113,11 @@ impl Backlog {
         self.live.is_empty() && holdings.covers(&self.requested)
     }
 
+    /// Whether nothing has been requested since a bulk was last chosen.
+    pub fn is_as_chosen(&self) -> bool {
+        self.live.is_empty() && self.chosen_from.covers(&self.requested)
+    }
+
     /// A pack of what is needed from `unshared` on, to go right behind our first tips.
     ///
     /// A returning laptop learns what its colleague lacks only a round trip after it could first
@@ -117,7 +130,11 @@ impl Backlog {
         }
         let base = graph.before(unshared);
         let (mut want, mut result) = (base.clone(), base.clone());
-        graph.add_provable_history(&mut want, local.essentials.cut.tips(graph));
+        let mut tips = ends_beyond(graph, &local.essentials.cut, &base);
+        // Someone else's flood may have been ended while the user was away.
+        let heavy = heavy_author(graph, &base, &local.essentials.cut).filter(|&it| it != local.me);
+        tips.retain(|&tip| Some(graph.author(tip)) != heavy);
+        graph.add_provable_history(&mut want, tips);
         let bytes = graph.next_pack(&mut result, &want).ok()??;
         (bytes.len() <= limits::SESSION_ORPHANS.bytes).then(|| {
             self.guess = Some(Guess { base, result });
@@ -126,12 +143,33 @@ impl Backlog {
     }
 
     /// Counts the early pack as sent, if the peer's tips and its answer to ours show that it fitted.
-    pub fn settle_guess(&mut self, graph: &Graph, holdings: &mut Holdings) {
-        if let Some(guess) = self.guess.take().filter(|it| holdings.confirmed.covers(&it.base)) {
-            let mut estimate = holdings.certain();
-            estimate.held.merge(&guess.result);
-            holdings.note_sent(graph, &estimate);
-        }
+    /// If it was a bulk that has yet to arrive, returns its last operation.
+    pub fn settle_guess(&mut self, graph: &Graph, holdings: &mut Holdings) -> Option<Op> {
+        let guess = self.guess.take().filter(|it| holdings.confirmed.covers(&it.base))?;
+        let mut estimate = holdings.certain();
+        estimate.held.merge(&guess.result);
+        holdings.note_sent(graph, &estimate);
+        bulk_mark(graph, &holdings.confirmed, &guess.result)?;
+        ends_beyond(graph, &guess.result, &holdings.confirmed).into_iter().max()
+    }
+
+    /// A pack of live edits for the lane. It builds on nothing that is still in the main stream.
+    pub fn overtaking_pack(
+        &mut self,
+        graph: &Graph,
+        holdings: &mut Holdings,
+        conversation: &Conversation,
+    ) -> Option<(Message, usize)> {
+        self.live.first()?;
+        let mut held = holdings.confirmed.clone();
+        held.merge(&self.overtaken);
+        let want = self.take_live(graph, &held)?;
+        let count = want.count_beyond(graph, &held);
+        let bytes = graph.next_pack(&mut held, &want).ok()??;
+        holdings.sent.merge(&held);
+        self.overtaken = held;
+        let cost = served_bytes(count, &bytes);
+        Some((Message::Pack { epoch: conversation.epoch(), spare: None, bytes }, cost))
     }
 
     /// What to send next. If it is not clear what the peer holds of that, probes go instead.
@@ -151,8 +189,9 @@ impl Backlog {
         let (graph, is_in_part) = (local.graph, conversation.may_send_in_part());
         let estimate = if self.is_careful { holdings.certain() } else { holdings.presumed(graph) };
         let held = &estimate.held;
-        if !is_in_part && let Some(want) = self.take_live(graph, held) {
-            return Some(Choice { estimate, want, spare: None });
+        self.chosen_from = Cut::default();
+        if let Some(want) = self.take_live(graph, held).filter(|_| !is_in_part) {
+            return Some(Choice { estimate, want, spare: None, mark: None });
         } else if holdings.is_probing() {
             return None;
         }
@@ -161,7 +200,7 @@ impl Backlog {
         if is_in_part {
             needed = independent_of(&self.delayed, graph, held, &needed);
         }
-        let mut tips = ends_beyond(graph, &needed, held);
+        let mut tips = lightest_first(graph, held, &needed);
         let is_spare = tips.is_empty() && !is_in_part;
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);
@@ -176,7 +215,11 @@ impl Backlog {
             graph.add_provable_history(&mut want, tips);
             doubts = holdings.doubts(graph, held, &want);
             if doubts.is_empty() {
-                return Some(Choice { estimate, want, spare });
+                let mark = bulk_mark(graph, held, &want);
+                if mark.is_some() {
+                    self.chosen_from.clone_from(&self.requested);
+                }
+                return Some(Choice { estimate, want, spare, mark });
             }
         }
         // The answer to our tips may settle the doubts for nothing.
@@ -186,33 +229,35 @@ impl Backlog {
         None
     }
 
-    /// The message for a choice, with what it takes of the peer's budget.
+    /// The message for a choice, with what it takes of the peer's budget, and its last operation.
     pub fn pack(
         &mut self,
         graph: &Graph,
         holdings: &mut Holdings,
         conversation: &mut Conversation,
-        Choice { mut estimate, want, spare }: Choice,
-    ) -> Option<(Message, usize)> {
-        let before = estimate.held.count(graph);
+        Choice { mut estimate, want, spare, .. }: Choice,
+    ) -> Option<(Message, usize, Op)> {
+        let before = estimate.held.clone();
         let signed = (!self.is_careful).then_some(&holdings.signed);
         let options = PackOptions { signed, ..PackOptions::default() };
         // A provable history can always be packed. If not, the digests differ and say so.
         let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
         holdings.note_sent(graph, &estimate);
-        let mut cost = served_bytes(estimate.held.count(graph) - before, &bytes);
+        let mut cost = served_bytes(estimate.held.count_beyond(graph, &before), &bytes);
+        let last = ends_beyond(graph, &estimate.held, &before).into_iter().max()?;
         if self.trial == Trial::Due {
             (self.trial, cost) = (Trial::Sent, 0);
             let query = holdings.query(graph, conversation.next_query(), &[]);
             conversation.say(Message::Probe(query));
         }
-        Some((Message::Pack { epoch: conversation.epoch(), spare, bytes }, cost))
+        Some((Message::Pack { epoch: conversation.epoch(), spare, bytes }, cost, last))
     }
 
     /// `held` and the live operations that are small and link nothing else, if there are any.
     fn take_live(&mut self, graph: &Graph, held: &Cut) -> Option<Cut> {
-        let mut want = None::<Cut>;
-        for op in std::mem::take(&mut self.live) {
+        let (mut want, mut room) = (None::<Cut>, limits::LIVE_SIZE);
+        // In order of arrival, so that one may build on another.
+        for op in BTreeSet::from_iter(std::mem::take(&mut self.live)) {
             let before = want.as_ref().unwrap_or(held);
             if before.contains(graph, op) || graph.proof(op).is_none() {
                 continue;
@@ -226,14 +271,24 @@ impl Backlog {
                 size += piece.size();
                 let is_met =
                     |link: Op| before.contains(graph, link) || graph.position(link).0 == branch;
-                size <= limits::LIVE_SIZE && piece.links().into_iter().all(is_met)
+                size <= room && piece.links().into_iter().all(is_met)
             });
             if is_ready {
-                want = Some(after);
+                (want, room) = (Some(after), room - size);
             }
         }
         want
     }
+}
+
+/// The tips of `needed` whose past is to be sent next. If one author's work would fill the pack, these
+/// are the tips of what does not build on it, or else everyone else's tips, or else that author's.
+fn lightest_first(graph: &Graph, held: &Cut, needed: &Cut) -> Vec<Op> {
+    let tips = ends_beyond(graph, needed, held);
+    let Some(heavy) = heavy_author(graph, held, needed) else { return tips };
+    let apart = ends_beyond(graph, &independent_of(&[heavy].into(), graph, held, needed), held);
+    let others = Vec::from_iter(tips.iter().copied().filter(|&tip| graph.author(tip) != heavy));
+    [apart, others].into_iter().find(|tips| !tips.is_empty()).unwrap_or(tips)
 }
 
 /// The last operation of `cut` on each branch where it has more than `other`.

@@ -1,0 +1,114 @@
+//! Whether a peer has a bulk for us, and how that is coming. The replica's `clearances.rs` chooses
+//! among the peers that have one.
+
+use tideline_core::graph::Name;
+
+use crate::{Millis, limits};
+
+/// The receiving of bulks from one peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Download {
+    #[default]
+    Idle,
+    Requested(Waiter),
+    Cleared(Transfer),
+}
+
+/// A peer that has asked to send a bulk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Waiter {
+    /// An operation of the bulk. An outsider's is not kept, since what we do must not show whether
+    /// we hold it.
+    pub mark: Option<Name>,
+    /// When the peer last named its bulk.
+    pub marked_at: Millis,
+    /// When it first asked, or was last pinged. Waiters are served and pinged in this order.
+    pub place: Millis,
+    pub pong: Option<Pong>,
+}
+
+/// The answer to our ping which would show that our line has room for a waiter's bulk too.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pong {
+    pub bytes: usize,
+    pub due: Millis,
+}
+
+/// A peer that may send a bulk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transfer {
+    pub cleared_at: Millis,
+    /// Nobody waits for this peer after then, unless more comes.
+    pub due: Millis,
+    /// Whether it has sent any of a bulk or said that it has one. Our tips clear peers that have none.
+    pub has_bulk: bool,
+    /// When its packs last added up to a bulk, whether or not they were taken.
+    pub pack_at: Option<Millis>,
+    /// The work of its packs since then.
+    work: u64,
+    /// The bytes that have come since `measured_from`.
+    pub bytes: u64,
+    pub measured_from: Millis,
+    patience: Millis,
+}
+
+impl Download {
+    /// The peer may send a bulk from now on.
+    pub fn clear(&mut self, round_trip: Millis, now: Millis) {
+        let patience = limits::CATCH_UP_PATIENCE + 2 * round_trip;
+        *self = Self::Cleared(Transfer {
+            cleared_at: now,
+            due: now + patience,
+            has_bulk: matches!(self, Self::Requested(_)),
+            pack_at: None,
+            work: 0,
+            bytes: 0,
+            measured_from: now,
+            patience,
+        });
+    }
+
+    /// The peer asks to send a bulk, or names the one that waits afresh.
+    pub fn on_request(&mut self, mark: Option<Name>, now: Millis) {
+        let fresh = Waiter { mark, marked_at: now, place: now, pong: None };
+        *self = Self::Requested(match *self {
+            Self::Requested(waiter) => Waiter { mark, marked_at: now, ..waiter },
+            Self::Idle | Self::Cleared(_) => fresh,
+        });
+    }
+
+    /// So many more bytes of a long frame have come.
+    pub fn on_bytes(&mut self, bytes: usize, now: Millis) {
+        if let Self::Cleared(transfer) = self {
+            transfer.bytes += bytes as u64;
+            (transfer.due, transfer.has_bulk) = (now + transfer.patience, true);
+        }
+    }
+
+    /// A pack of this much work has come.
+    pub fn on_pack(&mut self, work: u64, now: Millis) {
+        let Self::Cleared(transfer) = self else { return };
+        transfer.work += work;
+        if transfer.work > limits::LIVE_SIZE {
+            (transfer.work, transfer.pack_at) = (0, Some(now));
+            self.on_bytes(0, now);
+        }
+    }
+
+    /// The transfer, if others should wait for it.
+    pub fn live(&self, now: Millis) -> Option<&Transfer> {
+        match self {
+            Self::Cleared(transfer) if now < transfer.due => Some(transfer),
+            _ => None,
+        }
+    }
+
+    /// Whether a bulk from this peer is coming, or waits to.
+    pub fn is_expected(&self, now: Millis) -> bool {
+        self.waiter().is_some() || self.live(now).is_some()
+    }
+
+    pub fn waiter(&self) -> Option<&Waiter> {
+        if let Self::Requested(waiter) = self { Some(waiter) } else { None }
+    }
+}

@@ -1,0 +1,178 @@
+//! When a *bulk* may go to a member: more operations than a thin line carries in a moment.
+//!
+//! The sender asks, and the receiver clears one sender at a time, so that it gets a bulk once. An
+//! author also holds back a bulk of their own that is already on its way to someone else, who will
+//! pass it on. They hold it for about as long as sending it would take, which a ping measures, so on
+//! a wide line nobody waits, and on a thin one a withholder costs one more upload's time.
+
+use tideline_core::{
+    Op,
+    graph::{Cut, Graph},
+};
+
+use crate::{
+    Message, Millis, limits,
+    session::{conversation::Conversation, local::Local},
+};
+
+/// The sending of bulks to one member, in one epoch.
+#[derive(Debug, Default)]
+pub(super) struct Upload {
+    clearance: Clearance,
+    /// The operation by which we know the bulk that waits, if one does.
+    waiting: Option<Op>,
+    hold: Option<Hold>,
+    flight: Flight,
+}
+
+/// Whether the receiver expects a bulk from us.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Clearance {
+    #[default]
+    None,
+    /// We have asked to send the bulk that includes this operation.
+    Requested(Op),
+    Given,
+}
+
+/// A wait for someone else to pass on a bulk of the user's.
+#[derive(Debug)]
+struct Hold {
+    /// When the hold began, or else when the receiver last gained a part of the bulk.
+    since: Millis,
+    /// When our ping was sent, until it is answered.
+    pinged_at: Option<Millis>,
+    span: Millis,
+}
+
+/// Where the last pack of a bulk is.
+#[derive(Debug, Default)]
+enum Flight {
+    #[default]
+    None,
+    /// It is on its way, and this is its last operation. The bulk began to leave at `since`.
+    Underway { last: Op, since: Millis },
+    /// It has arrived, and the receiver has until then to pass it on.
+    Landed { until: Millis },
+}
+
+impl Upload {
+    /// The receiver's tips allow a bulk without our asking.
+    pub fn on_cleared_by_tips(&mut self) {
+        self.clearance = Clearance::Given;
+    }
+
+    /// A clearance that crossed our withdrawal of the request is ignored.
+    pub fn on_cleared(&mut self) {
+        if let Clearance::Requested(_) = self.clearance {
+            self.clearance = Clearance::Given;
+        }
+    }
+
+    /// Takes the answer to the ping with which a hold began.
+    pub fn on_pong(&mut self, round_trip: Millis, now: Millis) {
+        if let Some(hold) = &mut self.hold
+            && let Some(pinged_at) = hold.pinged_at.take()
+        {
+            let sending = (now - pinged_at).saturating_sub(round_trip + limits::PING_JITTER);
+            hold.span = hold.span.min(sending * limits::PINGS_A_PACK);
+        }
+    }
+
+    /// The operation by which we know the bulk that waits, if one does.
+    pub fn waiting(&self) -> Option<Op> {
+        self.waiting
+    }
+
+    /// Says whether the bulk that includes `op` may go now. If not, it waits.
+    pub fn may_send(
+        &mut self,
+        conversation: &mut Conversation,
+        local: Local,
+        op: Op,
+        underway_elsewhere: &Cut,
+    ) -> bool {
+        let has_moved_on = self.waiting.replace(op).is_some_and(|earlier| earlier != op);
+        if local.graph.author(op) == local.me && underway_elsewhere.contains(local.graph, op) {
+            let hold = self.hold.get_or_insert_with(|| Hold::begin(conversation, local.now));
+            if has_moved_on {
+                hold.since = local.now;
+            }
+            if local.now < hold.since + hold.span {
+                self.give_up_clearance(conversation);
+                return false;
+            }
+        } else {
+            self.hold = None;
+        }
+        if self.clearance != Clearance::Given && self.clearance != Clearance::Requested(op) {
+            self.clearance = Clearance::Requested(op);
+            conversation.say(Message::RequestToSend(Some(local.graph.name(op))));
+        }
+        self.clearance == Clearance::Given
+    }
+
+    /// A pack of a bulk has been sent, whose last operation is this.
+    pub fn on_sent(&mut self, last: Op, now: Millis) {
+        let since = if let Flight::Underway { since, .. } = self.flight { since } else { now };
+        (self.waiting, self.flight) = (None, Flight::Underway { last, since });
+    }
+
+    /// There is no more to send. `is_flushing` if the receiver is about to be told so anyway.
+    pub fn finish(&mut self, conversation: &mut Conversation, is_flushing: bool) {
+        if is_flushing {
+            self.clearance = Clearance::None;
+        }
+        self.give_up_clearance(conversation);
+        (self.waiting, self.hold) = (None, None);
+    }
+
+    fn give_up_clearance(&mut self, conversation: &mut Conversation) {
+        if std::mem::take(&mut self.clearance) != Clearance::None {
+            conversation.say(Message::RequestToSend(None));
+        }
+    }
+
+    /// Takes what the receiver is now known to hold.
+    pub fn on_confirmed(&mut self, graph: &Graph, confirmed: &Cut, now: Millis) {
+        if let Flight::Underway { last, since } = self.flight
+            && confirmed.contains(graph, last)
+        {
+            self.flight = Flight::Landed { until: now + limits::RELAY_GRACE.min(now - since) };
+        }
+    }
+
+    /// The receiver has declined a pack, and so will pass nothing on.
+    pub fn on_declined(&mut self) {
+        self.flight = Flight::None;
+    }
+
+    /// Whether anything that we put on the main stream now would wait behind a bulk.
+    pub fn fills_stream(&self) -> bool {
+        matches!(self.flight, Flight::Underway { .. })
+    }
+
+    /// Whether others should leave it to this receiver to pass on what it has been sent.
+    pub fn is_recent(&self) -> bool {
+        !matches!(self.flight, Flight::None)
+    }
+
+    pub fn next_tick(&self, now: Millis) -> Option<Millis> {
+        let landing = if let Flight::Landed { until } = self.flight { Some(until) } else { None };
+        let release = self.hold.as_ref().map(|hold| hold.since + hold.span);
+        release.filter(|&release| release > now).into_iter().chain(landing).min()
+    }
+
+    pub fn tick(&mut self, now: Millis) {
+        if matches!(self.flight, Flight::Landed { until } if until <= now) {
+            self.flight = Flight::None;
+        }
+    }
+}
+
+impl Hold {
+    fn begin(conversation: &mut Conversation, now: Millis) -> Self {
+        conversation.say(Message::Ping { padding: limits::PING_BYTES, answer: 0 });
+        Self { since: now, pinged_at: Some(now), span: limits::LONGEST_HOLD }
+    }
+}
