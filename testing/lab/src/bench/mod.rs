@@ -40,6 +40,8 @@ enum Benchmark {
     Packs(History),
     /// The main job: two real peers that are 1% apart reconnect
     CatchUp(peers::catch_up::Arguments),
+    /// The main job in a newsroom: a laptop returns amid imports, junk, strangers, duels and crowds
+    Mixture(peers::mixture::Arguments),
     /// The main job on real networks: a laptop gets online behind a router, and catches up unasked
     GetOnline(peers::get_online::Arguments),
     /// The same catch-up, from a real hub's mailbox, with no colleague awake
@@ -80,6 +82,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Shapes(arguments) => engine::shapes::run(arguments),
         Benchmark::Packs(history) => engine::packs::run(history),
         Benchmark::CatchUp(arguments) => peers::catch_up::run(arguments),
+        Benchmark::Mixture(arguments) => peers::mixture::run(arguments),
         Benchmark::GetOnline(arguments) => peers::get_online::run(arguments),
         Benchmark::Mailbox(arguments) => peers::mailbox::catch_up(arguments),
         Benchmark::MailboxMembers(arguments) => peers::mailbox::members(arguments),

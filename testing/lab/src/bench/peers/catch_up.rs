@@ -15,7 +15,6 @@ use tideline_core::{
     OpId, Role,
     graph::{Cut, Name},
 };
-use tideline_harness::remote::Holdings;
 use tideline_store::Seed;
 
 use super::{
@@ -211,7 +210,8 @@ impl Arguments {
             collect_typing(pair, world, finish.keystrokes.len())?;
         }
         for (side, holdings) in finish.holdings.iter().enumerate() {
-            check_caught_up(world, difference, holdings)
+            difference
+                .check_caught_up(world, holdings)
                 .with_context(|| format!("peer {side}, when the clock stopped"))?;
         }
         let expected = world.dossier().now().digest();
@@ -309,19 +309,6 @@ fn collect_typing(pair: &Laptops, world: &mut World, keystrokes: usize) -> Resul
     let new = world.graph().pieces_between(&known, &whole);
     let arrived: usize = new.filter(|piece| !piece.is_note()).map(|it| it.count() as usize).sum();
     ensure!(arrived == keystrokes, "{keystrokes} keystrokes were saved, and {arrived} are there");
-    Ok(())
-}
-
-/// Fails unless a laptop held both sides of the difference, and showed what the rule makes of all
-/// that it held. Which live keystrokes had reached it is chance, so its digest is its own.
-fn check_caught_up(world: &World, difference: &Difference, holdings: &Holdings) -> Result<()> {
-    let graph = world.graph();
-    let tips = holdings.tips.iter().map(|name| graph.locate(name)).collect::<Option<Vec<_>>>();
-    let held = graph.cut_of(tips.context("it held an operation that nobody had signed")?);
-    let lacking: usize = difference.views.iter().map(|view| view.count_beyond(graph, &held)).sum();
-    ensure!(lacking == 0, "it lacked {lacking} operations");
-    let (shown, expected) = (&holdings.digest, world.seen(&held).digest().to_string());
-    ensure!(shown.as_ref() == Some(&expected), "it showed {shown:?}, not {expected}");
     Ok(())
 }
 

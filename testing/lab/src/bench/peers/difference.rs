@@ -1,17 +1,18 @@
 //! What two laptops each hold and the other lacks.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde::Serialize;
 use tideline_core::{
     Key, Op,
     graph::{Cut, Graph, Name},
 };
+use tideline_harness::remote::Holdings;
 
 use super::laptops::{HERE, THERE};
 use crate::{
     bench::newsroom::Newsroom,
-    world::{Bulk, Spot},
+    world::{Bulk, Spot, World},
 };
 
 /// The author who is removed has written one part in this many of the difference, unseen.
@@ -65,6 +66,19 @@ impl Difference {
     /// The names of the last operations that only the other side holds.
     pub fn lacked_by(&self, side: usize, graph: &Graph) -> Vec<Name> {
         names(graph, &self.views[1 - side], &self.common)
+    }
+
+    /// Fails unless a laptop held both sides of the difference, and showed what the rule makes of all
+    /// that it held. Which live keystrokes had reached it is chance, so its digest is its own.
+    pub fn check_caught_up(&self, world: &World, holdings: &Holdings) -> Result<()> {
+        let graph = world.graph();
+        let tips = holdings.tips.iter().map(|name| graph.locate(name)).collect::<Option<Vec<_>>>();
+        let held = graph.cut_of(tips.context("it held an operation that nobody had signed")?);
+        let lacking: usize = self.views.iter().map(|view| view.count_beyond(graph, &held)).sum();
+        ensure!(lacking == 0, "it lacked {lacking} operations");
+        let (shown, expected) = (&holdings.digest, world.seen(&held).digest().to_string());
+        ensure!(shown.as_ref() == Some(&expected), "it showed {shown:?}, not {expected}");
+        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ pub mod get_online;
 pub mod import;
 mod laptops;
 pub mod mailbox;
-
+pub mod mixture;
 mod race;
 pub mod removal;
 pub mod shelf;
