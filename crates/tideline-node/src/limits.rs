@@ -25,6 +25,10 @@ pub const EVENTS: usize = 1024;
 pub const QUEUED_BYTES: usize = 256 << 10;
 /// Frames from this size are checked, and packs compressed, off the network's threads.
 pub const HEAVY_FRAME_BYTES: usize = 2048;
+/// How many shorter frames of one stream may wait for the dossier's thread together.
+pub const LIGHT_FRAMES: usize = 16;
+/// A partner that is being sent long packs gets its next when the thread has no job, or after this.
+pub const BULK_PAUSE: Duration = Duration::from_millis(100);
 /// A dossier is told at most this often that a long frame is arriving.
 pub const ARRIVAL_PAUSE: Duration = Duration::from_millis(100);
 /// How often the reading of a heavy frame's pack is abandoned for the user's sake. Right after one

@@ -1,6 +1,6 @@
 //! A checked frame's way from its stream to the dossier's thread, where it gives way to the user.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use cpu_time::ThreadTime;
 use tideline_core::{Key, OpId, Refusal};
@@ -25,20 +25,32 @@ pub(crate) struct Delivery {
     pub route: Route,
 }
 
+/// How long to wait before passing on a stream's next frame.
+enum Pause {
+    None,
+    Until(Millis),
+    For(Duration),
+}
+
 /// Passes one stream's frames to the dossier's thread, in order. Each is checked while the thread is
 /// still busy with the one before.
+///
+/// Short frames are passed on several at a time. Otherwise each would wait for some other partner's
+/// long pack, and a typist's would fall ever further behind.
 pub(crate) struct Relay {
     peer: Peer,
     dossier: OpId,
     worker: Worker,
     delivery: Delivery,
-    /// Says when to pass on the next frame, once the last has been handled.
-    handled: Option<oneshot::Receiver<Option<Millis>>>,
+    /// For each frame that may not have been handled yet: the pause that it calls for.
+    handled: VecDeque<oneshot::Receiver<Pause>>,
+    /// Whether the last frame was short, if there has been one.
+    was_light: Option<bool>,
 }
 
 impl Relay {
     pub fn new(peer: Peer, dossier: OpId, worker: Worker, delivery: Delivery) -> Self {
-        Self { peer, dossier, worker, delivery, handled: None }
+        Self { peer, dossier, worker, delivery, handled: VecDeque::new(), was_light: None }
     }
 
     /// Returns `None` if the stream is to end.
@@ -51,19 +63,33 @@ impl Relay {
         let (frame, spent) =
             if is_heavy { tokio::task::spawn_blocking(check).await.ok()? } else { check() };
         // A stream's first frame must not overtake the job that begins its session.
-        let is_light = !is_heavy && self.handled.is_some();
+        let is_light = !is_heavy && self.was_light.is_some();
+        let follows_light = self.was_light.replace(is_light) == Some(true);
+        let room = if is_light && follows_light { limits::LIGHT_FRAMES } else { 1 };
+        self.wait_for_room(room).await?;
+
         let is_urgent = is_light || self.delivery.route == Route::Lane;
-        let urgency = if is_urgent { Urgency::Lane } else { Urgency::Network };
-        let (done, is_done) = oneshot::channel();
-        if let Some(earlier) = self.handled.replace(is_done)
-            && let Some(until) = earlier.await.ok()?
-        {
-            sleep(Duration::from_millis(until.saturating_sub(self.peer.now()))).await;
-        }
+        let urgency = if is_urgent { Urgency::Prompt } else { Urgency::Network };
         let courtesies = if is_heavy { limits::COURTESIES } else { 0 };
-        self.delivery
-            .clone()
-            .post(&self.worker, Checked { frame, spent, urgency, courtesies, done });
+        let (done, is_done) = oneshot::channel();
+        self.handled.push_back(is_done);
+        let checked = Checked { frame, spent, urgency, courtesies, done };
+        self.delivery.clone().post(&self.worker, checked);
+        Some(())
+    }
+
+    /// Waits until fewer than `room` frames are unhandled, and serves the pauses of the others.
+    async fn wait_for_room(&mut self, room: usize) -> Option<()> {
+        while self.handled.len() >= room || self.handled.front().is_some_and(|it| !it.is_empty()) {
+            let pause = match self.handled.pop_front()?.await.ok()? {
+                Pause::None => Duration::ZERO,
+                Pause::Until(until) => Duration::from_millis(until.saturating_sub(self.peer.now())),
+                Pause::For(rest) => rest,
+            };
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+        }
         Some(())
     }
 }
@@ -76,8 +102,8 @@ struct Checked {
     urgency: Urgency,
     /// How many more times its pack may be put aside for the user, and begun again.
     courtesies: u32,
-    /// Told when to read the next frame, if not at once. Dropping it ends the stream.
-    done: oneshot::Sender<Option<Millis>>,
+    /// Told when to pass on the next frame. Dropping it ends the stream.
+    done: oneshot::Sender<Pause>,
 }
 
 impl Delivery {
@@ -126,13 +152,13 @@ impl Delivery {
     }
 
     /// When to read the next frame.
-    fn next_read(&self, open: &mut OpenDossier, spent: Duration) -> Option<Millis> {
+    fn next_read(&self, open: &mut OpenDossier, spent: Duration) -> Pause {
         let now = open.peer.now();
         if self.is_members_lane(open) {
             let rest = (spent * limits::LANE_REST).as_millis() as Millis;
-            Some(now + rest.min(tideline_sync::limits::LONGEST_TIME_DEBT))
+            Pause::For(Duration::from_millis(rest.min(tideline_sync::limits::LONGEST_TIME_DEBT)))
         } else {
-            open.replica.deaf_until(self.remote, now)
+            open.replica.deaf_until(self.remote, now).map_or(Pause::None, Pause::Until)
         }
     }
 

@@ -1,6 +1,6 @@
 //! An open dossier, as its callers see it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
@@ -66,6 +66,8 @@ pub struct OpenDossier {
     pub(crate) send_queues: BTreeMap<Key, SendQueues>,
     /// Whose frame, which brought nothing new, has been handled since sessions were last polled.
     pub(crate) just_heard: Option<Key>,
+    /// When each peer's queue was last filled, if that was only just now.
+    pub(crate) last_long_pack: BTreeMap<Key, Instant>,
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
@@ -131,6 +133,7 @@ impl OpenDossier {
             replica,
             send_queues: BTreeMap::new(),
             just_heard: None,
+            last_long_pack: BTreeMap::new(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
             has_unsaved_notices: false,

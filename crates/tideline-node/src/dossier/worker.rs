@@ -23,18 +23,33 @@ pub(crate) type Job = Box<dyn FnMut(Result<&mut OpenDossier, Error>) -> bool + S
 pub(crate) enum Urgency {
     User,
     /// A frame from a lane, or a short one, which need not wait for every partner's long pack.
-    Lane,
+    Prompt,
     Network,
 }
 
 #[derive(Default)]
 struct Queue {
     user: VecDeque<Job>,
-    lane: VecDeque<Job>,
+    prompt: VecDeque<Job>,
     network: VecDeque<Job>,
-    /// Whether the last job was a lane's. The next is then not, so that lanes cannot starve content.
-    has_served_lane: bool,
+    /// How much longer prompt jobs go ahead of the network's others. They get as long as the last of
+    /// those took, so neither kind starves the other.
+    prompt_share: Duration,
     is_stopping: bool,
+}
+
+impl Queue {
+    fn note_time(&mut self, urgency: Urgency, spent: Duration) {
+        self.prompt_share = match urgency {
+            Urgency::User => self.prompt_share,
+            Urgency::Prompt => self.prompt_share.saturating_sub(spent),
+            Urgency::Network => spent,
+        };
+    }
+
+    fn is_empty(&self) -> bool {
+        self.user.is_empty() && self.prompt.is_empty() && self.network.is_empty()
+    }
 }
 
 /// A handle to the thread.
@@ -78,7 +93,7 @@ impl Worker {
         match urgency {
             _ if queue.is_stopping => return Err(job),
             Urgency::User => queue.user.push_back(job),
-            Urgency::Lane => queue.lane.push_back(job),
+            Urgency::Prompt => queue.prompt.push_back(job),
             Urgency::Network => queue.network.push_back(job),
         }
         self.queue.1.notify_one();
@@ -115,10 +130,6 @@ impl Worker {
         !self.queue().user.is_empty()
     }
 
-    fn is_urgent_job_waiting(&self) -> bool {
-        self.is_user_waiting() || !self.queue().lane.is_empty()
-    }
-
     pub async fn stopped(mut self) {
         while self.running.changed().await.is_ok() {}
     }
@@ -145,9 +156,11 @@ impl Worker {
             let operations = open.dossier().graph().end();
             match self.next_job(open.patience(last_used)) {
                 Some((urgency, mut job)) => {
+                    let start = Instant::now();
                     if !job(Ok(&mut open)) {
                         waiting.push(job);
                     }
+                    self.queue().note_time(urgency, start.elapsed());
                     if urgency == Urgency::User || open.dossier().graph().end() != operations {
                         last_used = Instant::now();
                     }
@@ -162,17 +175,13 @@ impl Worker {
             }
             open.keep_time();
             waiting.retain_mut(|job| !job(Ok(&mut open)));
-            // A keystroke or a revocation that has come meanwhile goes ahead of making packs.
-            open.pump(|| !self.is_urgent_job_waiting());
+            open.pump(|| self.queue().is_empty(), || self.is_user_waiting());
             open.keep_notices();
         }
     }
 
     fn next_job(&self, patience: Duration) -> Option<(Urgency, Job)> {
-        let is_idle = |queue: &mut Queue| {
-            [&queue.user, &queue.lane, &queue.network].iter().all(|jobs| jobs.is_empty())
-                && !queue.is_stopping
-        };
+        let is_idle = |queue: &mut Queue| queue.is_empty() && !queue.is_stopping;
         let (mut queue, _) = self
             .queue
             .1
@@ -181,10 +190,8 @@ impl Worker {
         if let Some(job) = queue.user.pop_front() {
             return Some((Urgency::User, job));
         }
-        queue.has_served_lane =
-            !queue.lane.is_empty() && (!queue.has_served_lane || queue.network.is_empty());
-        if queue.has_served_lane {
-            Some((Urgency::Lane, queue.lane.pop_front()?))
+        if !queue.prompt.is_empty() && (!queue.prompt_share.is_zero() || queue.network.is_empty()) {
+            Some((Urgency::Prompt, queue.prompt.pop_front()?))
         } else {
             Some((Urgency::Network, queue.network.pop_front()?))
         }
@@ -241,10 +248,12 @@ impl OpenDossier {
         self.publish();
     }
 
-    /// Sends what there is to send, a message to each peer in turn. After the first round it goes on
-    /// only while `may_go_on`.
-    fn pump(&mut self, may_go_on: impl Fn() -> bool) {
+    /// Sends what there is to send, a message to each peer in turn. Making one long pack after another
+    /// is the least urgent work that there is, so that goes on only while the thread `is_free`.
+    /// After the first round, nothing does while the user waits.
+    fn pump(&mut self, is_free: impl Fn() -> bool, is_user_waiting: impl Fn() -> bool) {
         let just_heard = self.just_heard.take();
+        self.last_long_pack.retain(|_, at| at.elapsed() < limits::BULK_PAUSE);
         loop {
             for (&key, queues) in &self.send_queues {
                 while queues.lane.has_room()
@@ -257,26 +266,32 @@ impl OpenDossier {
             for (&key, queues) in
                 self.send_queues.iter().filter(|(_, queues)| queues.main.has_room())
             {
+                if self.last_long_pack.contains_key(&key) && !is_free() {
+                    continue;
+                }
                 let now = self.peer.now();
                 let is_member = self.replica.access(key) == Access::Member;
                 let start = ThreadTime::now();
                 let message = self.replica.poll_message(key, now);
                 // A member's packs have a budget of their own, and it must not pay for being polled
                 // after other people's frames. All else is at a peer's own cost.
-                let is_free = match message {
+                let is_uncharged = match message {
                     Some(Message::Pack { .. }) => true,
                     Some(_) => false,
                     None => just_heard != Some(key),
                 };
-                if !(is_member && is_free) {
+                if !(is_member && is_uncharged) {
                     self.replica.charge_time(key, start.elapsed(), now);
                 }
                 if let Some(message) = message {
                     queues.main.send(message);
+                    if !queues.main.has_room() {
+                        self.last_long_pack.insert(key, Instant::now());
+                    }
                     has_sent = true;
                 }
             }
-            if !has_sent || !may_go_on() {
+            if !has_sent || is_user_waiting() {
                 return;
             }
         }

@@ -25,7 +25,7 @@ impl Arrivals {
         {
             let bytes = std::mem::take(&mut self.bytes);
             self.told_at = Some(Instant::now());
-            worker.post_as(Urgency::Lane, move |open| {
+            worker.post_as(Urgency::Prompt, move |open| {
                 open.replica.handle_arrival(from, bytes, open.peer.now());
             });
         }

@@ -1,10 +1,10 @@
-//! Weighing what a peer lacks. Both walks stop early, so neither costs more than making one pack.
+//! Weighing what a peer lacks. Both walks stop early, and neither reads any text.
 
 use std::collections::BTreeMap;
 
 use tideline_core::{
     Key, Op,
-    graph::{Cut, Graph},
+    graph::{Cut, Effect, Graph, Piece},
 };
 
 use crate::limits;
@@ -13,7 +13,7 @@ use crate::limits;
 pub(super) fn bulk_mark(graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Op> {
     let mut size = 0;
     let mark = graph.pieces_between(held, wanted).find(|piece| {
-        size += piece.size();
+        size += rough_size(piece);
         size > limits::LIVE_SIZE
     });
     mark.map(|piece| piece.first())
@@ -23,7 +23,7 @@ pub(super) fn bulk_mark(graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Op> {
 pub(super) fn heavy_author(graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Key> {
     let (mut sizes, mut total) = (BTreeMap::<Key, u64>::new(), 0);
     for piece in graph.pieces_between(held, wanted) {
-        let size = piece.size();
+        let size = rough_size(&piece);
         *sizes.entry(graph.branch(piece.branch()).author).or_default() += size;
         total += size;
         if total >= limits::WEIGHED_SIZE {
@@ -32,4 +32,12 @@ pub(super) fn heavy_author(graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Ke
     }
     let is_heavy = |size: u64| size >= limits::HEAVY_SIZE && 2 * size > total;
     sizes.into_iter().find(|&(_, size)| is_heavy(size)).map(|(author, _)| author)
+}
+
+/// As [`Piece::size`], but it takes each pasted character for one byte and so need not read them.
+fn rough_size(piece: &Piece) -> u64 {
+    match piece.effect() {
+        Effect::Pasted { chars, .. } => chars.len() as u64 * 9 / 4,
+        _ => piece.size(),
+    }
 }

@@ -35,7 +35,8 @@ pub(super) struct Backlog {
     live: Vec<Op>,
     /// What has gone by the lane, ahead of a bulk.
     overtaken: Cut,
-    /// What had been requested when the last choice was made, if that was of a bulk.
+    /// What had been requested when the last choice was made, if that was of a bulk, and the live
+    /// edits that have gone since.
     chosen_from: Cut,
     /// Our early pack, until their tips show whether it fitted.
     guess: Option<Guess>,
@@ -167,6 +168,7 @@ impl Backlog {
         let count = want.count_beyond(graph, &held);
         let bytes = graph.next_pack(&mut held, &want).ok()??;
         holdings.sent.merge(&held);
+        self.chosen_from.merge(&held);
         self.overtaken = held;
         let cost = served_bytes(count, &bytes);
         Some((Message::Pack { epoch: conversation.epoch(), spare: None, bytes }, cost))
@@ -189,12 +191,13 @@ impl Backlog {
         let (graph, is_in_part) = (local.graph, conversation.may_send_in_part());
         let estimate = if self.is_careful { holdings.certain() } else { holdings.presumed(graph) };
         let held = &estimate.held;
-        self.chosen_from = Cut::default();
         if let Some(want) = self.take_live(graph, held).filter(|_| !is_in_part) {
+            self.chosen_from.merge(&want);
             return Some(Choice { estimate, want, spare: None, mark: None });
         } else if holdings.is_probing() {
             return None;
         }
+        self.chosen_from = Cut::default();
         let mut needed = self.requested.clone();
         needed.intersect(&local.essentials.cut);
         if is_in_part {
