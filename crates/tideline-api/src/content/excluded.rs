@@ -137,11 +137,12 @@ pub(crate) async fn restore(
     Json(filter): Json<PassageFilter>,
 ) -> Answer<PassageCount> {
     let plan = move |dossier: &Dossier| {
-        Ok(Vec::from_iter(filter.select(dossier)?.iter().map(|it| dossier.plan_restoration(it))))
+        let passages = filter.select(dossier)?;
+        Ok((dossier.plan_restoration(&passages), passages.len()))
     };
-    let sign = |desk: &mut Desk, plans: Vec<_>| {
-        desk.sign(|author| plans.iter().try_for_each(|plan| author.restore(plan)))?;
-        Ok(Json(PassageCount { passages: plans.len() }))
+    let sign = |desk: &mut Desk, (restoration, passages)| {
+        desk.sign(|author| author.restore(&restoration))?;
+        Ok(Json(PassageCount { passages }))
     };
     service.with(&dossier, |desk| Ok(desk.open.bring_back()?)).await?;
     service.plan_and_sign(&dossier, plan, sign).await

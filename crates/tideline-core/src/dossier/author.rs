@@ -75,6 +75,10 @@ impl<'a> Author<'a> {
         &mut self.recorder
     }
 
+    pub(super) fn recorder_and_dossier(&mut self) -> (&mut Recorder, &Dossier) {
+        (&mut self.recorder, self.draft.dossier)
+    }
+
     /// Signs the records and marks that are due before replacing a stretch with some text.
     pub(super) fn announce(&mut self, splice: &Splice, text: &str) -> Result<(), Refusal> {
         let (dossier, drafted) = (&*self.draft.dossier, self.draft.added());

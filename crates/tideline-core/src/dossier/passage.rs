@@ -5,11 +5,12 @@ use std::{
     ops::Range,
 };
 
-use super::{Author, Dossier, Splice, View};
+use super::{Author, Dossier, View, collision::RestorationNotes};
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, Refusal,
     bits::{masks, stretches},
     graph::{Effect, Piece},
+    limits,
     ranges::{covers, union, word_of},
 };
 
@@ -157,7 +158,7 @@ impl Dossier {
         Some(Passage { author, op, root, first, last, inserted, deleted, parts })
     }
 
-    /// What restores a passage, its deletion together with its insertion. Text is inserted afresh and
+    /// What restores passages, each deletion together with its insertion. Text is inserted afresh and
     /// the original deleted, so that it is not offered for restoring again, nor shown twice if its
     /// author's removal is ever overturned.
     ///
@@ -182,23 +183,24 @@ impl Dossier {
     /// assert_eq!(dossier.now().text(notes), "");
     ///
     /// let passages = dossier.excluded_passages(dee.key());
-    /// let restoration = dossier.plan_restoration(&passages[0]);
+    /// let restoration = dossier.plan_restoration(&passages);
     /// let mut author = dossier.author(&ann, 0);
     /// author.restore(&restoration)?;
     /// author.seal()?.commit();
     /// assert_eq!(dossier.now().text(notes), "The pier is sold");
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
-    pub fn plan_restoration(&self, passage: &Passage) -> Restoration {
-        let Passage { inserted, deleted, parts, .. } = passage;
-        let deleted = self.deletable(deleted.iter().chain(inserted).copied());
-        let insertions = parts.iter().map(|(left, indexes)| {
-            let chars = &inserted[indexes.clone()];
-            (self.anchor_between(*left, Some(chars[0])), self.spell(chars))
-        });
-        let deletion = Splice { deleted, anchor: Anchor::after(passage.root) };
-        let marks = self.marks_for_restoring(passage);
-        Restoration { marks, deletion, insertions: insertions.collect() }
+    pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
+        let plan = |Passage { inserted, deleted, parts, .. }: &Passage| {
+            let insertions = parts.iter().map(|(left, indexes)| {
+                let chars = &inserted[indexes.clone()];
+                (self.anchor_between(*left, Some(chars[0])), self.spell(chars))
+            });
+            let deleted = self.deletable(deleted.iter().chain(inserted).copied());
+            RestoredPassage { deleted, insertions: insertions.collect() }
+        };
+        let notes = self.notes_for_restoring(passages);
+        Restoration { notes, passages: passages.iter().map(plan).collect() }
     }
 
     /// Which characters of each word would be shown if these edits counted.
@@ -252,20 +254,29 @@ impl Dossier {
 /// A plan from [`Dossier::plan_restoration`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restoration {
-    marks: Vec<Edit>,
-    deletion: Splice,
+    notes: RestorationNotes,
+    passages: Vec<RestoredPassage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct RestoredPassage {
+    deleted: Vec<Range<Char>>,
     insertions: Vec<(Anchor, String)>,
 }
 
 impl Author<'_> {
-    /// Signs an excluded passage as one's own work.
+    /// Signs excluded passages as one's own work.
     pub fn restore(&mut self, restoration: &Restoration) -> Result<(), Refusal> {
-        restoration.marks.iter().try_for_each(|mark| self.edit(mark).map(drop))?;
-        self.replace(&restoration.deletion, "")?;
-        restoration
-            .insertions
-            .iter()
-            .try_for_each(|(anchor, text)| self.insert(*anchor, text).map(drop))
+        self.announce_restoring(&restoration.notes)?;
+        for RestoredPassage { deleted, insertions } in &restoration.passages {
+            for ranges in deleted.chunks(limits::DELETE_RANGES) {
+                self.edit(&Edit::Delete { ranges: ranges.into() })?;
+            }
+            insertions
+                .iter()
+                .try_for_each(|(anchor, text)| self.insert(*anchor, text).map(drop))?;
+        }
+        Ok(())
     }
 }
 

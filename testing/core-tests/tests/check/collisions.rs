@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Dossier, Key, Op, Ruling, Survey, graph::Cut, limits};
+use tideline_core::{Dossier, Key, Op, Revision, Ruling, Survey, graph::Cut, limits};
 use tideline_core_tests::{
     delivery::{deliver, packs},
     office::Office,
@@ -86,6 +86,8 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
         ("Give thirty days.", [("thir", "six"), ("ty", "teen")]),
         ("Pay 1 400 000 now.", [("1", "2"), ("4", "9")]),
         ("Ask Mr. Hale today.", [("Ask", "Tell"), ("today", "nothing")]),
+        ("We paid J. Hale Ltd. on Jan. 5.", [("paid", "sued"), ("5", "9")]),
+        ("The tenant shall\nrepair the roof.", [("shall", "may"), ("repair", "sell")]),
     ];
     for (seed, (text, edits)) in seeds(4).flat_map(|seed| cases.map(|case| (seed, case))) {
         let [mut ann, mut bob, _] = team(seed, text)?;
@@ -194,6 +196,34 @@ fn no_edit_clears_a_mark() -> Result<()> {
         ann.choose(None)?;
         assert_eq!(ann.wordings(), NONE);
     }
+    Ok(())
+}
+
+#[test]
+fn no_edit_clears_a_mark_beside_a_long_deletion_or_after_one_in_the_same_save() -> Result<()> {
+    let annex = "Struck out. ".repeat(20_000);
+    let [mut ann, mut bob, _] = team(0, &format!("{annex}{PRICE}"))?;
+    ann.type_over("400", "500")?;
+    bob.type_over("400", "900")?;
+    meet([&mut ann, &mut bob])?;
+    let (root, length) = (ann.dossier.now().documents()[0].root, annex.len() as u32);
+    let replacements = vec![
+        (ann.dossier.splice(root, 0, length - 24)?, String::new()),
+        (ann.dossier.splice(root, length + 11, 0)?, " ".into()),
+    ];
+    let mut author = ann.dossier.author(&ann.signer, 0);
+    author.revise(&[Revision::Replace { root, replacements }])?;
+    author.seal()?.commit();
+    assert_eq!(ann.wordings(), [PRICES]);
+
+    let [mut ann, mut bob, _] = team(0, &format!("{annex}{PRICE}"))?;
+    ann.splice(0, length, "")?;
+    bob.hear(&ann)?;
+    ann.type_over("400", "500")?;
+    bob.type_over("400", "900")?;
+    meet([&mut ann, &mut bob])?;
+    ann.splice(11, 0, " ")?;
+    assert_eq!(ann.wordings(), [PRICES]);
     Ok(())
 }
 
@@ -444,7 +474,7 @@ fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
         1 => (0..delete).try_for_each(|_| writer.splice(at, 1, ""))?,
         _ => (at..at + delete).rev().try_for_each(|at| writer.splice(at, 1, ""))?,
     }
-    let ending = ["", "", ". ", "\n"].choose(dice).unwrap_or(&"");
+    let ending = ["", "", ". ", "\n", " the\n", " J. "].choose(dice).unwrap_or(&"");
     writer.type_word(at, &format!("{}{ending}", dice.random_range(0..1000)), false)
 }
 

@@ -17,7 +17,7 @@ fn after_a_removal() -> Result<[Writer; 2]> {
 fn restore(writer: &mut Writer, of: &Writer) -> Result<()> {
     let passages = writer.dossier.excluded_passages(of.signer.key());
     assert_eq!(passages.len(), 1);
-    let plan = writer.dossier.plan_restoration(&passages[0]);
+    let plan = writer.dossier.plan_restoration(&passages);
     let mut author = writer.dossier.author(&writer.signer, 0);
     author.restore(&plan)?;
     author.seal()?.commit();
@@ -79,5 +79,28 @@ fn two_people_restoring_at_once_is_a_collision_with_one_wording() -> Result<()> 
     assert_eq!(ann.wordings(), [["It cost 900 pounds."]]);
     ann.choose(Some("It cost 900 pounds."))?;
     assert_eq!(ann.text(), "It cost 900 pounds.");
+    Ok(())
+}
+
+#[test]
+fn restoring_two_peoples_changes_to_one_sentence_together_is_a_collision() -> Result<()> {
+    let [mut ann, mut dee, mut eve] = Writer::team(["ann", "dee", "eve"], 3, [0; 32])?;
+    ann.splice(0, 0, "It cost 400 pounds.")?;
+    let mut passages = Vec::new();
+    for (leaver, [old, new]) in [(&mut dee, ["400", "900"]), (&mut eve, ["pounds", "euros"])] {
+        leaver.hear(&ann)?;
+        leaver.type_over(old, new)?;
+        ann.remove(leaver)?;
+    }
+    for leaver in [&dee, &eve] {
+        ann.hear(leaver)?;
+        passages.extend(ann.dossier.excluded_passages(leaver.signer.key()));
+    }
+    let plan = ann.dossier.plan_restoration(&passages);
+    let mut author = ann.dossier.author(&ann.signer, 0);
+    author.restore(&plan)?;
+    author.seal()?.commit();
+    assert_eq!(ann.text(), "It cost 900 euros.");
+    assert!(ann.wordings()[0].contains(&"It cost 900 pounds.".into()));
     Ok(())
 }

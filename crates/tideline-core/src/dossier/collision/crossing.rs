@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 
 use super::{
     excerpt::Excerpt,
-    inquiry::{Inquiry, fingerprint_of},
-    recorder::BUDGET,
+    inquiry::{Inquiry, fingerprint_of, reads_as_someone_left_it},
+    reader::Reader,
+    recorder::BUDGET_STEPS,
     stretch::{Sight, Stretch},
 };
-use crate::{Char, Dossier, Edit, Key, Op, limits};
+use crate::{Char, Dossier, Edit, Key, Op};
 
 pub(super) struct Crossing {
     /// Who has just changed the sentence.
@@ -52,23 +53,25 @@ impl Dossier {
     /// What `who` signs on pausing at a character, if their last keystrokes there crossed with a
     /// colleague's. They have watched everything from `since` on arrive.
     pub fn plan_pause(&self, who: Key, place: Char, since: Op) -> Vec<Edit> {
-        let (budget, position) = (&mut { BUDGET }, self.position_of(place));
+        let (reader, position) = (&mut Reader::within(BUDGET_STEPS), self.position_of(place));
         let (root, positions) = (self.root_of(place), position..position);
-        let neighbours = limits::NEIGHBOURING_SENTENCES;
-        let Some(excerpt) = Excerpt::around(self, root, &positions, neighbours, budget) else {
+        let Some(excerpt) = Excerpt::around(self, root, &positions, 0, reader) else {
             return Vec::new();
         };
         let accept = |sentence| {
-            let stretch = excerpt.wide(self, sentence, budget)?;
+            let stretch = excerpt.narrow(self, sentence, reader)?;
             let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
-            if inquiry.is_plain() || inquiry.reads_as_someone_left_it() {
+            if inquiry.is_plain() {
                 return None;
             }
             let sides = Vec::from_iter(inquiry.sides().into_iter().map(|it| stretch.sight(it)));
             let crossing = inquiry.crossing(&sides, since)?;
             let (at, text) = (inquiry.landmark(&sides), fingerprint_of(inquiry.text));
             let was_watched = crossing.is_mutual && crossing.typists.contains(&who);
-            was_watched.then_some(Edit::Choose { at, marks: Vec::new(), text })
+            let positions = excerpt.positions(sentence);
+            let is_due = was_watched
+                && reads_as_someone_left_it(self, root, &positions, reader) != Some(true);
+            is_due.then_some(Edit::Choose { at, marks: Vec::new(), text })
         };
         let sentences = excerpt.at(&positions).filter(|&it| !excerpt.text(it).is_empty());
         sentences.filter_map(accept).collect()

@@ -18,12 +18,17 @@ pub(super) struct Deletion {
     manner: Manner,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Manner {
+/// Whether one operation changed some characters, or one keystroke each from either end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Manner {
     AtOnce,
     Forward,
     Backward,
 }
+
+/// The deletions that are filed in one place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Chain(u32);
 
 /// A deletion, and the index of the one that was filed in the same place before it.
 type Filed = (Deletion, Option<u32>);
@@ -53,13 +58,30 @@ impl Deletions {
         }
     }
 
-    /// Every deletion of any character in one word.
-    pub fn in_word(&self, word: u32) -> impl Iterator<Item = &Deletion> {
-        let blocks = (0..).zip(&self.blocks).filter_map(move |(k, it)| it.get(&(word >> k)));
-        let lasts = blocks.chain(self.words.get(word as usize).into_iter().flatten());
+    /// The chains of deletions of part of a word, for the words of some characters. Each comes with
+    /// those of the characters that it is filed under.
+    pub fn in_words(&self, chars: Range<Char>) -> impl Iterator<Item = (Chain, Range<Char>)> {
+        (chars.start / 64..chars.end.div_ceil(64)).filter_map(move |word| {
+            let last = (*self.words.get(word as usize)?)?;
+            Some((Chain(last), chars.start.max(word * 64)..chars.end.min((word + 1) * 64)))
+        })
+    }
+
+    /// The same for deletions of whole blocks.
+    pub fn in_blocks(&self, chars: Range<Char>) -> impl Iterator<Item = (Chain, Range<Char>)> {
+        let Range { start, end } = chars;
+        (6..).zip(&self.blocks).flat_map(move |(shift, blocks)| {
+            (start >> shift..=(end - 1) >> shift).filter_map(move |block| {
+                let chain = Chain(*blocks.get(&block)?);
+                Some((chain, start.max(block << shift)..end.min((block + 1) << shift)))
+            })
+        })
+    }
+
+    /// The deletions of a chain, the latest first.
+    pub fn chain(&self, Chain(last): Chain) -> impl Iterator<Item = &Deletion> {
         let at = |index: u32| &self.filed[index as usize];
-        let chain = move |&last| std::iter::successors(Some(at(last)), move |it| it.1.map(at));
-        lasts.flat_map(chain).map(|(deletion, _)| deletion)
+        std::iter::successors(Some(at(last)), move |it| it.1.map(at)).map(|(deletion, _)| deletion)
     }
 
     fn file(&mut self, deletion: &Deletion) {
@@ -84,22 +106,19 @@ impl Deletions {
 }
 
 impl Deletion {
-    /// Its operations that delete any of `wanted`, each with those that it deletes.
-    pub fn within(&self, wanted: &Range<Char>) -> impl Iterator<Item = (Op, Range<Char>)> {
-        let Range { start, end } = self.overlap(wanted);
-        let step = if let Manner::AtOnce = self.manner { wanted.len() as u32 } else { 1 };
-        let part = move |char| (self.deleter_of(char), char..end.min(char + step));
-        (start..end).step_by(step as usize).map(part)
+    pub fn first(&self) -> Op {
+        self.first
     }
 
-    /// The last of those operations, and all that they delete of `wanted`.
-    pub fn last_within(&self, wanted: &Range<Char>) -> Option<(Op, Range<Char>)> {
-        let chars = Some(self.overlap(wanted)).filter(|chars| !chars.is_empty())?;
-        Some((self.deleter_of(chars.start).max(self.deleter_of(chars.end - 1)), chars))
+    pub fn operations(&self) -> u32 {
+        if self.manner == Manner::AtOnce { 1 } else { self.chars.len() as u32 }
     }
 
-    fn overlap(&self, wanted: &Range<Char>) -> Range<Char> {
-        self.chars.start.max(wanted.start)..self.chars.end.min(wanted.end)
+    /// What it deletes of `wanted`, in what manner, and the first operation that deletes any of that.
+    pub fn within(&self, wanted: &Range<Char>) -> Option<(Range<Char>, Manner, Op)> {
+        let chars = self.chars.start.max(wanted.start)..self.chars.end.min(wanted.end);
+        let first = || self.deleter_of(chars.start).min(self.deleter_of(chars.end - 1));
+        (!chars.is_empty()).then(|| (chars.clone(), self.manner, first()))
     }
 
     fn deleter_of(&self, char: Char) -> Op {

@@ -2,11 +2,16 @@
 
 use std::ops::Range;
 
-use super::sentence::{is_space, sentences};
-use crate::{Char, Dossier};
+use super::{
+    reader::Reader,
+    sentence::{CONTEXT_CHARS, sentences},
+};
+use crate::{Char, Dossier, bits::stretches};
 
 /// The length of a sentence, as a first guess at how much to read.
 const USUAL_CHARS: u32 = 128;
+/// After so many spans of hidden text, it is quicker to look the next position up.
+const HIDDEN_SPANS: usize = 8;
 
 pub(super) struct Excerpt {
     pub root: Char,
@@ -14,7 +19,7 @@ pub(super) struct Excerpt {
     pub start: u32,
     pub chars: Vec<Char>,
     pub letters: Vec<char>,
-    /// By index into the characters. The first and last may be cut short. There is always one, which
+    /// By index into the characters. The first and last may be cut short, and text before the first left out. There is always one, which
     /// is empty if the document is blank.
     pub sentences: Vec<Range<usize>>,
 }
@@ -24,51 +29,78 @@ impl Excerpt {
     /// does: a full stop, and two closing quotes.
     pub const MARGIN_CHARS: usize = 3;
 
-    pub fn whole(dossier: &Dossier, root: Char) -> Self {
-        Self::of(dossier, root, 0..dossier.length(root))
+    pub fn whole(dossier: &Dossier, root: Char) -> Option<Self> {
+        Self::around(dossier, root, &(0..dossier.length(root)), 0, &mut Reader::unlimited())
     }
 
     /// Enough to examine the sentences [at](Excerpt::at) some positions, and so many `neighbours` on
-    /// each side of those; unless that means reading more than is left in the `budget`.
+    /// each side of those; unless that means reading more than the reader has steps left for.
     pub fn around(
         dossier: &Dossier,
         root: Char,
         positions: &Range<u32>,
         neighbours: usize,
-        budget: &mut usize,
+        reader: &mut Reader,
     ) -> Option<Self> {
-        let length = dossier.length(root);
-        let mut reach = USUAL_CHARS * (neighbours as u32 + 1);
+        let (length, mut reach) = (dossier.length(root), USUAL_CHARS * (neighbours as u32 + 1));
+        let start = positions.start.saturating_sub(reach);
+        let end = positions.end.saturating_add(reach).min(length);
+        let (chars, letters) = shown(dossier, root, start..end, reader)?;
+        let mut excerpt = Self { root, start, chars, letters, sentences: Vec::new() };
         loop {
-            let window = positions.start.saturating_sub(reach)
-                ..positions.end.saturating_add(reach).min(length);
-            *budget = budget.checked_sub(window.len())?;
-            let excerpt = Self::of(dossier, root, window.clone());
-            let wanted = excerpt.at(positions);
-            if (window.start == 0 || wanted.start > neighbours)
-                && (window.end == length || wanted.end + neighbours < excerpt.sentences.len())
-            {
-                return Some(excerpt);
+            excerpt.cut_into_sentences();
+            let Range { start, end } = excerpt.extent();
+            match excerpt.lacks(positions, neighbours, length) {
+                [false, false] => return Some(excerpt),
+                [true, _] => {
+                    excerpt.start = start.saturating_sub(reach);
+                    let (chars, letters) = shown(dossier, root, excerpt.start..start, reader)?;
+                    excerpt.chars.splice(..0, chars);
+                    excerpt.letters.splice(..0, letters);
+                }
+                [false, true] => {
+                    let later = end..end.saturating_add(reach).min(length);
+                    let (chars, letters) = shown(dossier, root, later, reader)?;
+                    excerpt.chars.extend(chars);
+                    excerpt.letters.extend(letters);
+                }
             }
-            reach = reach.saturating_mul(2);
+            reader.spend(excerpt.chars.len() / 2)?;
+            reach = reach.max(excerpt.chars.len() as u32 / 2);
         }
     }
 
-    fn of(dossier: &Dossier, root: Char, positions: Range<u32>) -> Self {
-        let (mut chars, mut letters) = (Vec::new(), Vec::new());
-        for adjacent in dossier.text.chars_at(root, positions.clone()) {
-            chars.extend(adjacent.clone());
-            letters.extend(dossier.graph.chars(adjacent));
+    /// Whether it holds the whole of the sentences at some positions, and of so many on each side.
+    pub fn covers(&self, dossier: &Dossier, positions: &Range<u32>, neighbours: usize) -> bool {
+        let Range { start, end } = self.extent();
+        start <= positions.start
+            && positions.end <= end
+            && self.lacks(positions, neighbours, dossier.length(self.root)) == [false; 2]
+    }
+
+    /// Whether it lacks part of those sentences before its start, and whether after its end.
+    fn lacks(&self, positions: &Range<u32>, neighbours: usize, length: u32) -> [bool; 2] {
+        let wanted = self.at(positions);
+        [
+            self.start > 0 && wanted.start <= neighbours,
+            self.extent().end < length && wanted.end + neighbours >= self.sentences.len(),
+        ]
+    }
+
+    fn extent(&self) -> Range<u32> {
+        self.start..self.start + self.chars.len() as u32
+    }
+
+    fn cut_into_sentences(&mut self) {
+        self.sentences = sentences(&self.letters);
+        if self.start > 0 {
+            // Whether a sentence ends so near the start may depend on what comes before that.
+            let unsure = self.sentences.partition_point(|it| it.end < CONTEXT_CHARS);
+            self.sentences.drain(..unsure);
         }
-        // The end of a word might be taken for an abbreviation, or the end of one for a word.
-        let cut_word = letters.iter().take_while(|&&it| !is_space(it) && it.is_ascii()).count();
-        let skipped = if positions.start > 0 { cut_word } else { 0 };
-        let shift = |it: Range<usize>| it.start + skipped..it.end + skipped;
-        let mut sentences = Vec::from_iter(sentences(&letters[skipped..]).into_iter().map(shift));
-        if sentences.is_empty() {
-            sentences.push(0..0);
+        if self.sentences.is_empty() {
+            self.sentences.push(0..0);
         }
-        Self { root, start: positions.start, chars, letters, sentences }
     }
 
     /// The sentences in whose [surroundings](Excerpt::surroundings) a change at these positions falls.
@@ -96,6 +128,38 @@ impl Excerpt {
     pub fn text(&self, sentence: usize) -> &[char] {
         &self.letters[self.sentences[sentence].clone()]
     }
+}
+
+/// The characters at some positions, and their letters.
+fn shown(
+    dossier: &Dossier,
+    root: Char,
+    positions: Range<u32>,
+    reader: &mut Reader,
+) -> Option<(Vec<Char>, Vec<char>)> {
+    let (text, count) = (&dossier.text, positions.len());
+    reader.spend(count * 3 / 2)?;
+    let (mut chars, mut letters) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    while let Some(first) = (positions.start + chars.len() as u32..positions.end)
+        .next()
+        .and_then(|position| text.char_at(root, position))
+    {
+        let mut hidden = 0;
+        for span in std::iter::once(first..first + 1).chain(text.following(first)) {
+            reader.spend(3)?;
+            let bits = text.shown().window(span.start, span.len() as u32);
+            hidden = if bits == 0 { hidden + 1 } else { 0 };
+            for Range { start, end } in stretches(bits, span.start) {
+                let adjacent = start..end.min(start + (count - chars.len()) as u32);
+                chars.extend(adjacent.clone());
+                dossier.graph.chars(adjacent).for_each(|letter| letters.push(letter));
+            }
+            if chars.len() == count || hidden > HIDDEN_SPANS {
+                break;
+            }
+        }
+    }
+    Some((chars, letters))
 }
 
 fn margin(sentence: &Range<usize>) -> usize {

@@ -1,12 +1,14 @@
 //! Whether anyone who changed a sentence saw it as it reads now.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 use super::{
+    change::{Cells, overlap},
     excerpt::Excerpt,
-    stretch::{Cells, Contribution, Detail, Sight, Stretch, overlap},
+    reader::Reader,
+    stretch::{Contribution, Sight, Stretch},
 };
-use crate::{Char, Dossier, Edit, Fingerprint, Op, graph::Effect, limits};
+use crate::{Char, Dossier, Edit, Fingerprint, Key, Op, graph::Effect, limits};
 
 /// One sentence within a stretch that holds at least its surroundings.
 pub(super) struct Inquiry<'a> {
@@ -26,6 +28,7 @@ pub(super) struct Inquiry<'a> {
 
 /// The last change to a sentence on one path of one author's log.
 struct Tip<'a> {
+    author: Key,
     slot: usize,
     seq: u32,
     sight: Sight<'a>,
@@ -37,10 +40,10 @@ impl Excerpt {
         &self,
         dossier: &'a Dossier,
         sentence: usize,
-        budget: &mut usize,
+        reader: &mut Reader,
     ) -> Option<Stretch<'a>> {
         let ends = self.surroundings(&(sentence..sentence + 1));
-        Stretch::read(dossier, self.root, ends, Detail::Rows, budget)
+        Stretch::read(dossier, self.root, ends, reader)
     }
 
     /// A sentence with its neighbours, over which it may have run on as someone else saw it.
@@ -48,12 +51,31 @@ impl Excerpt {
         &self,
         dossier: &'a Dossier,
         sentence: usize,
-        budget: &mut usize,
+        reader: &mut Reader,
     ) -> Option<Stretch<'a>> {
         let sentences = sentence.saturating_sub(limits::NEIGHBOURING_SENTENCES)
             ..sentence + 1 + limits::NEIGHBOURING_SENTENCES;
-        Stretch::read(dossier, self.root, self.surroundings(&sentences), Detail::Keystrokes, budget)
+        Stretch::read(dossier, self.root, self.surroundings(&sentences), reader)
     }
+}
+
+/// Whether the sentence at some positions reads as one of those who changed it left it; unless that
+/// takes more steps to tell than the reader has left. A save waits for this, so it reads only one
+/// neighbour on each side.
+pub(super) fn reads_as_someone_left_it(
+    dossier: &Dossier,
+    root: Char,
+    positions: &Range<u32>,
+    reader: &mut Reader,
+) -> Option<bool> {
+    let excerpt = Excerpt::around(dossier, root, positions, 1, reader)?;
+    let sentence = excerpt.at(positions).find(|&it| excerpt.positions(it) == *positions)?;
+    let ends = excerpt.surroundings(&(sentence.saturating_sub(1)..sentence + 2));
+    let stretch = Stretch::read(dossier, root, ends, reader)?;
+    let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
+    let authors = inquiry.contributions.iter().filter(|it| it.last_counted.is_some()).count();
+    reader.spend((1 + authors.min(limits::SIDES)) * stretch.chars.len())?;
+    Some(inquiry.reads_as_someone_left_it())
 }
 
 impl<'a> Inquiry<'a> {
@@ -148,14 +170,16 @@ impl<'a> Inquiry<'a> {
         lasts.sort_unstable_by_key(|&(_, (_, op))| Reverse(op));
         let mut tips = Vec::<Tip>::new();
         for (slot, (seq, op)) in lasts {
-            if tips.iter().any(|it| seq < dossier.graph.end_reached(it.sight.edit, branches[slot]))
-            {
+            let (graph, branch) = (&dossier.graph, branches[slot]);
+            let author = graph.branch(branch).author;
+            let mut own = tips.iter().filter(|it| it.author == author);
+            if own.any(|it| seq < graph.end_reached(it.sight.edit, branch)) {
                 continue;
             }
             if *is_crowded || tips.len() == limits::SIDES {
                 return Vec::new();
             }
-            tips.push(Tip { slot, seq, sight: self.stretch.sight(op) });
+            tips.push(Tip { author, slot, seq, sight: self.stretch.sight(op) });
         }
         tips
     }

@@ -9,18 +9,22 @@
 //!    changes to it they have seen. [`sightings`] indexes those records.
 //! 2. A [`stretch`] holds a sentence's characters, hidden ones included, with every edit that inserted
 //!    or [deleted](deletions) one. It can be read as the author of any of those edits saw it.
+//!    The [`reader`] bounds what that costs.
 //! 3. The [`inquiry`] asks whether any of them saw the sentence as it reads now. If none did, it is a
 //!    [`Collision`], and each [`wording`] is the sentence as one of them left it.
 //! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks), which
 //!    keeps it open until someone signs a [`choice`]. The exception is a [`crossing`] of keystrokes.
 //! 5. A [`Survey`] remembers the answers, and asks again only where the text has changed.
 
+mod change;
 mod choice;
 mod crossing;
 mod deletions;
 mod excerpt;
 mod inquiry;
+mod log_sizes;
 mod marks;
+mod reader;
 mod recorder;
 mod restoration;
 mod sentence;
@@ -31,6 +35,7 @@ mod wording;
 
 pub use choice::{Choice, Reversal, Ruling};
 pub use recorder::Recorder;
+pub(super) use restoration::RestorationNotes;
 pub use survey::{Collision, Survey};
 pub use wording::Wording;
 
@@ -42,6 +47,7 @@ pub(super) struct Index {
     deletions: deletions::Deletions,
     sightings: sightings::Sightings,
     marks: marks::Marks,
+    log_sizes: log_sizes::LogSizes,
 }
 
 impl Index {
@@ -50,5 +56,6 @@ impl Index {
         self.deletions.take_in(piece.first(), effect);
         self.sightings.take_in(graph, piece, effect);
         self.marks.take_in(piece.first(), effect);
+        self.log_sizes.take_in(piece);
     }
 }

@@ -6,18 +6,25 @@ use std::{
     ops::Range,
 };
 
-use super::{excerpt::Excerpt, inquiry::Inquiry, stretch::Contribution};
+use super::{
+    excerpt::Excerpt,
+    inquiry::{Inquiry, reads_as_someone_left_it},
+    reader::Reader,
+    stretch::Contribution,
+};
 use crate::{
     Char, Dossier, Edit, Key, Log, Op,
     graph::{BranchId, Cut},
     limits,
 };
 
-/// The most characters and deletions to read for one save, which waits for that. Beyond it, the
-/// author records what they have seen of everyone, and signs no marks.
-pub(super) const BUDGET: usize = 100_000;
-/// What each change in a save adds to its budget. An ordinary one needs a tenth of this.
-const BUDGET_PER_CHANGE: usize = 5000;
+/// The [steps](Reader) that a save may spend on reading sentences, since the user waits for that.
+/// Where they run out, the author records what they have seen of everyone.
+pub(super) const BUDGET_STEPS: usize = 10_000;
+/// What each change in a save adds to its budget. An ordinary one needs a quarter of this.
+const STEPS_PER_CHANGE: usize = 6000;
+/// What each character that a change deletes adds.
+const STEPS_PER_CHAR: usize = 16;
 /// A record names an edit up to this [size](crate::graph::Piece::size) later than it must, which
 /// spares records in other sentences. To name a colleague's very last edit would oblige every peer to
 /// fetch whatever flood that colleague has added since.
@@ -38,15 +45,24 @@ pub struct Recorder {
     recorded: BTreeMap<Key, Vec<Op>>,
     /// The first character of each sentence that has been marked since `prev`.
     pub(super) marked: BTreeSet<Char>,
-    /// None once it has run out, and all that the author has seen has been recorded.
-    budget: Option<usize>,
+    steps_left: usize,
+    /// Whether all that the author has seen has been recorded since `prev`.
+    has_recorded_all: bool,
 }
 
 impl Recorder {
     /// For edits that follow `prev`, by someone who sees `version`.
     pub fn new(prev: Option<Op>, version: Cut) -> Self {
         let (recorded, marked) = Default::default();
-        Self { prev, version, watched_since: None, recorded, marked, budget: Some(BUDGET) }
+        Self {
+            prev,
+            version,
+            watched_since: None,
+            recorded,
+            marked,
+            steps_left: BUDGET_STEPS,
+            has_recorded_all: false,
+        }
     }
 
     /// Says that the author has seen nothing beyond this version, as when their page lags.
@@ -66,7 +82,6 @@ impl Recorder {
         dossier: &Dossier,
         chars: impl IntoIterator<Item = Char>,
     ) -> Vec<Edit> {
-        let Some(budget) = self.budget else { return Vec::new() };
         let chars = chars.into_iter().map(|char| (dossier.text.address(char), char));
         let ends = chars.fold(None, |ends, it| match ends {
             Some((first, last)) => Some((it.min(first), it.max(last))),
@@ -79,35 +94,38 @@ impl Recorder {
 
         let mut edits = Vec::new();
         let is_one_document = root == dossier.root_of(last);
-        let budget = &mut (budget + BUDGET_PER_CHANGE);
+        let steps = self.steps_left + STEPS_PER_CHANGE + STEPS_PER_CHAR * positions.len();
+        let reader = &mut Reader::within(steps);
         let examined =
-            is_one_document.then(|| self.examine(dossier, root, &positions, budget, &mut edits));
-        let examined = examined.flatten();
-        self.budget = examined.is_some().then_some(*budget);
-        edits.extend(self.records(dossier, examined.unwrap_or_else(|| everyone(dossier))));
+            is_one_document.then(|| self.examine(dossier, root, &positions, reader, &mut edits));
+        self.steps_left = reader.steps_left.unwrap_or(0);
+        if !self.has_recorded_all {
+            let examined = examined.flatten();
+            self.has_recorded_all = examined.is_none();
+            edits.extend(self.records(dossier, examined.unwrap_or_else(|| everyone(dossier))));
+        }
         edits
     }
 
-    /// Adds the marks that are due, and returns who has done what to the sentences there.
+    /// Adds the marks that are due, and returns who has done what to the sentences there, unless
+    /// that could not all be read.
     fn examine(
         &mut self,
         dossier: &Dossier,
         root: Char,
         positions: &Range<u32>,
-        budget: &mut usize,
+        reader: &mut Reader,
         marks: &mut Vec<Edit>,
     ) -> Option<Vec<(BranchId, Contribution)>> {
-        let mut contributions = Vec::new();
-        let excerpt = Excerpt::around(dossier, root, positions, 0, budget)?;
+        let (mut contributions, mut is_complete) = (Vec::new(), true);
+        let excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
         for sentence in excerpt.at(positions) {
-            let stretch = excerpt.narrow(dossier, sentence, budget)?;
-            if stretch.is_crowded {
-                return None;
-            }
+            let stretch = excerpt.narrow(dossier, sentence, reader)?;
+            is_complete &= !stretch.is_crowded && !stretch.is_abridged;
             let changed = stretch.contributions(&(0..stretch.chars.len()));
             let changed = Vec::from_iter(stretch.branches.iter().copied().zip(changed));
             let is_aware = changed.iter().all(|&(branch, Contribution { last_counted, .. })| {
-                last_counted.is_none_or(|(seq, _)| seq < self.end_shown(dossier, branch))
+                last_counted.is_none_or(|(seq, _)| self.has_shown(dossier, branch, seq))
             });
             contributions.extend(changed);
 
@@ -115,28 +133,25 @@ impl Recorder {
             if is_aware && !excerpt.text(sentence).is_empty() {
                 let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
                 if inquiry.open_marks().is_empty() && !inquiry.is_plain() {
-                    marks.extend(self.mark(dossier, root, &excerpt.positions(sentence), budget));
+                    marks.extend(self.mark(&inquiry, root, &excerpt.positions(sentence), reader));
                 }
             }
         }
-        Some(contributions)
+        is_complete.then_some(contributions)
     }
 
-    /// The mark for the sentence at these positions, if it is a collision that an edit would hide.
+    /// The mark for the sentence at these positions, if it is a collision that an edit would hide, or
+    /// if that would take too long to tell.
     fn mark(
         &mut self,
-        dossier: &Dossier,
+        inquiry: &Inquiry,
         root: Char,
         positions: &Range<u32>,
-        budget: &mut usize,
+        reader: &mut Reader,
     ) -> Option<Edit> {
-        let neighbours = limits::NEIGHBOURING_SENTENCES;
-        let excerpt = Excerpt::around(dossier, root, positions, neighbours, budget)?;
-        let sentence = excerpt.at(positions).find(|&it| excerpt.positions(it) == *positions)?;
-        let stretch = excerpt.wide(dossier, sentence, budget)?;
-        let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
+        let (stretch, dossier) = (inquiry.stretch, inquiry.stretch.dossier);
         let first = stretch.chars[inquiry.cells.start];
-        if self.marked.contains(&first) || inquiry.reads_as_someone_left_it() {
+        if self.marked.contains(&first) {
             return None;
         }
         let sides = inquiry.sides();
@@ -144,6 +159,7 @@ impl Recorder {
         let crossing = self.watched_since.and_then(|since| inquiry.crossing(&sights, since));
         let me = self.prev.map(|prev| dossier.graph.author(prev));
         if crossing.is_some_and(|it| it.is_mutual || me.is_some_and(|me| it.typists.contains(&me)))
+            || reads_as_someone_left_it(dossier, root, positions, reader) == Some(true)
         {
             return None;
         }
@@ -152,20 +168,22 @@ impl Recorder {
     }
 
     /// The records that make the author's log say that they see these contributions as they are.
-    fn records(
+    pub(super) fn records(
         &mut self,
         dossier: &Dossier,
         contributions: Vec<(BranchId, Contribution)>,
     ) -> Vec<Edit> {
         let graph = &dossier.graph;
-        let mut needed = Vec::new();
+        let mut needed = Vec::with_capacity(contributions.len());
         let mut due = BTreeSet::new();
         for (branch, Contribution { last_counted, first_excluded }) in contributions {
             let colleague = graph.branch(branch).author;
             let end = last_counted.map_or(0, |(seq, _)| seq + 1).min(self.version.end(branch));
-            let horizon = self.horizon(dossier, branch);
-            if horizon < end || first_excluded.is_some_and(|it| (end..horizon).contains(&it)) {
-                due.insert(colleague);
+            if !due.contains(&colleague) {
+                let horizon = self.horizon(dossier, branch);
+                if horizon < end || first_excluded.is_some_and(|it| (end..horizon).contains(&it)) {
+                    due.insert(colleague);
+                }
             }
             needed.extend(
                 (end > graph.branch(branch).seqs.start).then_some((colleague, branch, end)),
@@ -198,10 +216,10 @@ impl Recorder {
         records.into_iter().map(|(tips, forgotten)| Edit::Seen { tips, forgotten }).collect()
     }
 
-    /// The end of the seqs on a branch that the author has been shown.
-    fn end_shown(&self, dossier: &Dossier, branch: BranchId) -> u32 {
-        let own = self.prev.map_or(0, |prev| dossier.graph.end_reached(prev, branch));
-        self.version.end(branch).max(own)
+    /// Whether the author has been shown the edit at a seq of a branch.
+    fn has_shown(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> bool {
+        seq < self.version.end(branch)
+            || self.prev.is_some_and(|prev| seq < dossier.graph.end_reached(prev, branch))
     }
 
     fn tips(&self, dossier: &Dossier, colleague: Key) -> impl Iterator<Item = Op> {
@@ -220,22 +238,17 @@ impl Recorder {
 
     /// The edit to name for the seqs of a branch up to `end`.
     fn look_ahead(&self, dossier: &Dossier, branch: BranchId, end: u32) -> Op {
-        let graph = &dossier.graph;
-        let later = end..self.version.end(branch);
+        let near = dossier.collision_index.log_sizes.end_within(branch, end, LOOKAHEAD_BYTES);
+        let later = end..near.min(self.version.end(branch)).max(end);
         let counted = dossier.verdicts.windows[branch.index()].within(later).next();
-        let pieces = graph.pieces_on(branch, counted.filter(|it| it.start == end).unwrap_or(0..0));
-        let mut bytes = 0;
-        let near = pieces.take_while(|piece| {
-            bytes += piece.size();
-            bytes <= LOOKAHEAD_BYTES
-        });
-        near.last().map_or(graph.branch(branch).op_at(end - 1), |piece| piece.last())
+        let end = counted.filter(|it| it.start == end).map_or(end, |it| it.end);
+        dossier.graph.branch(branch).op_at(end - 1)
     }
 }
 
 /// What every branch has done, as if all of it were in one sentence.
 fn everyone(dossier: &Dossier) -> Vec<(BranchId, Contribution)> {
-    let mut contributions = Vec::new();
+    let mut contributions = Vec::with_capacity(dossier.graph.branches().len());
     for ((id, branch), windows) in dossier.graph.branches().zip(&dossier.verdicts.windows) {
         if branch.log == Log::Edits {
             let end = windows.within(branch.seqs.clone()).next_back().map(|seqs| seqs.end);

@@ -3,43 +3,112 @@
 //! The person who restores has seen every change that counts, so nothing in their own edits would
 //! show that the result is a merge. They therefore sign a mark.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{excerpt::Excerpt, inquiry::Inquiry, stretch::unlimited};
-use crate::{Dossier, Edit, Passage, limits};
+use super::{
+    excerpt::Excerpt,
+    inquiry::Inquiry,
+    reader::Reader,
+    stretch::{Contribution, Sight},
+};
+use crate::{Author, Char, Dossier, Edit, Key, Passage, Refusal, graph::BranchId, limits};
+
+/// What to sign before restoring some passages. It is planned beforehand, so that no save waits
+/// while their sentences are read.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(in crate::dossier) struct RestorationNotes {
+    marks: Vec<Edit>,
+    /// Who has done what to those sentences.
+    contributions: Vec<(BranchId, Contribution)>,
+}
 
 impl Dossier {
-    /// The marks for those sentences of a passage that would read as its author never saw them.
-    pub(in crate::dossier) fn marks_for_restoring(&self, passage: &Passage) -> Vec<Edit> {
-        let positions = self.position_of(passage.first)..self.position_of(passage.last);
-        let neighbours = limits::NEIGHBOURING_SENTENCES;
-        let excerpt = Excerpt::around(self, passage.root, &positions, neighbours, &mut unlimited());
-        let Some(excerpt) = excerpt else { return Vec::new() };
-        let flipped = BTreeSet::from_iter(passage.inserted.iter().chain(&passage.deleted));
-        let mark = |sentence| {
-            let stretch = excerpt.wide(self, sentence, &mut unlimited())?;
-            let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
-            let is_flipped = |cell: usize| flipped.contains(&stretch.chars[cell]);
-            let cells = || inquiry.with_gaps.clone();
-            let landmark = cells().find(|&cell| is_flipped(cell))?;
-            let excluded = stretch.changes_in(&inquiry.with_gaps).filter(|it| !it.counts);
-            let theirs = excluded.filter(|it| self.graph.author(it.op) == passage.author);
-            let sight = stretch.sight(theirs.map(|change| change.op).max()?);
+    /// The notes for restoring some passages together. Each sentence is read once.
+    pub(in crate::dossier) fn notes_for_restoring(&self, passages: &[Passage]) -> RestorationNotes {
+        let flipped = passages.iter().flat_map(|it| it.inserted.iter().chain(&it.deleted));
+        let flipped = BTreeSet::from_iter(flipped.copied());
+        let authors = BTreeSet::from_iter(passages.iter().map(|it| it.author));
+        let mut places = Vec::from_iter(passages.iter().map(|it| {
+            let end = self.position_of(it.last) + u32::from(self.text.shown().contains(it.last));
+            (it.root, self.position_of(it.first)..end)
+        }));
+        places.sort_unstable_by_key(|(root, positions)| (*root, positions.start));
 
-            let mut counted = stretch.changes_in(&inquiry.with_gaps).filter(|it| it.counts);
-            let restored = cells().filter(|&cell| stretch.is_shown(cell) != is_flipped(cell));
-            let written = sight.reading().cells.into_iter().filter(|it| cells().contains(it));
-            let letter = |cell| stretch.letter(cell);
-            if counted.all(|it| sight.sees(it.slot, it.seq))
-                || restored.map(letter).eq(written.map(letter))
-            {
-                return None;
+        let (mut notes, reader) = (RestorationNotes::default(), &mut Reader::unlimited());
+        let (mut last, mut done) = (None::<Excerpt>, BTreeSet::new());
+        let neighbours = limits::NEIGHBOURING_SENTENCES;
+        for (root, positions) in places {
+            last = last
+                .filter(|it| it.root == root && it.covers(self, &positions, neighbours))
+                .or_else(|| Excerpt::around(self, root, &positions, neighbours, reader));
+            let Some(excerpt) = &last else { continue };
+            for sentence in excerpt.at(&positions) {
+                if done.insert((root, excerpt.positions(sentence).start))
+                    && let Some(stretch) = excerpt.wide(self, sentence, reader)
+                {
+                    let ends = excerpt.surroundings(&(sentence..sentence + 1));
+                    let changed = stretch.contributions(&stretch.cells_between(ends));
+                    notes.contributions.extend(stretch.branches.iter().copied().zip(changed));
+                    if !excerpt.text(sentence).is_empty() {
+                        let inquiry = Inquiry::new(&stretch, excerpt, sentence);
+                        notes.marks.extend(inquiry.mark_for_restoring(&flipped, &authors));
+                    }
+                }
             }
-            let mut sides = inquiry.sides();
-            sides.truncate(limits::SIDES - 1);
-            sides.push(sight.edit);
-            Some(Edit::Mark { at: stretch.chars[landmark], sides })
+        }
+        notes
+    }
+}
+
+impl Author<'_> {
+    pub(in crate::dossier) fn announce_restoring(
+        &mut self,
+        notes: &RestorationNotes,
+    ) -> Result<(), Refusal> {
+        let (recorder, dossier) = self.recorder_and_dossier();
+        let records = recorder.records(dossier, notes.contributions.clone());
+        notes.marks.iter().chain(&records).try_for_each(|edit| self.edit(edit).map(drop))
+    }
+}
+
+impl Inquiry<'_> {
+    /// The mark that is due if the sentence would read as the restored `authors` never saw it, once
+    /// the `flipped` characters are shown or hidden; or if it is a collision that this would hide.
+    fn mark_for_restoring(
+        &self,
+        flipped: &BTreeSet<Char>,
+        authors: &BTreeSet<Key>,
+    ) -> Option<Edit> {
+        let (stretch, cells) = (self.stretch, &self.with_gaps);
+        let is_flipped = |cell: usize| flipped.contains(&stretch.chars[cell]);
+        let landmark = cells.clone().find(|&cell| is_flipped(cell));
+        let mut lasts = BTreeMap::new();
+        for change in stretch.changes_in(cells).filter(|it| !it.counts && landmark.is_some()) {
+            let author = stretch.dossier.graph.branch(stretch.branches[change.slot]).author;
+            if authors.contains(&author) {
+                let last = lasts.entry(author).or_insert(change.op);
+                *last = change.op.max(*last);
+            }
+        }
+        let restored = lasts.into_values().take(limits::SIDES / 2).map(|op| stretch.sight(op));
+        let restored = Vec::from_iter(restored);
+        let is_as_written = |sight: &Sight| {
+            let mut counted = stretch.changes_in(cells).filter(|it| it.counts);
+            let result = cells.clone().filter(|&cell| stretch.is_shown(cell) != is_flipped(cell));
+            let written = || sight.reading().cells.into_iter().filter(|it| cells.contains(it));
+            let letter = |cell| stretch.letter(cell);
+            restored.len() == 1 && counted.all(|it| sight.sees(it.slot, it.seq))
+                || result.map(letter).eq(written().map(letter))
         };
-        excerpt.at(&positions).filter(|&it| !excerpt.text(it).is_empty()).filter_map(mark).collect()
+        let is_merge = !restored.is_empty() && !restored.iter().any(is_as_written);
+        let hides_collision =
+            || self.open_marks().is_empty() && !self.is_plain() && !self.reads_as_someone_left_it();
+        if !is_merge && !hides_collision() {
+            return None;
+        }
+        let mut sides = self.sides();
+        sides.truncate(limits::SIDES - restored.len());
+        sides.extend(restored.iter().map(|sight| sight.edit));
+        Some(Edit::Mark { at: stretch.chars[landmark.unwrap_or(self.cells.start)], sides })
     }
 }

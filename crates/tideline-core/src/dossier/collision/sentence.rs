@@ -1,32 +1,47 @@
 //! Where sentences begin and end. All peers must cut a text alike, so this is part of the format,
 //! and uses no table of Unicode properties that could change with the compiler.
 //!
-//! A sentence ends at the end of a line, or at a full stop, question mark or exclamation mark that
-//! has a space after it and after any closing quotes. The full stop of an abbreviation ends nothing.
+//! A sentence ends at a full stop, question mark or exclamation mark that has a space after it and
+//! after any closing quotes, unless that is the stop of an abbreviation or an initial. It also ends
+//! at the end of a line, unless the line looks like prose that was wrapped by hand.
 
 use std::ops::Range;
 
+/// Whether a sentence ends depends on no more characters than this before its end.
+pub(super) const CONTEXT_CHARS: usize = 40;
+
 /// Words whose full stop never ends a sentence. So too a word with one inside it, such as "e.g.".
-const ABBREVIATIONS: [&str; 12] =
-    ["mr", "mrs", "ms", "dr", "prof", "st", "hon", "rev", "v", "vs", "cf", "approx"];
+const TITLES: [&str; 27] = [
+    "mr", "mrs", "ms", "messrs", "dr", "prof", "st", "mt", "hon", "rt", "rev", "cllr", "gov",
+    "sen", "gen", "col", "capt", "lt", "sgt", "insp", "supt", "det", "v", "vs", "cf", "viz",
+    "approx",
+];
 /// Words whose full stop ends no sentence if a number comes next.
-const BEFORE_NUMBERS: [&str; 12] =
-    ["no", "nos", "art", "cl", "s", "ss", "sec", "para", "p", "pp", "fig", "vol"];
-const LONGEST_ABBREVIATION: usize = 6;
+const BEFORE_NUMBERS: [&str; 29] = [
+    "no", "nos", "art", "cl", "s", "ss", "sec", "sch", "ch", "reg", "para", "p", "pp", "fig",
+    "vol", "ref", "tel", "jan", "feb", "mar", "apr", "jun", "jul", "aug", "sep", "sept", "oct",
+    "nov", "dec",
+];
+/// Words whose full stop ends no sentence if a small letter, a number or a bracket comes next.
+const SHORT_FORMS: [&str; 22] = [
+    "ltd", "inc", "co", "corp", "plc", "bros", "jr", "sr", "esq", "etc", "al", "ibid", "dept",
+    "ave", "rd", "sq", "ft", "max", "min", "incl", "excl", "est",
+];
+/// Words after which a sentence goes on, even on the next line and with a capital letter.
+const LEADING_WORDS: [&str; 22] = [
+    "the", "a", "an", "of", "to", "in", "on", "at", "by", "for", "from", "with", "and", "or",
+    "that", "than", "any", "such", "is", "be", "shall", "not",
+];
 
 /// The sentences of a text, in order, without the space around them.
 pub(super) fn sentences(text: &[char]) -> Vec<Range<usize>> {
     let (mut sentences, mut open) = (Vec::new(), None::<Range<usize>>);
-    for (index, &letter) in text.iter().enumerate() {
-        let has_ended = |sentence: &mut Range<usize>| {
-            letter == '\n'
-                || !is_space(letter)
-                    && ends_before(&text[sentence.clone()], sentence.end < index, letter)
+    for (index, &letter) in text.iter().enumerate().filter(|it| !is_space(*it.1)) {
+        let has_ended = |&mut Range { end, .. }: &mut Range<usize>| {
+            ends_between(&text[end.saturating_sub(CONTEXT_CHARS)..end], &text[end..index], letter)
         };
         sentences.extend(open.take_if(has_ended));
-        if !is_space(letter) {
-            open.get_or_insert(index..index).end = index + 1;
-        }
+        open.get_or_insert(index..index).end = index + 1;
     }
     sentences.extend(open);
     sentences
@@ -36,17 +51,35 @@ pub(super) fn is_space(letter: char) -> bool {
     matches!(letter, ' ' | '\t' | '\n' | '\r' | '\u{3000}')
 }
 
-/// Whether the `next` letter begins another sentence.
-fn ends_before(sentence: &[char], is_after_space: bool, next: char) -> bool {
-    if !is_after_space {
-        return matches!(sentence.last(), Some('。' | '！' | '？')) && !is_closing(next);
+/// Whether the `next` letter begins another sentence, after some text and then some space.
+fn ends_between(text: &[char], space: &[char], next: char) -> bool {
+    if space.is_empty() {
+        return matches!(text.last(), Some('。' | '！' | '？')) && !is_closing(next);
     }
-    let closing = sentence.iter().rev().take(2).take_while(|&&it| is_closing(it)).count();
-    match sentence[..sentence.len() - closing].split_last() {
+    let closing = text.iter().rev().take(2).take_while(|&&it| is_closing(it)).count();
+    let has_stop = match text[..text.len() - closing].split_last() {
         Some(('.', before)) => closing > 0 || !ends_in_abbreviation(before, next),
-        Some((last, _)) => matches!(last, '!' | '?' | '。' | '！' | '？' | '؟' | '।'),
+        Some(('!' | '?', _)) => closing == 0 || !next.is_ascii_lowercase(),
+        Some((last, _)) => matches!(last, '。' | '！' | '？' | '؟' | '।'),
         None => false,
+    };
+    match space.iter().filter(|&&it| it == '\n').count() {
+        0 => has_stop,
+        1 => has_stop || !is_wrapped(text, next),
+        _ => true,
     }
+}
+
+/// Whether a line that ends with this text, and with no stop, goes on in the next.
+fn is_wrapped(text: &[char], next: char) -> bool {
+    let line = text.rsplit(|&it| it == '\n').next().unwrap_or_default();
+    let is_prose = line.len() == CONTEXT_CHARS || line.iter().any(char::is_ascii_uppercase);
+    let is_word = |listed: &&str| last_word(line).iter().copied().eq(listed.chars());
+    let begins_item = matches!(next, '-' | '*' | '#' | '>' | '|' | '•');
+    !begins_item
+        && (line.ends_with(&[',']) && !next.is_ascii_uppercase()
+            || LEADING_WORDS.iter().any(is_word)
+            || is_prose && (next.is_ascii_lowercase() || line.ends_with(&['.'])))
 }
 
 fn is_closing(letter: char) -> bool {
@@ -54,13 +87,27 @@ fn is_closing(letter: char) -> bool {
 }
 
 fn ends_in_abbreviation(text: &[char], next: char) -> bool {
-    let is_in_word = |letter: &&char| !is_space(**letter) && **letter != '(';
-    let length = text.iter().rev().take(LONGEST_ABBREVIATION + 1).take_while(is_in_word).count();
-    let word = &text[text.len() - length..];
-    let is_word = |listed: &&str| word.iter().map(char::to_ascii_lowercase).eq(listed.chars());
-    matches!(word, [.., one, '.', other] if one.is_ascii_alphabetic() && other.is_ascii_alphabetic())
-        || ABBREVIATIONS.iter().any(is_word)
-        || next.is_ascii_digit() && BEFORE_NUMBERS.iter().any(is_word)
+    let word = last_word(text);
+    let is_in = |list: &[&str]| {
+        list.iter().any(|listed| word.iter().map(char::to_ascii_lowercase).eq(listed.chars()))
+    };
+    match word {
+        [.., one, '.', other] if one.is_ascii_alphabetic() && other.is_ascii_alphabetic() => true,
+        // The word before tells "paid J. Hale" from "Schedule A. Rent is due".
+        [initial] if initial.is_ascii_uppercase() => {
+            let before = last_word(&text[..text.len().saturating_sub(2)]);
+            !before.first().is_some_and(char::is_ascii_uppercase) || before.ends_with(&['.'])
+        }
+        _ => {
+            is_in(&TITLES)
+                || next.is_ascii_digit() && is_in(&BEFORE_NUMBERS)
+                || matches!(next, 'a'..='z' | '0'..='9' | '(') && is_in(&SHORT_FORMS)
+        }
+    }
+}
+
+fn last_word(text: &[char]) -> &[char] {
+    text.rsplit(|&it| is_space(it) || it == '(').next().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -76,8 +123,23 @@ mod tests {
     fn a_sentence_ends_at_its_stop_or_its_line() {
         assert_eq!(
             cut(" Pay 1.5 times.  \"Why?\" she said\n\nRent \n家賃。払う"),
-            ["Pay 1.5 times.", "\"Why?\"", "she said", "Rent", "家賃。", "払う"]
+            ["Pay 1.5 times.", "\"Why?\" she said", "Rent", "家賃。", "払う"]
         );
+    }
+
+    #[test]
+    fn a_line_ends_no_sentence_if_it_was_wrapped_by_hand() {
+        let wrapped = ["It shall\n  repair the\nLandlord's roof,\n400 times.", "Ask Mr.\nHale."];
+        assert_eq!(cut(&wrapped.join("\n")), wrapped);
+        let lines = ["Terms", "Rent 400", "Buy milk and", "- line 1", "line 2"];
+        assert_eq!(cut(&lines.join("\n")), lines);
+    }
+
+    #[test]
+    fn an_initial_or_a_short_form_ends_nothing() {
+        let all =
+            ["We paid J. R. Hale Ltd. on Jan. 5.", "See Schedule A.", "Ask Hale Ltd.", "Now."];
+        assert_eq!(cut(&all.join(" ")), all);
     }
 
     #[test]

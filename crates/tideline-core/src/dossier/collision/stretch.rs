@@ -2,17 +2,24 @@
 
 use std::{cell::OnceCell, collections::BTreeMap, ops::Range};
 
-use super::sentence::sentences;
+use super::{
+    change::{Cells, Change},
+    deletions::{Deletion, Manner},
+    reader::{LOOKUP_STEPS, Reader},
+    sentence::sentences,
+};
 use crate::{Char, Dossier, Op, bits::masks, graph::BranchId, limits};
 
-/// Indexes into [`Stretch::chars`].
-pub(super) type Cells = Range<usize>;
+/// A reader with a budget skips the rest of some hidden text after so many spans of it.
+const HIDDEN_SPANS: usize = 96;
+/// About the steps that it will take to tell who had seen the changes on one branch.
+const BRANCH_STEPS: usize = 192;
 
 pub(super) struct Stretch<'a> {
     pub dossier: &'a Dossier,
     /// In reading order.
     pub chars: Vec<Char>,
-    pub changes: Vec<Change>,
+    changes: Vec<Change>,
     /// The branches that the changes are on.
     pub branches: Vec<BranchId>,
     /// The marks and choices that count, each after the index of its character.
@@ -20,33 +27,14 @@ pub(super) struct Stretch<'a> {
     /// Whether more counted edits deleted one character than [`limits::SIDES`]. Many of the changes
     /// are then left out, so that deleting a long text again and again costs a reader little.
     pub is_crowded: bool,
+    /// Whether hidden text was left out, to keep within a budget.
+    pub is_abridged: bool,
     slots: BTreeMap<BranchId, usize>,
-    detail: Detail,
-}
-
-/// How a stretch lists a row of counted keystrokes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Detail {
-    /// As one change each, which a [`Reading`] needs.
-    Keystrokes,
-    /// As one change by the last of them, which is enough for its [`Contribution`].
-    Rows,
-}
-
-/// One operation's insertion or deletion of adjacent characters.
-#[derive(Clone, Debug)]
-pub(super) struct Change {
-    pub op: Op,
-    /// The index of its branch in [`Stretch::branches`].
-    pub slot: usize,
-    pub seq: u32,
-    pub counts: bool,
-    pub deletes: bool,
-    pub cells: Cells,
+    letters: OnceCell<Vec<char>>,
 }
 
 /// The changes on one branch, in brief.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Contribution {
     /// The seq of the last that counts, and that operation.
     pub last_counted: Option<(u32, Op)>,
@@ -71,115 +59,111 @@ pub(super) struct Reading {
 }
 
 impl<'a> Stretch<'a> {
-    /// Reads from one character of a document to another, or with none from its start or to its
-    /// end; unless that takes more steps than are left in the `budget`.
+    /// Reads from one shown character of a document to another, or with none from its start or to
+    /// its end; unless that takes more steps than the reader has left.
     pub fn read(
         dossier: &'a Dossier,
         root: Char,
-        [first, last]: [Option<Char>; 2],
-        detail: Detail,
-        budget: &mut usize,
+        ends: [Option<Char>; 2],
+        reader: &mut Reader,
     ) -> Option<Self> {
+        let (spans, is_abridged) = spans(dossier, root, ends, reader)?;
         let mut stretch = Self {
             dossier,
-            chars: Vec::new(),
-            changes: Vec::new(),
+            chars: Vec::with_capacity(spans.iter().map(Range::len).sum()),
+            changes: Vec::with_capacity(spans.len() * 3 / 2),
             branches: Vec::new(),
             notes: Vec::new(),
             is_crowded: false,
+            is_abridged,
             slots: BTreeMap::new(),
-            detail,
+            letters: OnceCell::new(),
         };
-        let rest = dossier.text.following(first.unwrap_or(root));
-        for mut chars in first.map(|first| first..first + 1).into_iter().chain(rest) {
-            let last = last.filter(|last| chars.contains(last));
-            chars.end = last.map_or(chars.end, |last| last + 1);
-            *budget = budget.checked_sub(chars.len())?;
-            stretch.add_insertions(chars.clone());
-            stretch.add_deletions(chars.clone(), budget)?;
-            stretch.add_notes(chars.clone(), budget)?;
+        for chars in spans {
+            stretch.add_insertions(&chars, reader)?;
+            stretch.add_deletions(&chars, reader)?;
+            stretch.add_notes(&chars, reader)?;
             stretch.chars.extend(chars);
-            if last.is_some() {
-                break;
-            }
         }
         Some(stretch)
     }
 
-    fn add_insertions(&mut self, chars: Range<Char>) {
+    fn add_insertions(&mut self, chars: &Range<Char>, reader: &mut Reader) -> Option<()> {
         let (graph, mut start) = (&self.dossier.graph, chars.start);
         while start < chars.end {
-            let row_end = graph.run_around(start).end.min(chars.end);
-            let (op, end) = match self.stands_for_row(graph.origin(row_end - 1).0) {
-                Some(last) => (last, row_end),
-                None => {
-                    let (op, made) = graph.origin(start);
-                    (op, made.end.min(chars.end))
-                }
+            let (first, made) = graph.origin(start);
+            let (manner, end) = match made.len() {
+                1 => (Manner::Forward, graph.run_around(start).end.min(chars.end)),
+                _ => (Manner::AtOnce, made.end.min(chars.end)),
             };
-            self.add_change(op, false, start - chars.start..end - chars.start);
+            self.add_change(first, manner, false, start - chars.start..end - chars.start, reader)?;
             start = end;
         }
+        Some(())
     }
 
-    fn add_deletions(&mut self, chars: Range<Char>, budget: &mut usize) -> Option<()> {
-        let index = &self.dossier.collision_index.deletions;
+    fn add_deletions(&mut self, chars: &Range<Char>, reader: &mut Reader) -> Option<()> {
+        let (dossier, first_change) = (self.dossier, self.changes.len());
+        let index = &dossier.collision_index.deletions;
+        if self.is_crowded {
+            return Some(());
+        }
+        let mut add = |deletion: &Deletion, wanted: &Range<Char>, reader: &mut Reader| {
+            let Some((Range { start, end }, manner, first)) = deletion.within(wanted) else {
+                return reader.spend(1);
+            };
+            self.add_change(first, manner, true, start - chars.start..end - chars.start, reader)
+        };
+        for (chain, wanted) in index.in_words(chars.clone()) {
+            index.chain(chain).try_for_each(|it| add(it, &wanted, reader))?;
+        }
+        for (chain, wanted) in index.in_blocks(chars.clone()) {
+            reader.condense(dossier, chain)?.iter().try_for_each(|it| add(it, &wanted, reader))?;
+        }
+        self.is_crowded = are_crowded(&self.changes[first_change..]);
+        Some(())
+    }
+
+    fn add_notes(&mut self, chars: &Range<Char>, reader: &mut Reader) -> Option<()> {
+        let Dossier { graph, verdicts, collision_index, .. } = self.dossier;
         for (word, _) in masks(chars.clone()) {
             let wanted = chars.start.max(word * 64)..chars.end.min((word + 1) * 64);
-            let mut deleters = [0_u8; 64];
-            for deletion in index.in_word(word) {
-                if self.is_crowded {
-                    return Some(());
-                }
-                *budget = budget.checked_sub(1)?;
-                let Some((last, row)) = deletion.last_within(&wanted) else { continue };
-                let row = self.stands_for_row(last).map(|last| (last, row));
-                let parts = row.is_none().then(|| deletion.within(&wanted)).into_iter().flatten();
-                for (op, Range { start, end }) in parts.chain(row) {
-                    if self.add_change(op, true, start - chars.start..end - chars.start) {
-                        for char in start..end {
-                            let deleters = &mut deleters[char as usize % 64];
-                            *deleters += 1;
-                            self.is_crowded |= usize::from(*deleters) > limits::SIDES;
-                        }
-                    }
+            for (char, op) in collision_index.marks.at(wanted) {
+                reader.spend(LOOKUP_STEPS)?;
+                if verdicts.counts(graph, op) {
+                    self.notes.push((self.chars.len() + (char - chars.start) as usize, op));
                 }
             }
         }
         Some(())
     }
 
-    /// The last keystroke of a row, if it is to be listed in place of them all.
-    fn stands_for_row(&self, last: Op) -> Option<Op> {
-        let Dossier { graph, verdicts, .. } = self.dossier;
-        (self.detail == Detail::Rows && verdicts.counts(graph, last)).then_some(last)
-    }
-
-    fn add_notes(&mut self, chars: Range<Char>, budget: &mut usize) -> Option<()> {
-        for (char, op) in self.dossier.collision_index.marks.at(chars.clone()) {
-            *budget = budget.checked_sub(1)?;
-            if self.dossier.verdicts.counts(&self.dossier.graph, op) {
-                self.notes.push((self.chars.len() + (char - chars.start) as usize, op));
-            }
-        }
-        Some(())
-    }
-
-    /// Adds a change at some offsets among the characters that come next, and says whether it counts.
-    fn add_change(&mut self, op: Op, deletes: bool, offsets: Range<u32>) -> bool {
+    /// Adds a change that begins with `op`, at some offsets among the characters that come next.
+    fn add_change(
+        &mut self,
+        op: Op,
+        manner: Manner,
+        deletes: bool,
+        offsets: Range<u32>,
+        reader: &mut Reader,
+    ) -> Option<()> {
         let (branch, seq) = self.dossier.graph.position(op);
-        let last_slot = self.changes.last().map(|last| last.slot);
-        let slot = last_slot.filter(|&slot| self.branches[slot] == branch).unwrap_or_else(|| {
-            *self.slots.entry(branch).or_insert_with(|| {
-                self.branches.push(branch);
-                self.branches.len() - 1
-            })
+        reader.spend(if self.slots.contains_key(&branch) { LOOKUP_STEPS } else { BRANCH_STEPS })?;
+        let slot = *self.slots.entry(branch).or_insert_with(|| {
+            self.branches.push(branch);
+            self.branches.len() - 1
         });
-        let counts = self.dossier.verdicts.windows[branch.index()].contains(seq);
         let first = self.chars.len();
         let cells = first + offsets.start as usize..first + offsets.end as usize;
-        self.changes.push(Change { op, slot, seq, counts, deletes, cells });
-        counts
+        let change = Change { op, slot, seq, manner, counts: false, deletes, cells };
+        let Range { mut start, end } = change.seqs();
+        for counted in self.dossier.verdicts.windows[branch.index()].within(start..end) {
+            self.changes.extend(change.during(start..counted.start));
+            start = counted.end;
+            self.changes.extend(change.during(counted).map(|it| Change { counts: true, ..it }));
+        }
+        self.changes.extend(change.during(start..end));
+        Some(())
     }
 
     /// The index of a character that is in it.
@@ -193,17 +177,21 @@ impl<'a> Stretch<'a> {
             ..last.map_or(self.chars.len(), |it| self.cell_of(it) + 1)
     }
 
-    pub fn changes_in(&self, cells: &Cells) -> impl Iterator<Item = &Change> {
-        self.changes.iter().filter(move |change| overlap(&change.cells, cells))
+    /// The changes to some cells, one for each operation.
+    pub fn changes_in(&self, cells: &Cells) -> impl Iterator<Item = Change> {
+        let rows = self.changes.iter().filter_map(move |change| change.at(cells));
+        rows.flat_map(|row| row.seqs().filter_map(move |seq| row.during(seq..seq + 1)))
     }
 
     /// What each of its branches has done to some cells.
     pub fn contributions(&self, cells: &Cells) -> Vec<Contribution> {
         let mut contributions = vec![Contribution::default(); self.branches.len()];
-        for &Change { op, slot, seq, counts, .. } in self.changes_in(cells) {
+        for change in self.changes.iter().filter_map(|change| change.at(cells)) {
+            let Change { op, slot, seq, counts, .. } = change;
+            let later = change.seqs().len() as u32 - 1;
             let Contribution { last_counted, first_excluded } = &mut contributions[slot];
             match counts {
-                true => *last_counted = Some((seq, op)).max(*last_counted),
+                true => *last_counted = Some((seq + later, Op(op.0 + later))).max(*last_counted),
                 false => *first_excluded = Some(first_excluded.map_or(seq, |it| it.min(seq))),
             }
         }
@@ -219,17 +207,22 @@ impl<'a> Stretch<'a> {
     }
 
     pub fn letter(&self, cell: usize) -> char {
-        self.dossier.graph.chars(self.chars[cell]..self.chars[cell] + 1).next().unwrap_or_default()
+        let read = |&char| self.dossier.graph.chars(char..char + 1).next().unwrap_or_default();
+        self.letters.get_or_init(|| self.chars.iter().map(read).collect())[cell]
     }
 }
 
 impl Sight<'_> {
     /// Whether it takes in the operation at a seq of one of the stretch's branches.
     pub fn sees(&self, slot: usize, seq: u32) -> bool {
+        seq < self.horizon(slot)
+    }
+
+    fn horizon(&self, slot: usize) -> u32 {
         let Stretch { dossier, branches, .. } = self.stretch;
         let sightings = &dossier.collision_index.sightings;
         let horizon = || sightings.horizon(&dossier.graph, self.edit, branches[slot]);
-        seq < *self.horizons[slot].get_or_init(horizon)
+        *self.horizons[slot].get_or_init(horizon)
     }
 
     /// Whether it takes in any change that does not count.
@@ -249,10 +242,11 @@ impl Sight<'_> {
         let Stretch { chars, changes, .. } = self.stretch;
         let mut is_shown = vec![false; chars.len()];
         // A character's insertion comes before its deletions in the list.
-        for change in changes.iter().filter(|it| self.sees(it.slot, it.seq)) {
-            is_shown[change.cells.clone()].fill(!change.deletes);
+        for change in changes.iter().filter_map(|it| it.during(0..self.horizon(it.slot))) {
+            is_shown[change.cells].fill(!change.deletes);
         }
-        let cells = Vec::from_iter((0..chars.len()).filter(|&cell| is_shown[cell]));
+        let mut cells = Vec::with_capacity(is_shown.iter().filter(|&&it| it).count());
+        cells.extend((0..chars.len()).filter(|&cell| is_shown[cell]));
         let letters = Vec::from_iter(cells.iter().map(|&cell| self.stretch.letter(cell)));
         Reading { sentences: sentences(&letters), cells, letters }
     }
@@ -265,11 +259,54 @@ impl Reading {
     }
 }
 
-pub(super) fn overlap(one: &Cells, other: &Cells) -> bool {
-    one.start < other.end && other.start < one.end
+/// The characters from one to another as ranges of handles, and whether any were skipped.
+fn spans(
+    dossier: &Dossier,
+    root: Char,
+    [first, last]: [Option<Char>; 2],
+    reader: &mut Reader,
+) -> Option<(Vec<Range<Char>>, bool)> {
+    let text = &dossier.text;
+    let from = |first: Option<Char>| {
+        first.map(|it| it..it + 1).into_iter().chain(text.following(first.unwrap_or(root)))
+    };
+    let (mut spans, mut is_abridged) = (Vec::<Range<Char>>::new(), false);
+    let (mut rest, mut hidden) = (from(first), 0);
+    while let Some(mut chars) = rest.next() {
+        let last = last.filter(|last| chars.contains(last));
+        chars.end = last.map_or(chars.end, |last| last + 1);
+        let is_hidden = text.shown().window(chars.start, chars.len() as u32) == 0;
+        hidden = if is_hidden { hidden + 1 } else { 0 };
+        if hidden > HIDDEN_SPANS && reader.steps_left.is_some() {
+            is_abridged = true;
+            let Some(next) = text.char_at(root, text.position_of(chars.start)) else { break };
+            rest = from(Some(next));
+            continue;
+        }
+        reader.spend(4 + chars.len() / 4)?;
+        match spans.last_mut() {
+            Some(span) if span.end == chars.start => span.end = chars.end,
+            _ => spans.push(chars),
+        }
+        if last.is_some() {
+            break;
+        }
+    }
+    Some((spans, is_abridged))
 }
 
-/// A budget for a reader whom no save waits for, and whose answer must not depend on one.
-pub(super) fn unlimited() -> usize {
-    usize::MAX
+/// Whether more than [`limits::SIDES`] of these changes count and are at one cell.
+fn are_crowded(changes: &[Change]) -> bool {
+    if changes.len() <= limits::SIDES {
+        return false;
+    }
+    let counted = changes.iter().filter(|it| it.counts);
+    let mut edges =
+        Vec::from_iter(counted.flat_map(|it| [(it.cells.start, 1), (it.cells.end, -1)]));
+    edges.sort_unstable();
+    let mut depth = 0_isize;
+    edges.into_iter().any(|(_, step)| {
+        depth += step;
+        depth > limits::SIDES as isize
+    })
 }

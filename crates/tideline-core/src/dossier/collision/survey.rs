@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use super::{Wording, excerpt::Excerpt, inquiry::Inquiry, stretch::unlimited};
+use super::{Wording, excerpt::Excerpt, inquiry::Inquiry, reader::Reader};
 use crate::{
     Char, Dossier, Edit, Op, OpId,
     graph::{Effect, Piece},
@@ -55,9 +55,11 @@ impl Survey {
             return;
         }
         self.found.clear();
+        let reader = &mut Reader::unlimited();
         for &document in dossier.catalogue.documents.iter() {
-            let excerpt = Excerpt::whole(dossier, dossier.graph.chars_of(document).start);
-            self.examine(dossier, &excerpt, 0..excerpt.sentences.len());
+            if let Some(excerpt) = Excerpt::whole(dossier, dossier.graph.chars_of(document).start) {
+                self.examine(dossier, &excerpt, 0..excerpt.sentences.len(), reader);
+            }
         }
         self.note_version(dossier);
     }
@@ -87,6 +89,7 @@ impl Survey {
             let [start, last] = [chars.start, chars.end - 1].map(|it| dossier.position_of(it));
             (dossier.root_of(chars.start), start..last + u32::from(dossier.shows(chars.end - 1)))
         });
+        let reader = &mut Reader::unlimited();
         // How far the last place has taken the survey, so that a long sentence is read only once.
         let mut done = None::<(Char, u32)>;
         for (root, positions) in places {
@@ -94,8 +97,7 @@ impl Survey {
                 continue;
             }
             let reach = limits::NEIGHBOURING_SENTENCES;
-            let Some(excerpt) =
-                Excerpt::around(dossier, root, &positions, 2 * reach, &mut unlimited())
+            let Some(excerpt) = Excerpt::around(dossier, root, &positions, 2 * reach, reader)
             else {
                 continue;
             };
@@ -105,6 +107,7 @@ impl Survey {
                 dossier,
                 &excerpt,
                 at.start.saturating_sub(reach)..all.min(at.end + reach),
+                reader,
             );
             let end = excerpt.positions(at.end - 1).end;
             let margin = end.saturating_sub(Excerpt::MARGIN_CHARS as u32);
@@ -144,13 +147,19 @@ impl Survey {
         few(changed)
     }
 
-    fn examine(&mut self, dossier: &Dossier, excerpt: &Excerpt, sentences: Range<usize>) {
+    fn examine(
+        &mut self,
+        dossier: &Dossier,
+        excerpt: &Excerpt,
+        sentences: Range<usize>,
+        reader: &mut Reader,
+    ) {
         for sentence in sentences.filter(|&it| !excerpt.text(it).is_empty()) {
             let chars = &excerpt.chars[excerpt.sentences[sentence].clone()];
             if !self.found.is_empty() {
                 chars.iter().for_each(|char| _ = self.found.remove(char));
             }
-            if is_collision(dossier, excerpt, sentence) == Some(true) {
+            if is_collision(dossier, excerpt, sentence, reader) == Some(true) {
                 self.found.insert(chars[0]);
             }
         }
@@ -163,8 +172,13 @@ fn few(chars: Vec<Range<Char>>) -> Option<Vec<Range<Char>>> {
     (chars.iter().map(Range::len).sum::<usize>() <= REVISED_CHARS).then_some(chars)
 }
 
-fn is_collision(dossier: &Dossier, excerpt: &Excerpt, sentence: usize) -> Option<bool> {
-    let narrow = excerpt.narrow(dossier, sentence, &mut unlimited())?;
+fn is_collision(
+    dossier: &Dossier,
+    excerpt: &Excerpt,
+    sentence: usize,
+    reader: &mut Reader,
+) -> Option<bool> {
+    let narrow = excerpt.narrow(dossier, sentence, reader)?;
     let inquiry = Inquiry::new(&narrow, excerpt, sentence);
     if !inquiry.open_marks().is_empty() {
         return Some(true);
@@ -172,7 +186,7 @@ fn is_collision(dossier: &Dossier, excerpt: &Excerpt, sentence: usize) -> Option
     if inquiry.is_plain() {
         return Some(false);
     }
-    let wide = excerpt.wide(dossier, sentence, &mut unlimited())?;
+    let wide = excerpt.wide(dossier, sentence, reader)?;
     Some(!Inquiry::new(&wide, excerpt, sentence).reads_as_someone_left_it())
 }
 
@@ -190,12 +204,11 @@ impl Dossier {
     /// Describes one of the [places](Survey::places) that a survey of this version found.
     pub fn collision_at(&self, first: Char) -> Option<Collision> {
         let (root, position) = (self.root_of(first), self.position_of(first));
-        let neighbours = limits::NEIGHBOURING_SENTENCES;
-        let excerpt =
-            Excerpt::around(self, root, &(position..position + 1), neighbours, &mut unlimited())?;
+        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
+        let excerpt = Excerpt::around(self, root, &(position..position + 1), neighbours, reader)?;
         let begins_there = |&it: &usize| excerpt.positions(it).start == position;
         let sentence = (0..excerpt.sentences.len()).find(begins_there)?;
-        let stretch = excerpt.wide(self, sentence, &mut unlimited())?;
+        let stretch = excerpt.wide(self, sentence, reader)?;
         let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
 
         let open_marks = inquiry.open_marks();

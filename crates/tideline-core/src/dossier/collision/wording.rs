@@ -1,9 +1,10 @@
 //! A sentence as each side of a collision left it.
 
 use super::{
+    change::{Cells, overlap},
     inquiry::Inquiry,
     sentence::is_space,
-    stretch::{Cells, Reading, Sight, overlap},
+    stretch::{Reading, Sight},
 };
 use crate::{Key, Op};
 
@@ -70,7 +71,7 @@ impl Inquiry<'_> {
                 && side.sees(it.slot, it.seq)
                 && all.iter().any(|other| !other.sees(it.slot, it.seq))
         });
-        let cells = disputed.map(|change| change.cells.clone()).reduce(|it, next| hull(&it, &next));
+        let cells = disputed.map(|change| change.cells).reduce(|it, next| hull(&it, &next));
         cells.map_or(self.cells.clone(), |cells| {
             cells.start.max(self.with_gaps.start)..cells.end.min(self.with_gaps.end)
         })
