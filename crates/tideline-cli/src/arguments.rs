@@ -268,7 +268,7 @@ pub enum Request {
     Restore(Passages),
     /// Stop counting excluded work as waiting for you; it can still be read and restored
     Dismiss(Passages),
-    /// List the places where people replaced the same text at the same time
+    /// List the sentences that a merge or an exclusion has left as nobody wrote them
     Collisions { dossier: String },
     /// Settle a collision, for everyone
     Choose {

@@ -15,6 +15,9 @@ use crate::{Answer, Kind, Person, Problem, Service, Signed, lookup, service::Des
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
 const LISTED: usize = 200;
 const LISTED_BYTES: usize = 1 << 20;
+/// An id begins with so many digits that depend on its place alone, so that choosing need not work
+/// out the wordings of every collision to find one.
+const PLACE_DIGITS: usize = 6;
 
 /// The collisions that are waiting for someone to choose.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -141,15 +144,19 @@ pub(crate) async fn unchoose(
 
 impl Choose {
     fn plan(&self, dossier: &Dossier, places: Vec<Place>) -> Result<Choice, Problem> {
-        let places = within(places, self.document.as_deref());
+        let mut places = within(places, self.document.as_deref());
+        let start = self.collision.get(..PLACE_DIGITS).unwrap_or(&self.collision);
+        places.retain(|place| place_id(dossier, place).starts_with(start));
+        let hint = "`tideline collisions` lists them as they are now";
+        let several = || Kind::Invalid.because("several collisions begin that way", hint);
+        if places.len() > 1 && start == self.collision {
+            return Err(several());
+        }
         let mut matches =
             listed(dossier, &places).filter(|it| it.0.id.starts_with(&self.collision));
-        let hint = "`tideline collisions` lists them as they are now";
         let collision = match (matches.next(), matches.next()) {
             (Some((_, collision)), None) => collision,
-            (Some(_), Some(_)) => {
-                return Err(Kind::Invalid.because("several collisions begin that way", hint));
-            }
+            (Some(_), Some(_)) => return Err(several()),
             (None, _) => {
                 let cause = "that collision has been settled, or its text has changed";
                 return Err(Kind::NotFound.because(cause, hint));
@@ -193,19 +200,26 @@ fn listed(
     })
 }
 
+/// A hash of the name that every peer has for a collision's first character.
+fn place_id(dossier: &Dossier, place: &Place) -> String {
+    let (insertion, chars) = dossier.graph().origin(place.first);
+    let name = format!("{} {}", dossier.graph().id(insertion), place.first - chars.start);
+    blake3::hash(name.as_bytes()).to_string()
+}
+
 fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Collision {
-    let (view, graph) = (dossier.now(), dossier.graph());
+    let view = dossier.now();
     let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
         authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
         text: wording.text.clone(),
     }));
     let text = dossier.text_at(collision.root, collision.positions.clone());
-    let (insertion, chars) = graph.origin(place.first);
-    let first = (graph.id(insertion).to_string(), place.first - chars.start);
+    let first = place_id(dossier, place);
     let texts = Vec::from_iter(wordings.iter().map(|wording| &wording.text));
     let identity = serde_json::json!([first, text, texts]).to_string();
+    let rest = blake3::hash(identity.as_bytes()).to_string();
     Collision {
-        id: blake3::hash(identity.as_bytes()).to_string(),
+        id: format!("{}{}", &first[..PLACE_DIGITS], &rest[PLACE_DIGITS..]),
         document: place.document.id.to_string(),
         document_name: place.document.name.clone(),
         at: collision.positions.start,
