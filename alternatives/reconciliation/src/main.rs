@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 use reconciliation::Method;
-use testbed::{Acquaintance, Case, Shape, Size};
+use testbed::{Case, Handshake, Shape, Size};
 use tideline_lab::{bench::milliseconds, report};
 
 #[derive(Parser)]
@@ -20,8 +20,8 @@ fn main() -> Result<()> {
     let newsroom = size.history.newsroom()?;
     for &shape in if shapes.is_empty() { Shape::value_variants() } else { &shapes } {
         let mut case = Case::new(&newsroom, shape, size.difference)?;
-        for acquaintance in Acquaintance::ALL {
-            author_tips(&mut case, shape, acquaintance)?;
+        for handshake in Handshake::ALL {
+            author_tips(&mut case, shape, handshake)?;
         }
         for method in Method::ALL {
             let tally = method.reconcile(&case)?;
@@ -40,12 +40,12 @@ fn main() -> Result<()> {
 }
 
 /// The real protocol, so its figures include greetings, receipts and digests as well.
-fn author_tips(case: &mut Case, shape: Shape, acquaintance: Acquaintance) -> Result<()> {
-    let talk = testbed::catch_up(case, acquaintance)?;
+fn author_tips(case: &mut Case, shape: Shape, handshake: Handshake) -> Result<()> {
+    let talk = testbed::catch_up(case, handshake)?;
     report! {
         "shape": shape,
         "difference": case.difference(),
-        "method": format!("AuthorTips{acquaintance:?}"),
+        "method": format!("AuthorTips{handshake:?}"),
         "flights": talk.flights,
         "bytes": talk.other_bytes,
         "held_up_ms": talk.held_up_ms,

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::ValueEnum;
 use reconciliation::Method;
-use testbed::{Acquaintance, Case, Shape, Size};
+use testbed::{Case, Handshake, Shape, Size};
 
 fn case(shape: Shape) -> Result<Case> {
     let size = Size::small(1);
@@ -14,8 +14,8 @@ fn case(shape: Shape) -> Result<Case> {
 fn every_method_finds_exactly_the_difference_whatever_its_shape() -> Result<()> {
     for &shape in Shape::value_variants() {
         let mut case = case(shape)?;
-        for acquaintance in Acquaintance::ALL {
-            testbed::catch_up(&mut case, acquaintance)?;
+        for handshake in Handshake::ALL {
+            testbed::catch_up(&mut case, handshake)?;
         }
         Method::ALL.into_iter().try_for_each(|method| method.reconcile(&case).map(drop))?;
     }

@@ -3,7 +3,7 @@
 use std::{path::Path, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
-use testbed::{Acquaintance, Case, Opened, Shape, Size, worked};
+use testbed::{Handshake, Case, Opened, Shape, Size, worked};
 use tideline_core::graph::Cut;
 use tideline_lab::{
     bench::{History, Newsroom, megabytes, milliseconds},
@@ -40,11 +40,11 @@ fn tideline(case: &mut Case) -> Result<()> {
     let saved = testbed::write_log(home.path(), case.world.dossier().id(), &blocks)?
         + testbed::write_snapshot(home.path())?;
     report_opening(TIDELINE, home.path(), saved, &case.world.text(&case.sides[0]))?;
-    for acquaintance in Acquaintance::ALL {
-        let talk = testbed::catch_up(case, acquaintance)?;
+    for handshake in Handshake::ALL {
+        let talk = testbed::catch_up(case, handshake)?;
         report! {
             "library": TIDELINE,
-            "way": format!("author tips, {acquaintance:?}"),
+            "way": format!("author tips, {handshake:?}"),
             "flights": talk.flights,
             "bytes": talk.pack_bytes + talk.other_bytes,
             "writing_elapsed_ms": milliseconds(talk.writing),
@@ -105,7 +105,7 @@ fn forks(newsroom: &Newsroom, difference: usize) -> Result<()> {
     let mut case = Case::new(newsroom, Shape::Restored, difference)?;
     let script = Script::of(&case);
     let outcomes = [
-        (TIDELINE, testbed::catch_up(&mut case, Acquaintance::NeverMet).map(drop)),
+        (TIDELINE, testbed::catch_up(&mut case, Handshake::Plain).map(drop)),
         (Loro::NAME, converges::<Loro>(&script)),
         (Yrs::NAME, converges::<Yrs>(&script)),
         (Automerge::NAME, converges::<Automerge>(&script)),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::{Key, Op, Pack, graph::Cut};
+use tideline_core::{Key, Pack, graph::Cut};
 use tideline_sync::{Incoming, Message, Millis, Opening};
 
 use crate::{Case, Laptop, load, worked, write_log};
@@ -12,18 +12,18 @@ use crate::{Case, Laptop, load, worked, write_log};
 const FLIGHT: Millis = 40;
 const PATIENCE: Millis = 600_000;
 
-/// What two replicas remember of each other.
+/// What the caller learns before it first speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Acquaintance {
+pub enum Handshake {
     /// Nothing.
-    NeverMet,
-    /// What they shared just before the difference began.
-    HavingMet,
+    Plain,
+    /// The listener's preview, whose bytes are counted.
+    WithPreview,
 }
 
-impl Acquaintance {
+impl Handshake {
     /// Both.
-    pub const ALL: [Self; 2] = [Self::NeverMet, Self::HavingMet];
+    pub const ALL: [Self; 2] = [Self::Plain, Self::WithPreview];
 }
 
 /// What it took until both sides held everything.
@@ -50,20 +50,17 @@ pub struct Talk {
 }
 
 /// Loads both sides of a case from disk, has them catch up, and checks what they show.
-pub fn catch_up(case: &mut Case, acquaintance: Acquaintance) -> Result<Talk> {
+pub fn catch_up(case: &mut Case, handshake: Handshake) -> Result<Talk> {
     let homes = [tempfile::tempdir()?, tempfile::tempdir()?];
     let mut open = |side: usize| {
         let blocks = case.world.blocks(&Cut::default(), &case.sides[side])?;
         write_log(homes[side].path(), case.world.dossier().id(), &blocks)?;
         load(homes[side].path())
     };
-    let mut laptops = [open(0)?, open(1)?];
-    if acquaintance == Acquaintance::HavingMet {
-        laptops[0].recall_shared(Op(case.shared.count(case.world.graph()) as u32));
-    }
+    let laptops = [open(0)?, open(1)?];
     let keys = case.laptops;
     let mut pair = Pair { laptops, keys, now: 0, sent: 0, talk: Talk::default() };
-    pair.converse(case.world.graph().end().0)?;
+    pair.converse(handshake, case.world.graph().end().0)?;
     let expected = case.world.dossier().now().digest();
     let agrees = |laptop: &Laptop| laptop.dossier().now().digest() == expected;
     ensure!(pair.laptops.iter().all(agrees), "a replica shows something else than the world");
@@ -89,10 +86,16 @@ struct Frame {
 }
 
 impl Pair {
-    fn converse(&mut self, everything: u32) -> Result<()> {
-        worked(&mut self.talk.other_work, || {
+    fn converse(&mut self, handshake: Handshake, everything: u32) -> Result<()> {
+        self.talk.other_bytes += worked(&mut self.talk.other_work, || {
+            let is_asked = handshake == Handshake::WithPreview;
+            let preview = is_asked.then(|| self.laptops[1].preview_for(self.keys[0])).flatten();
             self.laptops[0].attach(self.keys[1], Opening::Requested, 2 * FLIGHT, 0);
             self.laptops[1].attach(self.keys[0], Opening::Accepted, 2 * FLIGHT, 0);
+            preview.map_or(0, |preview| {
+                self.laptops[0].handle_preview(self.keys[1], &preview, 0);
+                preview.encode().len()
+            })
         });
         loop {
             let lacks = |laptop: &Laptop| laptop.dossier().graph().end().0 < everything;

@@ -7,7 +7,7 @@ mod laptop;
 mod measure;
 
 pub use case::{Case, Shape};
-pub use conversation::{Acquaintance, Talk, catch_up};
+pub use conversation::{Handshake, Talk, catch_up};
 pub use laptop::{Laptop, Shelf, load, read_snapshot, text_of, write_log, write_snapshot};
 pub use measure::{Opened, output_of, worked};
 use tideline_lab::bench::History;

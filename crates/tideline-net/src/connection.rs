@@ -5,13 +5,17 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use iroh::TransportAddr;
 use tokio::sync::Notify;
 
-use crate::{Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limits, pinned};
+use crate::{
+    Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limits, pinned, question::Asked,
+};
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
 #[derive(Clone, Debug)]
 pub struct Connection {
     pub(crate) quic: iroh::endpoint::Connection,
     admitted: Arc<Notify>,
+    /// The question that we dialled with, if any.
+    pub(crate) asked: Option<Arc<Asked>>,
 }
 
 /// Bytes of UDP payload, with the handshake, encryption and repeats included.
@@ -25,7 +29,7 @@ pub struct Traffic {
 
 impl Connection {
     pub(crate) fn new(quic: iroh::endpoint::Connection, admitted: Arc<Notify>) -> Self {
-        Self { quic, admitted }
+        Self { quic, admitted, asked: None }
     }
 
     /// The key whose secret the peer proved that it holds.
@@ -54,6 +58,12 @@ impl Connection {
     /// Waits for a stream that the peer opened. Cancel-safe.
     pub async fn accept_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
         Ok(framed(self.quic.accept_bi().await?))
+    }
+
+    /// Waits for the answer to the question that we [dialled](crate::Endpoint::dial_asking) with.
+    /// It is given once, and the peer may never give it.
+    pub async fn answer(&self) -> Option<Vec<u8>> {
+        self.asked.as_ref()?.answer(&self.quic).await
     }
 
     /// The bytes that have travelled so far.

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
+    time::SystemTime,
 };
 
 use iroh::{
@@ -21,13 +22,14 @@ use tokio::{
 };
 
 use crate::{
-    BindError, Change, Connection, DialError, Discovery, Hub, HubState, Key,
+    BindError, Change, Connection, DialError, Discovery, Hub, HubState, Key, Question,
     addressee::{self, Addressee},
     changes,
     hubs::{self, Hubs},
     limits, lobby,
     pinned::{self, PinnedSocket},
     port_mapping,
+    question::Asked,
 };
 
 /// Names the protocol, and the version of its framing, in the handshake.
@@ -82,6 +84,7 @@ struct Shared {
     changes: broadcast::Sender<Change>,
     discovers: bool,
     arrivals: Mutex<mpsc::Receiver<Connection>>,
+    questions: Mutex<mpsc::Receiver<Question>>,
     /// Held so that the lobby and the watchers stop when the endpoint is dropped.
     _tasks: JoinSet<()>,
 }
@@ -98,12 +101,13 @@ impl Endpoint {
             bind_roaming(builder, config.listen).await?
         };
         let (arrived, arrivals) = mpsc::channel(1);
+        let (asked, questions) = mpsc::channel(limits::WAITING_QUESTIONS);
         let mut tasks = JoinSet::new();
         let narrow = quic
             .create_server_config_builder(vec![PROTOCOL.to_vec()])
             .set_transport_config(limits::transport_config(limits::NARROW_WINDOW_BYTES));
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
-        tasks.spawn(lobby::run(own, Arc::new(narrow.build()), arrived));
+        tasks.spawn(lobby::run(own, Arc::new(narrow.build()), arrived, asked));
         if config.advertise.is_none() {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }
@@ -128,6 +132,7 @@ impl Endpoint {
             hubs,
             changes,
             arrivals: Mutex::new(arrivals),
+            questions: Mutex::new(questions),
             _tasks: tasks,
         };
         Ok(Self { shared: Arc::new(shared) })
@@ -184,7 +189,18 @@ impl Endpoint {
     /// Connects to the holder of `key`, in one round trip. It tries all of `addresses` at once, and
     /// the hubs at which the peer is or comes to be present.
     pub async fn dial(&self, key: Key, addresses: &[SocketAddr]) -> Result<Connection, DialError> {
-        self.dial_naming(key, addresses, &[]).await
+        self.dial_naming(key, addresses, &[], None).await
+    }
+
+    /// As [`Endpoint::dial`], with a [`Question`] of up to 100 bytes in the first packet. Its
+    /// [answer](Connection::answer) may come as soon as the connection is made.
+    pub async fn dial_asking(
+        &self,
+        key: Key,
+        addresses: &[SocketAddr],
+        question: &[u8],
+    ) -> Result<Connection, DialError> {
+        self.dial_naming(key, addresses, &[], Some(question)).await
     }
 
     /// As [`Endpoint::dial`], but only an endpoint that knows itself to be at one of `addresses`
@@ -195,7 +211,7 @@ impl Endpoint {
         key: Key,
         addresses: &[SocketAddr],
     ) -> Result<Connection, DialError> {
-        self.dial_naming(key, addresses, addresses).await
+        self.dial_naming(key, addresses, addresses, None).await
     }
 
     async fn dial_naming(
@@ -203,6 +219,7 @@ impl Endpoint {
         key: Key,
         addresses: &[SocketAddr],
         named: &[SocketAddr],
+        question: Option<&[u8]>,
     ) -> Result<Connection, DialError> {
         let (hubs, direct) = (&self.shared.hubs, self.direct_routes(addresses));
         let dial = async {
@@ -210,7 +227,7 @@ impl Endpoint {
                 hubs.call(key);
                 // Whoever else is at an old address, the peer itself may yet come to a hub.
                 let directly = async {
-                    let outcome = self.shake_hands(key, direct.clone(), named).await;
+                    let outcome = self.shake_hands(key, direct.clone(), named, question).await;
                     Some(outcome).filter(|it| !matches!(it, Err(DialError::Failed(_))))
                 };
                 tokio::select! {
@@ -218,7 +235,7 @@ impl Endpoint {
                     () = self.arrival_of(key) => {}
                 }
             }
-            self.shake_hands(key, [direct, hubs.routes_to(key)].concat(), named).await
+            self.shake_hands(key, [direct, hubs.routes_to(key)].concat(), named, question).await
         };
         timeout(limits::DIAL_TIMEOUT, dial).await.unwrap_or_else(|_| {
             // A hub is slow to notice that a laptop's lid has been closed.
@@ -238,6 +255,11 @@ impl Endpoint {
     /// It is a stranger until [`Connection::admit`]. Cancel-safe.
     pub async fn accept(&self) -> Option<Connection> {
         self.shared.arrivals.lock().await.recv().await
+    }
+
+    /// Waits for a question from a peer that is dialling us, or returns `None` once closed.
+    pub async fn next_question(&self) -> Option<Question> {
+        self.shared.questions.lock().await.recv().await
     }
 
     /// Starts a search of the local network, unless discovery is off.
@@ -266,11 +288,14 @@ impl Endpoint {
         key: Key,
         routes: Vec<TransportAddr>,
         named: &[SocketAddr],
+        question: Option<&[u8]>,
     ) -> Result<Connection, DialError> {
-        let key = PublicKey::from_bytes(&key).map_err(|_| DialError::InvalidKey)?;
-        let remote = EndpointAddr::from_parts(key, routes);
+        let id = PublicKey::from_bytes(&key).map_err(|_| DialError::InvalidKey)?;
+        let remote = EndpointAddr::from_parts(id, routes);
+        let seed = self.shared.quic.secret_key().to_bytes();
         loop {
-            let options = ConnectOptions::new().with_additional_alpns(addressee::encode(named));
+            let asked = question.and_then(|it| Asked::new(&seed, &key, it, SystemTime::now()));
+            let options = connect_options(named, asked.as_ref());
             let attempt = async {
                 let begun = self.shared.quic.connect_with_opts(remote.clone(), PROTOCOL, options);
                 Ok::<_, ConnectError>(begun.await?.await?)
@@ -280,7 +305,8 @@ impl Endpoint {
                 Err(error) if is_other_version(&error) => return Err(DialError::OtherVersion),
                 Err(error) => return Err(DialError::Failed(error.into())),
                 Ok(quic) => {
-                    let connection = Connection::new(quic, Arc::default());
+                    let mut connection = Connection::new(quic, Arc::default());
+                    connection.asked = asked.map(Arc::new);
                     connection.admit();
                     return Ok(connection);
                 }
@@ -295,6 +321,16 @@ impl Endpoint {
         };
         addresses.iter().map(route_to).collect()
     }
+}
+
+fn connect_options(named: &[SocketAddr], asked: Option<&Asked>) -> ConnectOptions {
+    let mut protocols = addressee::encode(named);
+    let mut options = ConnectOptions::new();
+    if let Some(asked) = asked {
+        protocols.push(asked.protocol.clone());
+        options = options.with_transport_config(limits::transport_config_for_asking());
+    }
+    options.with_additional_alpns(protocols)
 }
 
 /// An endpoint with no socket yet, which knows of no server.

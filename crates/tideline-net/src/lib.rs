@@ -49,6 +49,7 @@ mod limits;
 mod lobby;
 mod pinned;
 mod port_mapping;
+mod question;
 
 pub use changes::Change;
 pub use connection::{Connection, Traffic};
@@ -57,6 +58,7 @@ pub use endpoint::{Config, Endpoint};
 pub use error::{BindError, Cause, DialError, Disconnected, StreamError};
 pub use frames::{FrameReceiver, FrameSender};
 pub use hubs::{BadHub, Hub, HubState, Password};
+pub use question::Question;
 
 /// An Ed25519 public key, which names a peer.
 pub type Key = [u8; 32];

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use iroh::endpoint::{QuicTransportConfig, VarInt};
+use iroh::endpoint::{QuicTransportConfig, QuicTransportConfigBuilder, VarInt};
 
 use crate::congestion;
 
@@ -34,6 +34,13 @@ pub(crate) const ADMITTED_STREAMS: u32 = 256;
 /// Enough to fill the office link while a loss is repaired, yet well under the connection's
 /// window, so that one stalled stream does not stop the others.
 const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
+
+/// How far the time in a dial's question may be from this peer's clock.
+pub(crate) const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+/// How many such questions may wait for the host. Any more go unanswered.
+pub(crate) const WAITING_QUESTIONS: usize = WIDE_WINDOWS;
+/// The longest answer that a caller reads.
+pub(crate) const ANSWER_BYTES: usize = 16 * KIB as usize;
 
 /// Silence is noticed after at most the sum of these two.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -107,6 +114,15 @@ pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
 
 /// The settings with which every connection starts.
 pub(crate) fn transport_config(first_window_bytes: u32) -> QuicTransportConfig {
+    transport_builder(first_window_bytes).build()
+}
+
+/// The same for a dial with a question, whose answer comes on a one-way stream.
+pub(crate) fn transport_config_for_asking() -> QuicTransportConfig {
+    transport_builder(WIDE_WINDOW_BYTES).max_concurrent_uni_streams(1_u32.into()).build()
+}
+
+fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())
@@ -119,5 +135,4 @@ pub(crate) fn transport_config(first_window_bytes: u32) -> QuicTransportConfig {
         .default_path_max_idle_timeout(PATH_SILENCE)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .congestion_controller_factory(Arc::new(congestion::Factory))
-        .build()
 }

@@ -11,14 +11,17 @@
 
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Instant};
 
-use iroh::endpoint::{Accepting, ServerConfig};
+use iroh::endpoint::{self, Accepting, ConnectingError, ServerConfig};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     task::JoinSet,
     time::sleep,
 };
 
-use crate::{Connection, addressee::Addressee, connection::socket_address, limits};
+use crate::{
+    Connection, Question, addressee::Addressee, connection::socket_address, limits,
+    question::PendingAnswer,
+};
 
 /// Shakes hands with everyone who dials, side by side, until the endpoint closes. `narrow` is the
 /// endpoint's own configuration but for a narrow first window.
@@ -26,7 +29,9 @@ pub(crate) async fn run(
     own: Addressee,
     narrow: Arc<ServerConfig>,
     arrivals: mpsc::Sender<Connection>,
+    questions: mpsc::Sender<Question>,
 ) {
+    let seed = own.quic.secret_key().to_bytes();
     let mut lobby = Lobby::default();
     let wide_windows = Arc::new(Semaphore::new(limits::WIDE_WINDOWS));
     let mut visits = JoinSet::new();
@@ -49,12 +54,17 @@ pub(crate) async fn run(
             incoming.retry().ok();
             continue;
         }
+        // A besieged lobby does no more for a caller than it must.
+        let question = wide_window.as_ref().and_then(|_| Question::in_call(&incoming, &seed));
         let handshake = match wide_window {
             Some(_) => incoming.accept(),
             None => incoming.accept_with(narrow.clone()),
         };
         if let Ok(handshake) = handshake {
-            let visit = attend(handshake, lobby.enter(source), arrivals.clone());
+            let answer =
+                question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
+            let visit =
+                attend(shake_hands(handshake, answer), lobby.enter(source), arrivals.clone());
             visits.spawn(async move { settle(visit.await, source, wide_window) });
         }
     }
@@ -87,9 +97,24 @@ fn settle(
     source.filter(|_| departure == Departure::Stranger)
 }
 
+/// Finishes a handshake. If the caller asked a question, the answer goes as soon as it is ready.
+async fn shake_hands(
+    handshake: Accepting,
+    answer: Option<PendingAnswer>,
+) -> Result<endpoint::Connection, ConnectingError> {
+    let Some(answer) = answer else { return handshake.await };
+    let unproven = handshake.into_0rtt();
+    let quic = tokio::select! {
+        outcome = unproven.handshake_completed() => outcome,
+        _ = answer.send(&unproven) => unproven.handshake_completed().await,
+    }?;
+    // iroh takes the end of a handshake for its success, as long as the caller has shown a key.
+    quic.close_reason().map_or(Ok(quic), |reason| Err(reason.into()))
+}
+
 /// Holds one caller's place, which is given up by dropping `eviction`.
 async fn attend(
-    handshake: Accepting,
+    handshake: impl Future<Output = Result<endpoint::Connection, ConnectingError>>,
     mut eviction: Eviction,
     arrivals: mpsc::Sender<Connection>,
 ) -> Departure {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tideline_core::{Key, Op, Permissions, Refusal, VerifiedPack, graph::Cut};
+use tideline_core::{Key, Permissions, Refusal, VerifiedPack, graph::Cut};
 
 use crate::{
-    Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Opening, Progress,
-    Replica,
+    Access, CopyState, Decline, Disk, Event, Hello, Incoming, Message, Millis, Opening, Preview,
+    Progress, Replica,
     access::{chain_leads_to, introducer},
     fair_share::is_mostly_new,
     incoming::Content,
@@ -55,7 +55,6 @@ impl<D: Disk> Replica<D> {
         let round_trip = round_trip.min(limits::LONGEST_ROUND_TRIP);
         let mut session = Session::new(peer, self.access(peer), opening, round_trip, now);
         session.delivered = self.dossier.graph().whole();
-        self.shared = self.shared();
         self.sessions.remove(&peer);
         match opening {
             Opening::Accepted => {}
@@ -69,12 +68,7 @@ impl<D: Disk> Replica<D> {
                     }
                     _ => self.request_for(peer),
                 };
-                session.call(
-                    self.local(now),
-                    self.hello_to(session.access()),
-                    request,
-                    self.shared,
-                );
+                session.call(self.local(now), self.hello_to(session.access()), request);
             }
         }
         self.sessions.insert(peer, session);
@@ -82,7 +76,6 @@ impl<D: Disk> Replica<D> {
 
     /// Ends a session. What it had waiting for ancestors stays with the peer.
     pub fn detach(&mut self, peer: Key, now: Millis) {
-        self.shared = self.shared();
         self.sessions.remove(&peer);
         self.pull_news(now);
     }
@@ -92,18 +85,18 @@ impl<D: Disk> Replica<D> {
         self.with_session(peer, now, |session, local| session.restart(local, Request::Everything));
     }
 
-    /// Every operation before this one has been seen held by another member. It is only a hint, of
-    /// what to send first, which a host may keep for [`Replica::recall_shared`].
-    pub fn shared(&self) -> Op {
-        let members = self.sessions.values().filter(|session| session.access() == Access::Member);
-        members
-            .map(|session| session.first_lacking(self.dossier.graph()))
-            .fold(self.shared, Op::max)
+    /// What to tell a peer who is calling, before any session. Only a member is told, and only if
+    /// our tips would then ask them for everything.
+    pub fn preview_for(&self, peer: Key) -> Option<Preview> {
+        let is_wanted = self.access(peer) == Access::Member
+            && self.copy_state() == CopyState::Complete
+            && self.request_for(peer) == Request::Everything;
+        is_wanted.then(|| Preview::of(self.dossier.graph(), &self.essentials.cut))?
     }
 
-    /// Takes up a hint from before the dossier was last closed.
-    pub fn recall_shared(&mut self, shared: Op) {
-        self.shared = shared.min(self.dossier.graph().end());
+    /// Takes the preview of a peer whom we have called. It is of no use once their hello has come.
+    pub fn handle_preview(&mut self, peer: Key, preview: &Preview, now: Millis) {
+        self.with_session(peer, now, |session, local| session.on_preview(local, preview));
     }
 
     /// How the session with a peer is going.
@@ -358,6 +351,9 @@ impl<D: Disk> Replica<D> {
         let waiting: usize =
             self.sessions.values().map(|session| session.orphans.size_bytes()).sum();
         self.with_session(peer, now, |session, local| {
+            if epoch == Message::EARLY {
+                session.on_early_orphan(&pack);
+            }
             if session.access() == Access::Member
                 && waiting + pack.size_bytes() <= limits::ORPHAN_BYTES
             {

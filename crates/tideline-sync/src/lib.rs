@@ -6,6 +6,7 @@
 //! | When | The host |
 //! |---|---|
 //! | a stream opens or ends | calls [`Replica::attach`] or [`Replica::detach`] |
+//! | a caller asks during the handshake | sends [`Replica::preview_for`], which the caller gives to [`Replica::handle_preview`] |
 //! | a frame arrives | waits out [`Replica::deaf_until`], calls [`Replica::set_wall_clock`], then [`Incoming::check`] and [`Replica::handle_frame`] |
 //! | a long frame is still arriving | calls [`Replica::handle_arrival`] |
 //! | it has spent time on a frame that was [no news](Handled::NoNews) | calls [`Replica::charge_time`] |
@@ -32,6 +33,7 @@ pub mod limits;
 mod loader;
 mod message;
 mod notice;
+mod preview;
 mod progress;
 mod quotas;
 mod replica;
@@ -48,6 +50,7 @@ pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
 pub use loader::Loader;
 pub use message::{CopyState, Decline, End, Hello, Message, Query, Status, TipSummary, Tips};
+pub use preview::Preview;
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
 pub use session::Opening;

@@ -105,7 +105,11 @@ pub(crate) const DELAYED_AUTHORS: usize = 64;
 /// How many runs of others' work are picked out for one pack, while some author's is declined.
 pub(crate) const RELAYED_PIECES: usize = 4096;
 /// The most operations that are sent on the guess that the receiver lacks them.
-pub(crate) const EARLY_OPERATIONS: u32 = 65_536;
+pub(crate) const EARLY_OPERATIONS: usize = 65_536;
+/// The most logs in a preview. Past about 500, it takes too many packets to come with the handshake.
+pub(crate) const PREVIEWED_LOGS: usize = 1024;
+/// The most tips of forked logs in a preview.
+pub(crate) const PREVIEWED_FORKS: usize = 32;
 
 /// A longer round trip counts as this one. A peer can make its own seem as long as it likes, and
 /// others wait in proportion.

@@ -107,8 +107,6 @@ pub struct Replica<D> {
     pub(crate) sessions: BTreeMap<Key, Session>,
     /// No partner that waits to send a bulk is pinged before then.
     pub(crate) next_ping: Millis,
-    /// See [`Replica::shared`].
-    pub(crate) shared: Op,
     /// The sponsors whose allowance is used up. Our tips tell every member.
     pub(crate) no_room_for: Vec<Key>,
     pub(crate) accounts: BTreeMap<Option<Account>, Share>,
@@ -128,7 +126,6 @@ impl<D: Disk> Replica<D> {
             signer,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
             lists_changes: false,
-            shared: dossier.graph().end(),
             essentials: Essentials::new(dossier.now().essentials()),
             dossier,
             disk,
@@ -295,7 +292,6 @@ impl<D: Disk> Replica<D> {
     pub fn complete(&mut self) {
         if !self.is_complete && !self.dossier.graph().ledger().is_empty() {
             self.is_complete = true;
-            self.shared = self.dossier.graph().end();
             self.events.push_back(Event::Completed);
         }
     }

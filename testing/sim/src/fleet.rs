@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tideline_attacks::Attacker;
 use tideline_core::{Key, OpId, Signer};
-use tideline_sync::{Event, Handled, Incoming, Message, Millis, Opening, Replica, Violation};
+use tideline_sync::{
+    Event, Handled, Incoming, Message, Millis, Opening, Preview, Replica, Violation,
+};
 
 use crate::{
     Link,
@@ -137,9 +139,26 @@ impl Fleet {
 
     /// Opens a stream between two laptops, in place of any that they had.
     pub fn connect(&mut self, from: Key, to: Key, opening: Opening, link: Link) -> Result<()> {
+        self.disconnect(from, to);
+        let preview = self.laptop(to)?.replica.preview_for(from);
+        let preview = preview.map(|it| Preview::decode(&it.encode())).transpose()?;
+        self.connect_with_preview(from, to, opening, link, preview.as_ref())
+    }
+
+    /// As [`Fleet::connect`], with this in place of the preview that the handshake would bring.
+    pub fn connect_with_preview(
+        &mut self,
+        from: Key,
+        to: Key,
+        opening: Opening,
+        link: Link,
+        preview: Option<&Preview>,
+    ) -> Result<()> {
         let now = self.now;
         self.lay_pipes(from, to, link);
-        self.laptop(from)?.replica.attach(to, opening, 2 * link.delay, now);
+        let caller = &mut self.laptop(from)?.replica;
+        caller.attach(to, opening, 2 * link.delay, now);
+        preview.into_iter().for_each(|preview| caller.handle_preview(to, preview, now));
         self.laptop(to)?.replica.attach(from, Opening::Accepted, 2 * link.delay, now);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
-use tideline_core::{Author, Dossier, Key, Op, OpId, Refusal, Update, graph::Cut};
+use tideline_core::{Author, Dossier, Key, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
 use tideline_sync::{Damage, Loader, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
@@ -18,7 +18,6 @@ use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
 /// A record that exists from before a dossier's first block is stored until its last is.
 const INCOMPLETE: &str = "incomplete";
 
-const SHARED: &str = "shared";
 const QUOTAS: &str = "quotas";
 const NOTICES: &str = "notices";
 
@@ -110,11 +109,6 @@ impl OpenDossier {
         // What looks like damage may be blocks that build on work which is set aside.
         if !has_manifest || replica.is_damaged() || replica.needs_set_aside_work() {
             set_aside.bring_back(&mut replica, has_manifest, peer.now())?;
-        }
-        if let Some(Ok(shared)) = records.get(SHARED).ok().flatten().map(TryFrom::try_from) {
-            replica.recall_shared(Op(u32::from_le_bytes(shared)));
-            // After a crash it would be stale, and no hint is better than one that resends days.
-            _ = records.put(SHARED, &[], Durability::Cache);
         }
         replica
             .recall_notices(&records.get(NOTICES).ok().flatten().unwrap_or_default(), peer.now());
@@ -388,7 +382,6 @@ impl OpenDossier {
 
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
-        _ = self.records().put(SHARED, &self.replica.shared().0.to_le_bytes(), Durability::Cache);
         self.set_aside.complete(&mut self.replica, &mut self.damage_records, self.peer.now());
         self.damage_records.save_inventory(&mut self.replica);
         self.save_quotas();

@@ -1,12 +1,20 @@
 //! Connections. One serves every dossier that two peers share.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Instant};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    time::{Instant, SystemTime},
+};
 
-use tideline_core::Key;
+use tideline_core::{Key, OpId};
 use tideline_net::{Config, Connection, Endpoint, Traffic};
 use tokio::time::sleep;
 
-use super::{neighbours, partners, stream};
+use super::{
+    neighbours, partners,
+    preview::{self, PreviewRequest},
+    stream,
+};
 use crate::{Error, Peer, invitation, limits, mail, peer::unix_seconds};
 
 /// How to go online.
@@ -37,6 +45,8 @@ pub(crate) struct Contact {
     pub dialling_since: Option<Instant>,
     /// How many attempts in a row have come to nothing, and when the last did.
     pub failures: Option<(u32, Instant)>,
+    /// The time in its latest request for a preview, by its own clock.
+    pub last_asked_at: Option<SystemTime>,
     /// What connections that have ended carried.
     traffic: Traffic,
 }
@@ -46,6 +56,8 @@ pub(crate) struct Contact {
 pub(crate) struct Link {
     pub connection: Connection,
     pub since: Instant,
+    /// The dossier whose preview we asked for when we dialled.
+    pub previewed: Option<OpId>,
 }
 
 impl Link {
@@ -98,6 +110,7 @@ impl Peer {
         .await?;
         let endpoint = self.0.endpoint.get_or_init(|| bound);
         tokio::spawn(self.clone().answer_calls(endpoint.clone()));
+        tokio::spawn(preview::answer_requests(self.clone(), endpoint.clone()));
         tokio::spawn(neighbours::search(self.clone(), endpoint.clone()));
         tokio::spawn(self.clone().follow_changes(endpoint.clone()));
         self.state().network_since = Some(Instant::now());
@@ -185,8 +198,9 @@ impl Peer {
         self.state().book.announce(self.signer(), addresses, unix_seconds());
     }
 
-    /// The connection to a peer, dialled if there is none.
-    pub(crate) async fn connect(&self, key: Key) -> Result<Link, Error> {
+    /// The connection to a peer, dialled if there is none. The dial asks for a preview of `news_of`.
+    pub(crate) async fn connect(&self, key: Key, news_of: Option<OpId>) -> Result<Link, Error> {
+        let request = news_of.and_then(|id| PreviewRequest::new(self, id, key));
         let endpoint = self.0.endpoint.get().ok_or(Error::Offline)?;
         // It begins again only once, or a stream of new addresses could keep it from ending.
         let mut may_begin_again = true;
@@ -195,9 +209,15 @@ impl Peer {
                 return Ok(link);
             }
             let addresses = self.state().book.of(key);
+            let dial = async {
+                match &request {
+                    Some(it) => endpoint.dial_asking(key.0, &addresses, &it.encode()).await,
+                    None => endpoint.dial(key.0, &addresses).await,
+                }
+            };
             tokio::select! {
                 biased;
-                dialled = endpoint.dial(key.0, &addresses) => break dialled?,
+                dialled = dial => break dialled?,
                 () = self.hears_of_another_address(key, &addresses), if may_begin_again => {
                     may_begin_again = false;
                 }
@@ -206,12 +226,12 @@ impl Peer {
         if connection.remote_address().is_some() {
             self.state().book.note_answer(key);
         }
-        Ok(self.keep(connection))
+        Ok(self.keep(connection, request.map(|it| it.dossier)))
     }
 
     /// Adopts and serves a connection that was dialled from here.
-    pub(crate) fn keep(&self, connection: Connection) -> Link {
-        let link = Link { connection, since: Instant::now() };
+    pub(crate) fn keep(&self, connection: Connection, previewed: Option<OpId>) -> Link {
+        let link = Link { connection, since: Instant::now(), previewed };
         self.adopt(&link);
         tokio::spawn(self.clone().serve(link.clone()));
         link
@@ -254,7 +274,8 @@ impl Peer {
 
     async fn answer_calls(self, endpoint: Endpoint) {
         while let Some(connection) = endpoint.accept().await {
-            tokio::spawn(self.clone().serve(Link { connection, since: Instant::now() }));
+            let link = Link { connection, since: Instant::now(), previewed: None };
+            tokio::spawn(self.clone().serve(link));
         }
     }
 

@@ -9,6 +9,7 @@ mod hubs;
 mod lane;
 mod neighbours;
 pub(crate) mod partners;
+mod preview;
 pub(crate) mod request;
 mod search;
 pub(crate) mod send_queues;

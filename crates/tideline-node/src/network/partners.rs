@@ -293,12 +293,13 @@ fn close_unused_connections(state: &mut State) {
 }
 
 async fn visit(peer: Peer, key: Key, patience: Patience) {
+    let news_of = peer.focus_without_partners();
     let dial = async {
         if patience == Patience::Full {
-            return peer.connect(key).await.ok();
+            return peer.connect(key, news_of).await.ok();
         }
         tokio::select! {
-            Ok(link) = peer.connect(key) => Some(link),
+            Ok(link) = peer.connect(key, news_of) => Some(link),
             () = sleep(limits::SHORT_DIAL) => None,
         }
     };
@@ -346,6 +347,12 @@ impl Peer {
                 }
             });
         }
+    }
+
+    /// The dossier on screen, if it has no partner, as when the laptop has just come back.
+    fn focus_without_partners(&self) -> Option<OpId> {
+        let state = self.state();
+        state.focus.filter(|id| state.dossiers.get(id).is_some_and(|slot| slot.streams.is_empty()))
     }
 
     /// Whether some dossier of which `key` is a member has fewer partners than it should.

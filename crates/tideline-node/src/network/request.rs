@@ -149,7 +149,7 @@ impl Peer {
             }
             self.redirect(key, &addresses);
             let peer = self.clone();
-            dials.spawn(async move { peer.connect(key).await.map(|_| key) });
+            dials.spawn(async move { peer.connect(key, None).await.map(|_| key) });
         }
         let mut failure = None;
         while let Some(Ok(dialled)) = dials.join_next().await {
@@ -270,7 +270,7 @@ impl Peer {
         addresses: &[SocketAddr],
         observe: Observer,
     ) -> Result<Progress, Error> {
-        let link = self.meet_at(key, addresses).await?;
+        let link = self.meet_at(id, key, addresses).await?;
         let existing = self.stream_ending(id, key);
         let has_stream = existing.is_some();
         // A session left over from an earlier stream must not be mistaken for the new one.
@@ -312,8 +312,8 @@ impl Peer {
     /// A connection to a peer that is at one of `addresses`, if any are given. An ordinary dial may be
     /// answered first by another copy of the peer's home, which is still running somewhere else, or
     /// by another key at an address that the peer has left.
-    async fn meet_at(&self, key: Key, addresses: &[SocketAddr]) -> Result<Link, Error> {
-        let link = match self.meet(key).await {
+    async fn meet_at(&self, id: OpId, key: Key, addresses: &[SocketAddr]) -> Result<Link, Error> {
+        let link = match self.meet(id, key).await {
             Err(error @ Error::Dial(DialError::Failed(_) | DialError::OtherVersion))
                 if !addresses.is_empty() =>
             {
@@ -330,7 +330,7 @@ impl Peer {
             return Ok(link);
         }
         // A peer behind a forwarded port does not know that it is there, but may still answer first.
-        let link = self.meet(key).await?;
+        let link = self.meet(id, key).await?;
         if link.leads_elsewhere(addresses) {
             self.state().book.hint(key, found_at.as_slice());
             return Err(Error::Elsewhere);
@@ -341,16 +341,16 @@ impl Peer {
     /// A new connection to a peer at one of `addresses` and nowhere else, if it answers soon.
     async fn dial_exactly(&self, key: Key, addresses: &[SocketAddr]) -> Option<Link> {
         let dial = self.0.endpoint.get()?.dial_exactly(key.0, addresses);
-        Some(self.keep(timeout(limits::EXACT_DIAL, dial).await.ok()?.ok()?))
+        Some(self.keep(timeout(limits::EXACT_DIAL, dial).await.ok()?.ok()?, None))
     }
 
     /// A connection to a peer, whichever end makes it. If the peer has moved, and calls just as its
     /// old connection is closed, the transport sends every dial to the old address for as long as
     /// that call lasts.
-    async fn meet(&self, key: Key) -> Result<Link, Error> {
+    async fn meet(&self, id: OpId, key: Key) -> Result<Link, Error> {
         // The dial is left to finish, or two peers could each drop theirs for the other's.
         let peer = self.clone();
-        let dial = tokio::spawn(async move { peer.connect(key).await });
+        let dial = tokio::spawn(async move { peer.connect(key, Some(id)).await });
         let call = async {
             loop {
                 sleep(limits::SYNC_RETRY).await;

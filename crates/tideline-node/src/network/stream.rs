@@ -20,6 +20,7 @@ use super::{
     gossip::Gossip,
     greeting::{first_frame, is_heard},
     lane::{IncomingLane, LaneHeader},
+    preview,
     send_queues::SendQueues,
 };
 use crate::{
@@ -172,7 +173,7 @@ impl Task {
                 sleep(limits::REFUSAL_DELAY).await;
             };
             tokio::select! {
-                _ = task.converse(opening, hello, lane) => {}
+                _ = task.converse(&link, opening, hello, lane) => {}
                 _ = writing => {}
                 () = queues.closed() => {}
             }
@@ -209,6 +210,7 @@ impl Task {
 
     async fn converse(
         &mut self,
+        link: &Link,
         opening: Opening,
         hello: Option<Vec<u8>>,
         lane: oneshot::Receiver<FrameReceiver>,
@@ -237,6 +239,7 @@ impl Task {
         });
         self.worker = Some(worker.clone());
         let queues = self.queues.clone();
+        let previewing = preview::receive(link, self.dossier, &worker);
         let refilling = async {
             loop {
                 queues.room_again().await;
@@ -248,7 +251,7 @@ impl Task {
             ending = relaying_lane => ending,
             ending = self.relay_frames(&worker, unhandled) => ending,
             () = worker.clone().stopped() => None,
-            never = refilling => never,
+            (never, _) = async { tokio::join!(refilling, previewing) } => never,
         }
     }
 
@@ -397,7 +400,7 @@ mod tests {
         let (release, released) = oneshot::channel::<()>();
         worker.post(|_| _ = released.blocking_recv());
         worker.stop();
-        let (link, began) = (dee.connect(ann.key()).await.unwrap(), Instant::now());
+        let (link, began) = (dee.connect(ann.key(), None).await.unwrap(), Instant::now());
         tokio::spawn(open(dee.clone(), link, id, Opening::Chosen));
         let newest = || Some(ann.state().dossiers[&id].streams.get(&dee.key())?.since);
         wait_until(|| newest() > Some(began)).await;

@@ -34,7 +34,7 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Tips, limits,
+    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Preview, Tips, limits,
     notice::{NoticeInbox, NoticePacer},
 };
 
@@ -76,6 +76,8 @@ pub(crate) struct Session {
     pub introducer: Option<Key>,
     /// A member's packs that lack an ancestor.
     pub orphans: OrphanBuffer,
+    /// What the peer's early pack was signed up to, if that lacked an ancestor.
+    early_orphan: Vec<Name>,
     notices: NoticeInbox,
     pub fetch: Fetch,
     pub download: Download,
@@ -110,6 +112,7 @@ impl Session {
             is_source: false,
             introducer: None,
             orphans: OrphanBuffer::new(limits::SESSION_ORPHANS),
+            early_orphan: Vec::new(),
             notices: NoticeInbox::default(),
             fetch: Fetch::new(round_trip, now),
             download: Download::Idle,
@@ -128,15 +131,19 @@ impl Session {
         }
     }
 
-    /// Says all that a dialler can before it hears anything. Members are not known to hold the
-    /// operations from `unshared` on.
-    pub fn call(&mut self, local: Local, hello: Hello, request: Request, unshared: Op) {
+    /// Says all that a dialler can before it hears anything.
+    pub fn call(&mut self, local: Local, hello: Hello, request: Request) {
         self.conversation.say(Message::Hello(hello));
         self.send_tips(local, 0, false, request);
+    }
+
+    /// Sends what the peer seems to lack, a round trip before its tips could show that.
+    pub fn on_preview(&mut self, local: Local, preview: &Preview) {
         if let Treatment::Member(member) = &mut self.treatment
-            && request == Request::Everything
+            && (self.conversation.phase(), self.conversation.epoch()) == (Phase::Calling, 0)
+            && self.conversation.request() == Request::Everything
             && !self.is_source
-            && let Some(pack) = member.early_pack(local, unshared)
+            && let Some(pack) = member.early_pack(local, preview)
         {
             self.conversation.say(pack);
         }
@@ -249,6 +256,12 @@ impl Session {
         if self.conversation.declined().is_some() {
             return false;
         }
+        // A lean early pack fails if we have let a signature go, and its sender cannot tell.
+        let early_orphan = std::mem::take(&mut self.early_orphan);
+        if early_orphan.iter().any(|name| local.graph.locate(name).is_none()) && end.epoch == 0 {
+            self.begin_epoch(local, true, Request::Everything);
+            return false;
+        }
         let status = match &mut self.treatment {
             Treatment::Member(member) => member.status(local),
             Treatment::Outsider(_) => None,
@@ -354,6 +367,13 @@ impl Session {
     pub fn decline(&mut self, spare: Option<Key>, why: Decline) {
         self.statistics.has_declined_their_own |= why == Decline::Allowance(self.peer);
         self.conversation.decline(spare, why);
+    }
+
+    /// A member's early pack lacked an ancestor. The sender's other packs should make up for it.
+    pub fn on_early_orphan(&mut self, pack: &Pack) {
+        if self.access() == Access::Member {
+            self.early_orphan = pack.signed().collect();
+        }
     }
 
     /// A pack of this epoch lacked an ancestor. After one that we declined that is to be expected,

@@ -1,9 +1,6 @@
 //! What a session can tell its replica and the host. Nothing here changes it.
 
-use tideline_core::{
-    Op,
-    graph::{Cut, Graph, Name},
-};
+use tideline_core::graph::{Cut, Name};
 
 use super::{Local, Opening, Phase, Request, Session, Treatment};
 use crate::{Access, LeftBehind, Obstacle, Outcome, Progress};
@@ -38,14 +35,6 @@ impl Session {
     /// What the peer has said or shown that it holds.
     pub fn holdings(&self) -> &Cut {
         &self.known_holdings().confirmed
-    }
-
-    /// The first operation that the peer is not known to hold.
-    pub fn first_lacking(&self, graph: &Graph) -> Op {
-        let lacking = graph.branches().filter_map(|(id, branch)| {
-            Some(branch.op_at((self.holdings().seqs(graph, id).end..branch.seqs.end).next()?))
-        });
-        lacking.min().unwrap_or(graph.end())
     }
 
     pub fn progress(&self, local: Local) -> Progress {

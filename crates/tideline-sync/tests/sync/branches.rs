@@ -22,10 +22,7 @@ fn hand_out_branches(office: &mut Office, label: &str, count: usize, to: &[&str]
     draft.seal_as(&mal, 0)?.commit();
     for pack in copy.graph().packs(&mut had, &copy.graph().whole())? {
         for name in to {
-            let replica = &mut office.fleet.laptop(key(name))?.replica;
-            replica.import(&pack, 0)?;
-            // Otherwise they would go in an early pack, on the guess that nobody else has them.
-            replica.recall_shared(replica.dossier().graph().end());
+            office.fleet.laptop(key(name))?.replica.import(&pack, 0)?;
         }
     }
     Ok(())

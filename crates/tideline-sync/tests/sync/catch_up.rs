@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use tideline_core::{Op, Pack, Role};
 use tideline_sim::{Link, laptop::Home};
-use tideline_sync::{Event, Hello, Incoming, Message, Opening};
+use tideline_sync::{Event, Hello, Incoming, Message, Opening, Preview};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
@@ -68,31 +68,61 @@ fn offline_work_arrives_with_the_first_flight() -> Result<()> {
 }
 
 #[test]
-fn offline_work_sent_to_a_peer_who_lacks_its_past_costs_no_further_request() -> Result<()> {
+fn work_that_came_from_a_colleague_arrives_with_the_first_flight_too() -> Result<()> {
     let mut office = Office::of_editors(&["bob", "cy"])?;
     office.write("cy", "unseen by ann")?;
     office.sync("bob", "cy")?;
     office.type_keys("bob", 'b', 700)?;
     office.connect("bob", "ann")?;
     let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
-    assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
-    assert_eq!((office.progress("ann", "bob").rounds, office.peer("ann").replica.held()), (1, 0));
+    assert!(took <= ROUND_TRIP / 2 + 5, "{took} ms");
+    let anns = office.progress("ann", "bob");
+    assert_eq!((anns.rounds, anns.duplicates, office.peer("ann").replica.held()), (1, 0, 0));
     Ok(())
 }
 
+/// Has Ann call Bob with a preview that he gave some time ago.
+fn call_with_preview(office: &mut Office, preview: &Preview) -> Result<()> {
+    let (ann, bob) = (key("ann"), key("bob"));
+    office.fleet.connect_with_preview(ann, bob, Opening::Requested, Link::OFFICE, Some(preview))
+}
+
 #[test]
-fn a_wrong_guess_about_what_is_shared_costs_bytes_and_no_further_request() -> Result<()> {
+fn a_preview_that_is_out_of_date_costs_bytes_and_no_further_request() -> Result<()> {
     let mut office = Office::of_editors(&["bob"])?;
-    let shared = office.peer("bob").dossier().graph().end().0;
-    office.fleet.laptop(key("ann"))?.replica.recall_shared(Op(0));
+    let preview = office.peer("bob").replica.preview_for(key("ann")).context("no preview")?;
+    office.type_keys("ann", 'a', 300)?;
+    office.sync("ann", "bob")?;
     office.type_keys("ann", 'a', 1000)?;
     office.type_keys("bob", 'b', 700)?;
-    office.connect("ann", "bob")?;
+    call_with_preview(&mut office, &preview)?;
     let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
     assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
     office.fleet.run(5000)?;
     let bobs = office.progress("bob", "ann");
-    assert_eq!((bobs.rounds, bobs.received, bobs.duplicates), (1, 1000, shared.into()));
+    assert_eq!((bobs.rounds, bobs.received, bobs.duplicates), (1, 1000, 300));
+    Ok(())
+}
+
+#[test]
+fn a_preview_that_claims_too_much_costs_no_further_request() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    office.type_keys("ann", 'a', 300)?;
+    let preview = office.peer("ann").replica.preview_for(key("bob")).context("no preview")?;
+    office.type_keys("ann", 'a', 1000)?;
+    call_with_preview(&mut office, &preview)?;
+    let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+    assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
+    assert_eq!((office.progress("bob", "ann").rounds, office.peer("bob").replica.held()), (1, 0));
+    Ok(())
+}
+
+#[test]
+fn only_a_member_is_given_a_preview() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    office.remove("ann", "cy")?;
+    let is_given = |name| office.peer("ann").replica.preview_for(key(name)).is_some();
+    assert_eq!(["bob", "cy", "stranger"].map(is_given), [true, false, false]);
     Ok(())
 }
 

@@ -42,9 +42,6 @@ impl Office {
         for (name, _) in people {
             office.start(name, office.peer("ann").home());
         }
-        // Had they fetched their copies from her, she would know that they hold them.
-        let ann = &mut office.fleet.laptop(key("ann"))?.replica;
-        ann.recall_shared(ann.dossier().graph().end());
         Ok(office)
     }
 

@@ -28,7 +28,8 @@ use super::{
     phase::Phase,
 };
 use crate::{
-    Message, Millis, Obstacle, Query, Status, Tips, access::deciding, limits, notice::NoticeOutbox,
+    Message, Millis, Obstacle, Preview, Query, Status, Tips, access::deciding, limits,
+    notice::NoticeOutbox,
 };
 
 /// Operations that the graph has just gained.
@@ -130,11 +131,11 @@ impl Member {
     }
 
     /// There is none while a notice changes who is served, since it would go before the [`Preface`].
-    pub fn early_pack(&mut self, local: Local, unshared: Op) -> Option<Message> {
+    pub fn early_pack(&mut self, local: Local, preview: &Preview) -> Option<Message> {
         if local.permissions.unsettled().next().is_some() {
             return None;
         }
-        self.epoch.backlog.early_pack(local, unshared)
+        self.epoch.backlog.early_pack(local, preview)
     }
 
     /// Returns the answer to their query. `request` is what our own tips ask for.

@@ -15,9 +15,10 @@ use tideline_core::{
 
 use super::relaying::independent_of;
 use crate::{
-    Message,
+    Message, Preview,
     fair_share::served_bytes,
     limits,
+    preview::Guessed,
     session::{
         bulk::{bulk_mark, heavy_author},
         conversation::Conversation,
@@ -119,24 +120,24 @@ impl Backlog {
         self.live.is_empty() && self.chosen_from.covers(&self.requested)
     }
 
-    /// A pack of what is needed from `unshared` on, to go right behind our first tips.
+    /// A pack of what is needed beyond the peer's preview, to go right behind our first tips.
     ///
-    /// A returning laptop learns what its colleague lacks only a round trip after it could first
-    /// have sent anything. But what no member is known to hold, the colleague very likely lacks. A
-    /// wrong guess wastes bytes and never a round: the receiver holds such a pack without complaint.
-    pub fn early_pack(&mut self, local: Local, unshared: Op) -> Option<Message> {
-        let graph = local.graph;
-        if !(1..=limits::EARLY_OPERATIONS).contains(&(graph.end().0 - unshared.0)) {
+    /// A fork can make the guess wrong. That wastes bytes and no round, since the receiver holds
+    /// such a pack without complaint.
+    pub fn early_pack(&mut self, local: Local, preview: &Preview) -> Option<Message> {
+        let (graph, needed) = (local.graph, &local.essentials.cut);
+        let Guessed { held: base, signed } = preview.guess(graph);
+        if !(1..=limits::EARLY_OPERATIONS).contains(&needed.count_beyond(graph, &base)) {
             return None;
         }
-        let base = graph.before(unshared);
         let (mut want, mut result) = (base.clone(), base.clone());
-        let mut tips = ends_beyond(graph, &local.essentials.cut, &base);
+        let mut tips = ends_beyond(graph, needed, &base);
         // Someone else's flood may have been ended while the user was away.
-        let heavy = heavy_author(graph, &base, &local.essentials.cut).filter(|&it| it != local.me);
+        let heavy = heavy_author(graph, &base, needed).filter(|&it| it != local.me);
         tips.retain(|&tip| Some(graph.author(tip)) != heavy);
         graph.add_provable_history(&mut want, tips);
-        let bytes = graph.next_pack(&mut result, &want).ok()??;
+        let options = PackOptions { signed: Some(&signed), ..PackOptions::default() };
+        let bytes = graph.next_pack_with(&mut result, &want, options).ok()??;
         (bytes.len() <= limits::SESSION_ORPHANS.bytes).then(|| {
             self.guess = Some(Guess { base, result });
             Message::Pack { epoch: Message::EARLY, spare: None, bytes }

@@ -1,0 +1,83 @@
+//! Asking for a dossier's [`Preview`] in a dial, and answering that. It saves a returning laptop half
+//! a round trip, and its colleague can load the dossier while the handshake is under way.
+
+use tideline_core::{
+    Digest, Key, Malformed, OpId,
+    codec::{Put, Reader},
+};
+use tideline_net::{Endpoint, Question};
+use tideline_sync::Preview;
+
+use super::connections::Link;
+use crate::{Peer, dossier::worker::Worker};
+
+/// What a caller asks.
+pub(super) struct PreviewRequest {
+    pub dossier: OpId,
+    /// The digest in the caller's summary. A closed dossier that agrees with it stays closed.
+    digest: Digest,
+}
+
+impl PreviewRequest {
+    /// There is none unless we have a sound copy, and take `key` for a member.
+    pub fn new(peer: &Peer, dossier: OpId, key: Key) -> Option<Self> {
+        let summary = peer.state().summary(dossier).filter(|summary| summary.is_member(key))?;
+        Some(Self { dossier, digest: summary.hello.digest? })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put(&self.dossier.0);
+        out.put(&self.digest.0);
+        out
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut from = Reader::new(bytes);
+        let request =
+            Self { dossier: OpId::decode(&mut from)?, digest: Digest::decode(&mut from)? };
+        from.finish().map(|()| request)
+    }
+}
+
+/// Answers members' requests until the endpoint closes.
+pub(super) async fn answer_requests(peer: Peer, endpoint: Endpoint) {
+    while let Some(question) = endpoint.next_question().await {
+        if let Some(dossier) = dossier_to_preview(&peer, &question) {
+            tokio::spawn(answer(peer.clone(), dossier, question));
+        }
+    }
+}
+
+/// The dossier asked about, if the question is a member's and no replay, and there may be news.
+fn dossier_to_preview(peer: &Peer, question: &Question) -> Option<OpId> {
+    let PreviewRequest { dossier, digest } = PreviewRequest::decode(&question.bytes).ok()?;
+    let (caller, mut state) = (Key(question.caller), peer.state());
+    state.summary(dossier).filter(|summary| summary.is_member(caller))?;
+    let last_asked_at = &mut state.contacts.entry(caller).or_default().last_asked_at;
+    if *last_asked_at >= Some(question.asked_at) {
+        return None;
+    }
+    *last_asked_at = Some(question.asked_at);
+    let dormant = state.dossiers.get(&dossier)?.dormant();
+    dormant.is_none_or(|summary| summary.hello.digest != Some(digest)).then_some(dossier)
+}
+
+async fn answer(peer: Peer, dossier: OpId, question: Question) {
+    let Ok(worker) = peer.background_worker(dossier).await else { return };
+    peer.await_mail(dossier).await;
+    worker.post(move |open| {
+        if let Some(preview) = open.replica.preview_for(Key(question.caller)) {
+            question.answer(&preview.encode());
+        }
+    });
+}
+
+/// Waits for the preview that a link was dialled for, and hands it to the session.
+pub(super) async fn receive(link: &Link, dossier: OpId, worker: &Worker) -> Option<()> {
+    link.previewed.filter(|&previewed| previewed == dossier)?;
+    let preview = Preview::decode(&link.connection.answer().await?).ok()?;
+    let remote = Key(link.connection.remote_key());
+    worker.post(move |open| open.replica.handle_preview(remote, &preview, open.peer.now()));
+    Some(())
+}
