@@ -3,6 +3,8 @@
 //! A few hundred bytes can decompress to a full pack, whose signatures and records would take a
 //! receiver many milliseconds to find false. So a frame must be long enough to pay for its pack.
 
+use std::io::{self, Write};
+
 use tideline_core::{
     Malformed, Pack,
     codec::{Put, Reader},
@@ -15,7 +17,7 @@ const TOO_SHORT: Malformed = Malformed::Invalid("a frame is too short for the wo
 
 /// Appends the pack's length, its bytes (compressed if that is shorter), and any padding.
 pub(crate) fn put_pack(pack: &[u8], out: &mut Vec<u8>) {
-    let compressed = (pack.len() >= COMPRESS_FROM_BYTES).then(|| zstd::bulk::compress(pack, 1));
+    let compressed = (pack.len() >= COMPRESS_FROM_BYTES).then(|| compress(pack));
     let body = match &compressed {
         Some(Ok(compressed)) if compressed.len() < pack.len() => compressed,
         _ => pack,
@@ -23,6 +25,18 @@ pub(crate) fn put_pack(pack: &[u8], out: &mut Vec<u8>) {
     out.put_count(pack.len());
     out.put_bytes(body);
     out.put_bytes(&vec![0; least_bytes(pack).saturating_sub(body.len())]);
+}
+
+/// Ends a zstd block after each section. Blocks have their own Huffman codes, and one that is shared
+/// with random signatures would leave prose almost as long as it was.
+fn compress(pack: &[u8]) -> io::Result<Vec<u8>> {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
+    encoder.set_pledged_src_size(Some(pack.len() as u64))?;
+    for section in Pack::sections(pack).unwrap_or([pack, &[], &[]]) {
+        encoder.write_all(section)?;
+        encoder.flush()?;
+    }
+    encoder.finish()
 }
 
 /// Reads what [`put_pack`] wrote.

@@ -8,7 +8,7 @@
 use arrayvec::ArrayVec;
 use imbl::OrdMap;
 
-use super::{Branch, BranchId, Graph, Name, id_index::IdIndex};
+use super::{Branch, BranchId, Graph, Name, ShortName, id_index::IdIndex};
 use crate::{Log, Op};
 
 /// How many branches are searched, among those whose authors' keys begin alike.
@@ -42,21 +42,28 @@ impl Locator {
 impl Graph {
     /// The operation with this name, if it is here.
     pub fn locate(&self, name: &Name) -> Option<Op> {
-        let searched = self.searched_for(name).filter(|branch| branch.seqs.contains(&name.seq));
-        let mut at_seq = searched.map(|branch| branch.op_at(name.seq));
-        at_seq
-            .find(|&op| self.id(op).0.starts_with(&name.id))
+        self.search(name.author, name.log, name.seq, &name.id)
             .or_else(|| self.locator.indexed.like(&name.id).find(|&op| self.name(op) == *name))
+    }
+
+    /// An edit that fits a short name. Only the first few branches of a log are searched.
+    pub(crate) fn locate_short(&self, name: &ShortName) -> Option<Op> {
+        self.search(name.author, Log::Edits, name.seq, &name.id)
     }
 
     /// About the length of the longest path in the log that `name` belongs to. It may be too low for
     /// a log with many forks.
     pub fn longest_log_like(&self, name: &Name) -> u32 {
-        self.searched_for(name).map(|branch| branch.seqs.end).max().unwrap_or(0)
+        self.searched_for(name.author, name.log).map(|branch| branch.seqs.end).max().unwrap_or(0)
     }
 
-    fn searched_for(&self, name: &Name) -> impl Iterator<Item = &Branch> {
-        let ids = self.locator.searched.get(&(name.author, name.log));
+    fn search(&self, author: [u8; 4], log: Log, seq: u32, id_start: &[u8]) -> Option<Op> {
+        let searched = self.searched_for(author, log).filter(|branch| branch.seqs.contains(&seq));
+        searched.map(|branch| branch.op_at(seq)).find(|&op| self.id(op).0.starts_with(id_start))
+    }
+
+    fn searched_for(&self, author: [u8; 4], log: Log) -> impl Iterator<Item = &Branch> {
+        let ids = self.locator.searched.get(&(author, log));
         ids.into_iter().flatten().map(|&id| self.branch(id))
     }
 }

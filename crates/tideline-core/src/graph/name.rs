@@ -65,6 +65,33 @@ impl Name {
     }
 }
 
+/// Points to an edit in a third of the bytes of a [`Name`]. Its author can make it point to another
+/// fork of theirs, so whoever follows it must be ready to ask again by name.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ShortName {
+    pub(super) author: [u8; 4],
+    pub(super) seq: u32,
+    /// Enough of the id to tell apart forks that were not made to look alike.
+    pub(super) id: [u8; 2],
+}
+
+impl ShortName {
+    /// There is none for a permission operation.
+    pub fn of(Name { author, log, seq, id }: Name) -> Option<Self> {
+        (log == Log::Edits).then_some(Self { author, seq, id: [id[0], id[1]] })
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put(&self.author);
+        out.put_number(self.seq);
+        out.put(&self.id);
+    }
+
+    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { author: from.array()?, seq: from.number()?, id: from.array()? })
+    }
+}
+
 impl Log {
     pub(crate) fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         Ok(if from.flag()? { Self::Permissions } else { Self::Edits })

@@ -37,7 +37,7 @@ pub use select::PackOptions;
 use crate::{
     Digest, Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
     codec::{Put, Reader},
-    graph::{Effect, Graph, Name, Piece},
+    graph::{Effect, Graph, Name, Piece, ShortName},
     limits, verify_all,
 };
 
@@ -96,22 +96,43 @@ enum LaneStart {
     Empty(Key),
     /// At an operation that the receiver holds, or that comes earlier in the pack.
     At(Name),
+    /// The same, in a lean pack.
+    AtShort(ShortName),
 }
 
 impl LaneStart {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.put_byte(matches!(self, Self::At(_)).into());
+    /// The operation at which it begins, if that is here.
+    fn locate(&self, graph: &Graph) -> Option<Op> {
         match self {
-            Self::Empty(author) => out.put(&author.0),
-            Self::At(name) => name.encode(out),
+            Self::Empty(_) => None,
+            Self::At(name) => graph.locate(name),
+            Self::AtShort(name) => graph.locate_short(name),
+        }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Empty(author) => {
+                out.put_byte(0);
+                out.put(&author.0);
+            }
+            Self::At(name) => {
+                out.put_byte(1);
+                name.encode(out);
+            }
+            Self::AtShort(name) => {
+                out.put_byte(2);
+                name.encode(out);
+            }
         }
     }
 
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
-        if from.flag()? {
-            Name::decode(from).map(Self::At)
-        } else {
-            Key::decode(from).map(Self::Empty)
+        match from.byte()? {
+            0 => Key::decode(from).map(Self::Empty),
+            1 => Name::decode(from).map(Self::At),
+            2 => ShortName::decode(from).map(Self::AtShort),
+            _ => Err(Malformed::Unknown("kind of lane")),
         }
     }
 }
@@ -178,6 +199,15 @@ impl Pack {
         let header = Header::decode(&mut Reader::new(bytes))?;
         let for_work = header.work.div_ceil(limits::WORK_PER_FRAME_BYTE) as usize;
         Ok(for_work.max(header.signatures * size_of::<Signature>()))
+    }
+
+    /// Cuts an encoded pack into its signatures and names, its typed text and its records. They
+    /// have nothing in common, so each compresses better alone.
+    pub fn sections(bytes: &[u8]) -> Result<[&[u8]; 3], Malformed> {
+        let pack = Self::decode(bytes)?;
+        let (rest, records) = bytes.split_at(bytes.len() - pack.records.len());
+        let (names, typed) = rest.split_at(rest.len() - pack.typed.len());
+        Ok([names, typed, records])
     }
 
     /// The most work that reading it can take.

@@ -17,6 +17,24 @@ impl Pack {
     /// Adds the pack's operations to `draft`, and seals it with the pack's signatures.
     pub(crate) fn read_into<'a>(
         &self,
+        draft: Draft<'a>,
+        view: Option<&Cut>,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<Batch<'a>, Refusal> {
+        // A short name may have found the wrong fork. Anything can then go wrong, through no fault of
+        // the sender's, and the cure is that for a missing ancestor: a pack that is not lean.
+        let is_lean = self.lanes.iter().any(|lane| matches!(lane, LaneStart::AtShort(_)));
+        self.read_and_seal(draft, view, is_interrupted).map_err(|refusal| {
+            if is_lean && refusal != Refusal::Interrupted {
+                Refusal::MissingAncestor
+            } else {
+                refusal
+            }
+        })
+    }
+
+    fn read_and_seal<'a>(
+        &self,
         mut draft: Draft<'a>,
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
@@ -104,8 +122,9 @@ impl Lanes<'_> {
     }
 
     fn head(&mut self, graph: &Graph, lane: usize) -> Result<Option<Head>, Refusal> {
-        if let (None, LaneStart::At(name)) = (self.heads[lane], &self.starts[lane]) {
-            self.advance(graph, lane, graph.locate(name).ok_or(Refusal::MissingAncestor)?);
+        let start = &self.starts[lane];
+        if self.heads[lane].is_none() && !matches!(start, LaneStart::Empty(_)) {
+            self.advance(graph, lane, start.locate(graph).ok_or(Refusal::MissingAncestor)?);
         }
         Ok(self.heads[lane])
     }
@@ -120,7 +139,7 @@ impl Lanes<'_> {
         match (self.head(graph, lane)?, self.starts[lane]) {
             (Some(head), _) => Ok((graph.branch(head.branch).author, Some(head.op))),
             (None, LaneStart::Empty(author)) => Ok((author, None)),
-            (None, LaneStart::At(_)) => Err(Refusal::MissingAncestor),
+            (None, _) => Err(Refusal::MissingAncestor),
         }
     }
 }
@@ -296,5 +315,44 @@ impl<'a> Reading<'a, '_> {
 
     fn resolver(&mut self) -> Resolver<'_, 'a> {
         Resolver { graph: self.draft.graph(), lanes: &mut self.lanes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Dossier, Founding, PackOptions, Signer};
+
+    #[test]
+    fn a_short_name_that_finds_the_wrong_fork_is_a_missing_ancestor_and_no_forgery() {
+        let ann = Signer::from_seed([1; 32]);
+        let mut base = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let mut author = base.author(&ann, 0);
+        let root = author.new_document("notes").unwrap();
+        author.seal().unwrap().commit();
+        let write = |dossier: &mut Dossier, text: &str| {
+            let links = Links::following(ann.key(), Op(dossier.graph().end().0 - 1));
+            let mut draft = dossier.draft();
+            let edit = Edit::Insert { anchor: Anchor::after(root), text: text.into() };
+            let op = draft.edit(links, &edit).unwrap();
+            draft.seal_as(&ann, 0).unwrap().commit();
+            dossier.graph().id(op)
+        };
+        let mut forks = BTreeMap::new();
+        let twins = (0..).find_map(|nth| {
+            let mut fork = base.clone();
+            let id = write(&mut fork, &format!("fork {nth}"));
+            Some((forks.insert([id.0[0], id.0[1]], fork.clone())?, fork))
+        });
+        let (mut sender, mut receiver) = twins.unwrap();
+
+        let held = sender.graph().whole();
+        write(&mut sender, "more");
+        let (graph, options) = (sender.graph(), PackOptions::default());
+        let lean = PackOptions { signed: Some(&held), ..options };
+        let bytes = graph.next_pack_with(&mut held.clone(), &graph.whole(), lean).unwrap().unwrap();
+        let pack = Pack::decode(&bytes).unwrap().verify().unwrap();
+        assert!(pack.lanes.iter().all(|lane| lane.locate(receiver.graph()).is_some()));
+        assert_eq!(receiver.stage(&pack).err(), Some(Refusal::MissingAncestor));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::work;
+use super::{work, write::Naming};
 use crate::{
     Op, Unprovable,
     graph::{BranchId, Cut, Graph, Piece},
@@ -14,6 +14,7 @@ use crate::{
 pub struct PackOptions<'a> {
     /// The receiver has the signature of the last operation of each branch in this, so the pack may
     /// be *lean* and leave those out. They are most of the signatures that a revocation needs.
+    /// A lean pack also has short names, so the sender must be ready to send it again in full.
     pub signed: Option<&'a Cut>,
     /// The pack takes no more work than this, unless it cannot end sooner for want of signatures.
     /// Ordinary typing comes to about one byte for every forty units, and pasted text one for seven.
@@ -52,7 +53,9 @@ impl Graph {
             needed.retain(|&op| signed.last(self, self.position(op).0) != Some(op));
         }
         let witnesses = self.witnesses(needed)?;
-        let pack = self.encode_pack(&pieces, &witnesses, &|branch| have.seqs(self, branch).end);
+        let knows_tips = options.signed.is_some_and(|signed| signed.branches().next().is_some());
+        let naming = if knows_tips { Naming::Short } else { Naming::Full };
+        let pack = self.encode_pack(&pieces, &witnesses, &|it| have.seqs(self, it).end, naming);
         pieces.iter().for_each(|piece| have.raise(piece.branch(), piece.seqs().end));
         Ok(Some(pack))
     }

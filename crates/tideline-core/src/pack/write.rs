@@ -9,12 +9,20 @@ use super::{Block, LaneStart, VERSION, Witness, tag, work};
 use crate::{
     Char, Log, Op, Unprovable,
     codec::Put,
-    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece},
+    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece, ShortName},
     operation::LinkWriter,
 };
 
 /// For each branch, the end of the seqs that a pack's receiver holds before it.
 type HeldEnds<'a> = &'a dyn Fn(BranchId) -> u32;
+
+/// How a pack names the operations at which its lanes begin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Naming {
+    Full,
+    /// By short names, but for logs that are known to be forked.
+    Short,
+}
 
 impl Graph {
     /// The block of these operations. This cannot fail from one [seam](Graph::seams) to the next.
@@ -29,7 +37,14 @@ impl Graph {
     pub(crate) fn encode_block(&self, ops: Range<Op>, witnesses: &[Witness]) -> Block {
         let pieces = Vec::from_iter(self.pieces(ops.clone()));
         let needed = self.needed_before(ops.start, &pieces);
-        Block { pack: self.encode_pack(&pieces, witnesses, &|id| needed.seqs(self, id).end) }
+        Block {
+            pack: self.encode_pack(
+                &pieces,
+                witnesses,
+                &|id| needed.seqs(self, id).end,
+                Naming::Full,
+            ),
+        }
     }
 
     /// How far along each branch a block of `pieces`, which begins at `start`, links.
@@ -56,8 +71,9 @@ impl Graph {
         pieces: &[Piece],
         witnesses: &[Witness],
         held: HeldEnds,
+        naming: Naming,
     ) -> Vec<u8> {
-        let mut writer = Writer::new(self, held);
+        let mut writer = Writer::new(self, held, naming);
         let mut records = Vec::new();
         for few in pieces.chunks(FETCH_LINKS) {
             self.fetch_origins(few.iter().filter_map(linked_char));
@@ -88,6 +104,13 @@ fn linked_char(piece: &Piece) -> Option<Char> {
     }
 }
 
+fn start_at(graph: &Graph, op: Op, naming: Naming) -> LaneStart {
+    let is_unforked = || graph.branches_of(graph.author(op), Log::Edits).len() == 1;
+    let name = graph.name(op);
+    let short = ShortName::of(name).filter(|_| naming == Naming::Short && is_unforked());
+    short.map_or(LaneStart::At(name), LaneStart::AtShort)
+}
+
 struct Lane {
     start: LaneStart,
     /// The end of the seqs that it has come to.
@@ -97,6 +120,7 @@ struct Lane {
 struct Writer<'a> {
     graph: &'a Graph,
     held: HeldEnds<'a>,
+    naming: Naming,
     lanes: Vec<Lane>,
     lane_of_branch: BTreeMap<BranchId, usize>,
     /// A lane for each linked operation that no lane along a branch reaches.
@@ -105,10 +129,11 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(graph: &'a Graph, held: HeldEnds<'a>) -> Self {
+    fn new(graph: &'a Graph, held: HeldEnds<'a>, naming: Naming) -> Self {
         Self {
             graph,
             held,
+            naming,
             lanes: Vec::new(),
             lane_of_branch: BTreeMap::new(),
             lane_of_op: BTreeMap::new(),
@@ -194,7 +219,7 @@ impl<'a> Writer<'a> {
         *self.lane_of_branch.entry(id).or_insert_with(|| {
             let end = (self.held)(id);
             let start = match end.checked_sub(1) {
-                Some(seq) => LaneStart::At(self.graph.name(self.graph.op_on_path(id, seq))),
+                Some(seq) => start_at(self.graph, self.graph.op_on_path(id, seq), self.naming),
                 None => LaneStart::Empty(self.graph.branch(id).author),
             };
             self.lanes.push(Lane { start, end });
@@ -213,7 +238,7 @@ impl<'a> Writer<'a> {
 
     fn lane_at(&mut self, op: Op, seq: u32) -> usize {
         *self.lane_of_op.entry(op).or_insert_with(|| {
-            self.lanes.push(Lane { start: LaneStart::At(self.graph.name(op)), end: seq + 1 });
+            self.lanes.push(Lane { start: start_at(self.graph, op, self.naming), end: seq + 1 });
             self.lanes.len() - 1
         })
     }
