@@ -133,6 +133,8 @@ fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
         .keep_alive_interval(KEEP_ALIVE)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS).into()))
         .default_path_max_idle_timeout(PATH_SILENCE)
+        // The probes would be a tenth of a catch-up's bytes, and larger packets save one in a hundred.
+        .mtu_discovery_config(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .congestion_controller_factory(Arc::new(congestion::Factory))
 }
