@@ -210,7 +210,7 @@ mod tests {
         let is_heard_as = |seed| {
             let protocol = [
                 PREFIX,
-                MontgomeryPoint::mul_base_clamped(throwaway).as_bytes(),
+                &MontgomeryPoint::mul_base_clamped(throwaway).to_bytes(),
                 &anonymous.seal(Part::Caller, &key(seed)),
                 &secret.seal(Part::Question, &time.to_le_bytes()),
             ];

@@ -6,7 +6,7 @@ mod support;
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use support::{Peer, exchange};
 use tideline_net::{Connection, Disconnected};
 use tideline_netem::{Link, Network};
@@ -24,6 +24,28 @@ async fn timed(connection: &Connection, up_bytes: usize, down_bytes: usize) -> R
     let start = Instant::now();
     exchange(connection, up_bytes, down_bytes).await?;
     Ok(start.elapsed())
+}
+
+#[tokio::test]
+async fn an_answer_as_long_as_a_preview_of_300_authors_comes_with_the_handshake() -> Result<()> {
+    let network = Network::start(1)?;
+    let link = Link { round_trip: Duration::from_millis(250), ..Link::OFFICE };
+    let ana = Peer::join(&network, link).await?;
+    let ben = Peer::join(&network, Link::UNLIMITED).await?;
+    let answering = async {
+        let question = ben.endpoint.next_question().await.context("no question")?;
+        assert_eq!((question.caller, &question.bytes[..]), (ana.endpoint.key(), &[5; 64][..]));
+        question.answer(&[7; 1800]);
+        // Nothing more of Ana's reaches Ben, so her half of the handshake is never finished.
+        network.set_link(ana.host, Link { up_kbit: 0, ..link });
+        Ok(())
+    };
+    let asking = async {
+        let (key, addresses) = (ben.endpoint.key(), ben.endpoint.addresses());
+        anyhow::Ok(ana.endpoint.dial_asking(key, &addresses, &[5; 64]).await?.answer().await)
+    };
+    assert_eq!(tokio::try_join!(answering, asking)?.1, Some(vec![7; 1800]));
+    Ok(())
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! Reconciliation and spreading among honest members.
 
 use anyhow::{Context, Result};
-use tideline_core::{Op, Pack, Role};
-use tideline_sim::{Link, laptop::Home};
+use tideline_core::{Pack, Role};
+use tideline_sim::{Link, fleet::Fleet, laptop::Home};
 use tideline_sync::{Event, Hello, Incoming, Message, Opening, Preview};
 
 use crate::office::{Office, ROUND_TRIP, key};
@@ -114,6 +114,47 @@ fn a_preview_that_claims_too_much_costs_no_further_request() -> Result<()> {
     let took = office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
     assert!(took <= ROUND_TRIP * 3 / 2 + 5, "{took} ms");
     assert_eq!((office.progress("bob", "ann").rounds, office.peer("bob").replica.held()), (1, 0));
+    Ok(())
+}
+
+#[test]
+fn an_early_pack_that_lacks_a_signature_is_sent_again_before_the_catch_up_ends() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
+    office.type_keys("cy", 'c', 5)?;
+    office.sync("cy", "ann")?;
+    let preview = office.peer("ann").replica.preview_for(key("bob")).context("no preview")?;
+    // Bob gets only the signature of Cy's tenth keystroke, and the removal pins that of the fifth.
+    office.type_keys("cy", 'c', 5)?;
+    office.sync("cy", "bob")?;
+    office.remove("ann", "dee")?;
+    call_with_preview(&mut office, &preview)?;
+    // With other news, differing digests would not give the loss away.
+    office.type_keys("ann", 'a', 1)?;
+    let is_over = |fleet: &Fleet| {
+        fleet.laptops()[&key("ann")].replica.progress(key("bob")).is_some_and(|it| it.is_caught_up)
+    };
+    office.fleet.run_until(10_000, is_over)?.context("no end")?;
+    assert!(office.agree(&["ann", "bob"]));
+    Ok(())
+}
+
+#[test]
+fn typing_during_a_slow_catch_up_adds_no_request() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy", "dee"])?;
+    for (author, holder) in [("cy", "ann"), ("dee", "bob")] {
+        (0..300).try_for_each(|nth| {
+            office.insert(author, Some(0), &format!("{nth} {}", key(&nth.to_string())))
+        })?;
+        office.sync(author, holder)?;
+    }
+    office.fleet.connect(key("ann"), key("bob"), Opening::Requested, Link::FIELD)?;
+    for _ in 0..60 {
+        ["ann", "bob"].iter().try_for_each(|name| office.insert(name, Some(1), "x"))?;
+        office.fleet.run(50)?;
+    }
+    office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
+    let rounds = [office.progress("ann", "bob").rounds, office.progress("bob", "ann").rounds];
+    assert_eq!(rounds, [1, 1]);
     Ok(())
 }
 
