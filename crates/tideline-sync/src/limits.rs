@@ -110,6 +110,8 @@ pub(crate) const EARLY_OPERATIONS: usize = 65_536;
 pub(crate) const PREVIEWED_LOGS: usize = 1024;
 /// The most tips of forked logs in a preview.
 pub(crate) const PREVIEWED_FORKS: usize = 32;
+/// The most of those from one log.
+pub(crate) const PREVIEWED_FORKS_OF_A_LOG: usize = 4;
 
 /// A longer round trip counts as this one. A peer can make its own seem as long as it likes, and
 /// others wait in proportion.

@@ -5,7 +5,7 @@
 //! would take seven for 300 authors, so a preview gives only the length of each log. Lengths hide
 //! forks, which is why nothing but the early pack relies on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Key, Log, Malformed,
@@ -25,7 +25,7 @@ const FORKED: u32 = 0;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Preview {
     lengths: BTreeMap<LogHint, u32>,
-    /// The tips of the forked logs, but for those that are crowded.
+    /// The tips of the first few essential branches of each forked log.
     fork_tips: Vec<Name>,
 }
 
@@ -48,22 +48,29 @@ impl Preview {
             }
             let length = if log.len() == 1 { branch.seqs.end } else { FORKED };
             preview.lengths.insert(hint(branch.author, branch.log), length);
-            if (2..=limits::LISTED_BRANCHES).contains(&log.len()) {
-                preview.fork_tips.extend(log.iter().map(|&id| graph.name(graph.branch(id).tip())));
+            if length == FORKED {
+                let essential = log.iter().filter(|&&id| essentials.end(id) > 0);
+                let tips = essential.map(|&id| graph.name(graph.branch(id).tip()));
+                preview.fork_tips.extend(tips.take(limits::PREVIEWED_FORKS_OF_A_LOG));
             }
         }
         preview.fork_tips.truncate(limits::PREVIEWED_FORKS);
         (preview.lengths.len() <= limits::PREVIEWED_LOGS).then_some(preview)
     }
 
-    /// Where in doubt, the sender is taken to hold a branch, so that history is not sent again.
+    /// Of a forked log, the sender is taken to hold the first branch, and to hold the other forks
+    /// if it has named any of them. So what the two have long shared is not sent again.
     pub(crate) fn guess(&self, graph: &Graph) -> Guessed {
         let mut signed = graph.cut_of(self.fork_tips.iter().filter_map(|name| graph.locate(name)));
         let mut held = signed.clone();
+        let log_of = |id| graph.branches_of(graph.branch(id).author, graph.branch(id).log)[0];
+        let forks = signed.branches().filter(|&id| log_of(id) != id);
+        let logs_with_shared_forks = BTreeSet::from_iter(forks.map(log_of));
         for (id, branch) in graph.branches() {
-            let is_first = graph.branches_of(branch.author, branch.log)[0] == id;
+            let is_first = log_of(id) == id;
+            let is_presumed = is_first || logs_with_shared_forks.contains(&log_of(id));
             match self.lengths.get(&hint(branch.author, branch.log)) {
-                Some(&FORKED) if signed.end(id) == 0 => held.insert(graph, branch.tip()),
+                Some(&FORKED) if is_presumed && signed.end(id) == 0 => held.insert(graph, branch.tip()),
                 Some(&length) if is_first && length > branch.seqs.end => {
                     held.insert(graph, branch.tip());
                 }
