@@ -56,6 +56,9 @@ pub struct Tips {
     /// The end of each branch that is not summarised, also to be answered as a [`Message::Probe`].
     /// Only members are told.
     pub names: Option<Query>,
+    /// If these tips answer the receiver's: a bit for each of those names that is a tip of the
+    /// sender's too, and is therefore left out of `names`.
+    pub same: Vec<u8>,
     /// The ends of the other branches.
     pub summary: TipSummary,
     /// The sponsors whose allowance is used up, so that their excluded work would be declined.
@@ -212,6 +215,7 @@ impl Message {
                 out.put(&[tag::TIPS, tips.careful.into(), tips.pull.into(), tips.busy.into()]);
                 out.put_number(tips.epoch);
                 out.put_option(tips.names.as_ref(), Query::encode);
+                out.put_bytes(&tips.same);
                 for digests in [&tips.summary.essential, &tips.summary.excluded] {
                     out.put_list(digests, |digest, out| out.put(&digest.0));
                 }
@@ -292,6 +296,7 @@ impl Message {
                 busy: from.flag()?,
                 epoch: from.number()?,
                 names: from.option(Query::decode)?,
+                same: from.bytes(limits::NAMES / 8, "an answer")?.into(),
                 summary: TipSummary { essential: digests(from)?, excluded: digests(from)? },
                 no_room_for: from.list(
                     limits::DECLINED_SPONSORS,

@@ -103,6 +103,14 @@ impl Holdings {
         bits
     }
 
+    /// Notes which of the tips that we named are theirs too.
+    pub fn note_same_tips(&mut self, graph: &Graph, ours: &[Op], bits: &[u8]) {
+        for (_, &tip) in ours.iter().enumerate().filter(|&(index, _)| is_set(bits, index)) {
+            self.confirmed.insert(graph, tip);
+            self.signed.insert(graph, tip);
+        }
+    }
+
     /// Notes that a pack of theirs was taken, and returns the operations that it has signatures for.
     pub fn note_pack(&mut self, graph: &Graph, pack: &Pack) -> Vec<Op> {
         let signed = Vec::from_iter(pack.signed().filter_map(|name| graph.locate(&name)));
@@ -149,7 +157,7 @@ impl Holdings {
     pub fn on_holds(&mut self, graph: &Graph, number: u32, bits: &[u8]) {
         self.has_answered |= self.unanswered.contains_key(&number);
         for (index, op) in self.unanswered.remove(&number).into_iter().flatten().enumerate() {
-            if bits.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1) {
+            if is_set(bits, index) {
                 self.confirmed.insert(graph, op);
             } else {
                 self.denied.insert(graph.position(op).0);
@@ -247,6 +255,10 @@ impl Holdings {
             }
         }
     }
+}
+
+fn is_set(bits: &[u8], index: usize) -> bool {
+    bits.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
 }
 
 /// Operations from the last of `seqs` back to the first, each a quarter further than the last. So at

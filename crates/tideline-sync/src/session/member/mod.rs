@@ -74,6 +74,10 @@ struct Epoch {
     upload: Upload,
     /// What they know us to hold.
     announced: Cut,
+    /// The tips that we named, in order.
+    named_tips: Vec<Op>,
+    /// The tips that they named, in order, if we hold them.
+    their_tips: Vec<Option<Op>>,
     /// What their tips asked for, once those have come.
     their_request: Option<Request>,
     /// If their tips showed that they take us for no member: the notices that say otherwise.
@@ -122,12 +126,14 @@ impl Member {
         local: Local,
         tips: &mut Tips,
     ) {
-        let all = AllTips::of(local.graph, &local.essentials.cut);
+        let mut all = AllTips::of(local.graph, &local.essentials.cut);
+        tips.same = all.leave_out(&std::mem::take(&mut self.epoch.their_tips));
         let number = conversation.next_query();
         tips.names = Some(self.epoch.holdings.query(local.graph, number, &all.listed));
         tips.summary = all.summary(local.graph);
         tips.no_room_for = local.no_room_for.into();
         self.epoch.announced = local.graph.whole();
+        self.epoch.named_tips = all.listed;
     }
 
     /// There is none while a notice changes who is served, since it would go before the [`Preface`].
@@ -163,6 +169,8 @@ impl Member {
         let all = AllTips::of(graph, &local.essentials.cut);
         let unlisted = all.compare(graph, &tips.summary, &mut holdings.confirmed);
         holdings.listing = Listing::CompleteBut(unlisted);
+        self.epoch.holdings.note_same_tips(graph, &self.epoch.named_tips, &tips.same);
+        self.epoch.their_tips = names.iter().map(|name| graph.locate(name)).collect();
         Some(Message::Holds(*number, bits))
     }
 

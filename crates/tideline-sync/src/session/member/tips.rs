@@ -5,6 +5,8 @@
 //! is only summarised. Its tips are asked about later, if the digests differ and there is something
 //! to send on them.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{
     Digest, Op,
     graph::{Cut, Graph},
@@ -42,6 +44,18 @@ impl AllTips {
         all.essential = essentials.tips(graph);
         all.essential.retain(|&tip| !is_listed[graph.position(tip).0.0 as usize]);
         all
+    }
+
+    /// Ceases to list the tips that a peer has just named as its own, and returns a bit for each of
+    /// those names. Between colleagues who meet often, that is nearly all of them.
+    pub fn leave_out(&mut self, theirs: &[Option<Op>]) -> Vec<u8> {
+        let mut differing = BTreeSet::from_iter(self.listed.iter().copied());
+        let mut bits = vec![0; theirs.len().div_ceil(8)];
+        for (index, tip) in theirs.iter().enumerate() {
+            bits[index / 8] |= u8::from(tip.is_some_and(|it| differing.remove(&it))) << (index % 8);
+        }
+        self.listed.retain(|tip| differing.contains(tip));
+        bits
     }
 
     pub fn summary(&self, graph: &Graph) -> TipSummary {
