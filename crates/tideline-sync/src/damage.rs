@@ -167,7 +167,14 @@ impl<D: Disk> Replica<D> {
         let (graph, set_aside) = (self.dossier.graph(), self.manifest().tips());
         let Loss { lacking, has_unlisted_blocks } = &self.loss;
         // The part of a branch that counts stays in the log when the rest is set aside.
-        let held = [graph.whole().tips(graph), self.essentials.cut.tips(graph)].concat();
+        let mut tips = graph.whole().tips(graph);
+        // A partner may have sent the beginning of such work again, and the next division takes it out.
+        tips.retain(|&tip| {
+            let name = graph.name(tip);
+            let onward = Name::all_at(graph.author(tip), name.log, name.seq..u32::MAX);
+            set_aside.range(onward).next().is_none()
+        });
+        let held = [tips, self.essentials.cut.tips(graph)].concat();
         let held = held.into_iter().map(|tip| graph.name(tip)).filter(|it| !set_aside.contains(it));
         Inventory {
             // A later inventory knows no more of the lost blocks than the one that missed them.
