@@ -70,7 +70,9 @@ impl Preview {
             let is_first = log_of(id) == id;
             let is_presumed = is_first || logs_with_shared_forks.contains(&log_of(id));
             match self.lengths.get(&hint(branch.author, branch.log)) {
-                Some(&FORKED) if is_presumed && signed.end(id) == 0 => held.insert(graph, branch.tip()),
+                Some(&FORKED) if is_presumed && signed.end(id) == 0 => {
+                    held.insert(graph, branch.tip())
+                }
                 Some(&length) if is_first && length > branch.seqs.end => {
                     held.insert(graph, branch.tip());
                 }
