@@ -60,7 +60,8 @@ impl Preface {
     /// The preface for a peer that has sent these tips.
     pub fn after(tips: &Tips) -> Self {
         let names_none = tips.names.as_ref().is_some_and(|query| query.names.is_empty());
-        let is_for_first_copy = names_none && tips.summary.is_empty();
+        let shares_none = tips.same.iter().all(|&bits| bits == 0);
+        let is_for_first_copy = names_none && shares_none && tips.summary.is_empty();
         Self { is_for_first_copy, outbox: NoticeOutbox::default() }
     }
 
