@@ -140,7 +140,9 @@ impl Fleet {
     /// Opens a stream between two laptops, in place of any that they had.
     pub fn connect(&mut self, from: Key, to: Key, opening: Opening, link: Link) -> Result<()> {
         self.disconnect(from, to);
-        let preview = self.laptop(to)?.replica.preview_for(from);
+        // As on a real peer, a laptop that has partners asks for a preview only at its user's wish.
+        let is_asked = opening == Opening::Requested || self.partners(from).is_empty();
+        let preview = self.laptop(to)?.replica.preview_for(from).filter(|_| is_asked);
         let preview = preview.map(|it| Preview::decode(&it.encode())).transpose()?;
         self.connect_with_preview(from, to, opening, link, preview.as_ref())
     }
