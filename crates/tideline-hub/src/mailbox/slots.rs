@@ -19,14 +19,14 @@ pub(super) fn exchange(
     if !note.is_empty() {
         // A note that is already here is not written again, so that polling costs no sync of the disk.
         database.execute(
-            "INSERT INTO notes VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+            "INSERT INTO slots VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
              SET note = excluded.note, posted_at_s = excluded.posted_at_s WHERE note != excluded.note",
             params![slot.0, caller.0, note, now_s],
         )?;
     }
     // The newest are listed, so that a crowd of old requests hides neither a new one nor the answer.
     let mut notes = database.prepare_cached(
-        "SELECT note FROM notes WHERE slot = ?1 ORDER BY posted_at_s DESC LIMIT ?2",
+        "SELECT note FROM slots WHERE slot = ?1 ORDER BY posted_at_s DESC LIMIT ?2",
     )?;
     let notes = notes.query_map(params![slot.0, SLOT_NOTES as u32], |row| row.get(0))?;
     notes.collect::<Result<_, _>>().map(Reply::Bodies)

@@ -35,7 +35,7 @@ const SCHEMA: &str = "
         key INTEGER NOT NULL, posted_at_s INTEGER NOT NULL, bytes INTEGER NOT NULL,
         body_hash BLOB NOT NULL, signature BLOB NOT NULL, label BLOB NOT NULL, body BLOB NOT NULL,
         UNIQUE (mailbox, serial));
-    CREATE TABLE IF NOT EXISTS notes (
+    CREATE TABLE IF NOT EXISTS slots (
         slot BLOB NOT NULL, author BLOB NOT NULL, note BLOB NOT NULL, posted_at_s INTEGER NOT NULL,
         PRIMARY KEY (slot, author)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS parcels_by_key ON parcels (key, posted_at_s, bytes);";
@@ -109,7 +109,7 @@ impl Store {
                 [before_s],
             )?;
             database.execute("DELETE FROM parcels WHERE posted_at_s < ?1", [before_s])?;
-            database.execute("DELETE FROM notes WHERE posted_at_s < ?1", [before_s])?;
+            database.execute("DELETE FROM slots WHERE posted_at_s < ?1", [before_s])?;
             database.execute_batch(
                 "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row);
                  DELETE FROM mailboxes WHERE NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = mailboxes.row);",
