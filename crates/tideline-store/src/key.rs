@@ -63,7 +63,9 @@ pub(crate) fn exists(home: &Path) -> bool {
 pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result<(), Error> {
     let (names, label, bytes, superseded) = match passphrase {
         Some(passphrase) => {
-            (SEALED_COPIES, SEALED_LABEL, passphrase::wrap(seed, passphrase).at(home)?, COPIES)
+            // The first copy decides which passphrase is in force, so it is written last.
+            let [first, second] = SEALED_COPIES;
+            ([second, first], SEALED_LABEL, passphrase::wrap(seed, passphrase).at(home)?, COPIES)
         }
         None => (COPIES, LABEL, seed.to_vec(), SEALED_COPIES),
     };
@@ -83,7 +85,7 @@ pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<Seed, Error> {
     let [first, second] =
         SEALED_COPIES.map(|name| files::read_checked(&home.join(name), SEALED_LABEL));
     let copies = [first?, second?];
-    // The first copy is the newer, if a crash interrupted a change of passphrase.
+    // If the copies differ, a change of passphrase was interrupted, and is now undone.
     let wrapped = copies.iter().flatten().next().ok_or(Error::KeyDamaged(home.to_owned()))?;
     let seed = passphrase::unwrap(wrapped, passphrase).at(home)?.ok_or(Error::WrongPassphrase)?;
     for (name, _) in SEALED_COPIES.iter().zip(&copies).filter(|it| it.1.as_ref() != Some(wrapped)) {

@@ -63,3 +63,18 @@ fn a_home_opens_after_each_step_of_sealing() {
         check();
     }
 }
+
+#[test]
+fn a_change_of_passphrase_that_fails_on_either_copy_leaves_the_old_one_in_force() {
+    for name in ["key.sealed", "key.sealed.copy"] {
+        let root = tempdir().unwrap();
+        let (home, copy) = (Home::open(root.path()).unwrap(), root.path().join(name));
+        home.seal(PASSPHRASE).unwrap();
+        // No file can take the place of a folder.
+        let bytes = fs::read(&copy).unwrap();
+        fs::remove_file(&copy).and_then(|()| fs::create_dir(&copy)).unwrap();
+        home.seal("another one").unwrap_err();
+        fs::remove_dir(&copy).and_then(|()| fs::write(&copy, bytes)).unwrap();
+        Home::open(root.path()).unwrap().unlock(PASSPHRASE).unwrap();
+    }
+}
