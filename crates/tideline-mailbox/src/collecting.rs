@@ -43,10 +43,20 @@ impl<D: Disk> Collector<'_, D> {
         }
     }
 
+    /// Whether a parcel's poster knew of a removal that is not known here. Half a first copy cannot
+    /// be expected to know.
+    pub fn lacks_removals(&self, Received { contents, .. }: &Received) -> bool {
+        let Some(Unsealed { label: Label::Pack { removals, .. }, .. }) = contents else {
+            return false;
+        };
+        let ledger = self.replica.dossier().permissions().ledger;
+        self.replica.is_complete() && removals.iter().any(|&id| ledger.find(id).is_none())
+    }
+
     /// Takes a parcel, and says whether it shows the first copy to be whole.
-    pub fn take(&mut self, Received { poster, contents }: &Received) -> Result<bool, VisitError> {
-        let poster = *poster;
-        let Some(contents) = contents else {
+    pub fn take(&mut self, parcel: &Received) -> Result<bool, VisitError> {
+        let poster = parcel.poster;
+        let Some(contents) = &parcel.contents else {
             self.note_failure(poster, None);
             return Ok(false);
         };
@@ -60,9 +70,10 @@ impl<D: Disk> Collector<'_, D> {
                 self.note_failure(poster, None)
             }
             Label::Notices { .. } => {}
-            Label::Pack { served, ends, is_needed } => {
+            Label::Pack { served, ends, is_needed, .. } => {
                 let is_served = self.serves_user(poster, served, contents);
-                self.take_pack(poster, &contents.body, ends, (*is_needed, is_served))?;
+                let body = if self.lacks_removals(parcel) { &Body::Bad } else { &contents.body };
+                self.take_pack(poster, body, ends, (*is_needed, is_served))?;
             }
             Label::Copy { served, tips } if self.serves_user(poster, served, contents) => {
                 let lacking = self.lacking(tips);
@@ -102,16 +113,12 @@ impl<D: Disk> Collector<'_, D> {
             Err(Rejection::Disk) => return Err(VisitError::Disk),
             Ok(()) if lacking.is_empty() => self.mailbox.sources.extend(is_start.then_some(poster)),
             _ if !is_served => {}
-            Err(Rejection::Declined) if is_needed && self.is_member(poster) => {
-                self.mailbox.repair.note_missing(lacking)
-            }
-            _ if is_needed => self.note_failure(poster, Some(lacking)),
+            _ if is_needed || matches!(body, Body::Bad) => self.note_failure(poster, Some(lacking)),
+            // Only the poster says that it is not needed, so the next report doubts them all the same.
             _ => {
                 let ledger = self.replica.dossier().permissions().ledger;
                 self.mailbox.passed_over_at.get_or_insert(ledger.len() as u32);
-                if !self.replica.is_worth_dialling(poster) {
-                    self.mailbox.repair.doubt(poster);
-                }
+                self.mailbox.repair.doubt(poster);
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! The sealed label of a parcel, which says what the parcel does for whom.
 
 use tideline_core::{
-    Key, Malformed,
+    Key, Malformed, OpId,
     codec::{Put, Reader},
     graph::{Cut, Graph, Name},
 };
@@ -13,7 +13,8 @@ pub(crate) enum Label {
     /// The body holds permission operations, ahead of their content. The digest names the set.
     Notices { digest: [u8; 32] },
     /// The body is a pack, with these last operations. `is_needed` is false for excluded work.
-    Pack { served: Served, ends: Vec<Name>, is_needed: bool },
+    /// It may be taken only by someone who knows of the `removals`, which its poster has heeded.
+    Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool },
     /// There is no body. Whoever holds these tips has a complete copy, and those served should.
     Copy { served: Served, tips: Vec<Name> },
     /// There is no body. The poster says what they hold, so that others can leave the rest.
@@ -70,10 +71,11 @@ impl Label {
                 out.put_byte(0);
                 out.put(digest);
             }
-            Self::Pack { served, ends, is_needed } => {
+            Self::Pack { served, ends, removals, is_needed } => {
                 out.put_byte(1);
                 out.put_bytes(&served.0);
                 out.put_list(ends, Name::encode);
+                out.put_list(removals, |id, out| out.put(&id.0));
                 out.put_byte((*is_needed).into());
             }
             Self::Copy { served, tips } => {
@@ -102,6 +104,7 @@ impl Label {
             1 => Self::Pack {
                 served: served(from)?,
                 ends: decode_names(from)?,
+                removals: from.list(limits::HEEDED_REMOVALS, "a label", OpId::decode)?,
                 is_needed: from.flag()?,
             },
             2 => Self::Copy { served: served(from)?, tips: decode_names(from)? },

@@ -22,6 +22,7 @@ mod label;
 pub mod limits;
 mod mailbox;
 mod posting;
+mod removals;
 mod repair;
 mod sealer;
 mod visit;

@@ -9,12 +9,14 @@ const MIB: usize = 1024 * KIB;
 pub const FRAME_BYTES: usize = 16 * MIB;
 /// The longest sealed body: a full pack, with its padding.
 pub const BODY_BYTES: usize = PACK_BYTES + PACK_BYTES / 8;
-/// The longest sealed label, which is room for [`NAMES`] names and [`DOUBTS`] keys.
+/// The longest sealed label, which is room for [`NAMES`] names, and [`DOUBTS`] keys or as many removals.
 pub const LABEL_BYTES: usize = 160 * KIB;
 /// The most recipients of one key.
 pub const RECIPIENTS: usize = 8192;
 /// The most operations that one label names.
 pub(crate) const NAMES: usize = 4096;
+/// The most removals that one label names, none of them in another's past.
+pub(crate) const HEEDED_REMOVALS: usize = 64;
 /// The most posters whose parcels one laptop says that it could not use.
 pub(crate) const DOUBTS: usize = 64;
 /// The most posters whose parcels a page passes over and says so.

@@ -15,6 +15,7 @@ use crate::{
     label::{Label, Report, Served, ends_beyond},
     limits,
     mailbox::{audience, colleagues},
+    removals,
     wire::Audience,
 };
 
@@ -96,7 +97,9 @@ impl<'a, D: Disk> Post<'a, D> {
     fn add_work(&mut self, mailbox: &mut Mailbox, may_repair: bool) {
         if let Some(usual) = self.usual_coverage() {
             let told = |key| mailbox.coverage.recipients.get(key).map(|it| it.told);
-            let notices = self.replica.notices_for_members(&usual);
+            // Packs name the notices that are held here, so even the least covered needs their past.
+            let least = self.least_coverage().filter(|_| !self.replica.notices().is_empty());
+            let notices = self.replica.notices_for_members(least.as_ref().unwrap_or(&usual));
             let digest = self.digest(&notices);
             if self.covered.keys().any(|key| told(key) != Some(digest)) {
                 self.add_notices(self.members.clone(), notices);
@@ -106,13 +109,17 @@ impl<'a, D: Disk> Post<'a, D> {
         }
         if may_repair {
             self.add_outsiders(mailbox);
-            let least = self.covered.values().cloned().reduce(|mut least, one| {
-                least.intersect(&one);
-                least
-            });
-            least.into_iter().for_each(|least| self.add_packs_beyond(least));
+            self.least_coverage().into_iter().for_each(|least| self.add_packs_beyond(least));
         }
         self.add_copy(mailbox);
+    }
+
+    /// What every member has been left.
+    fn least_coverage(&self) -> Option<Cut> {
+        self.covered.values().cloned().reduce(|mut least, one| {
+            least.intersect(&one);
+            least
+        })
     }
 
     /// What the median member has been left.
@@ -157,8 +164,9 @@ impl<'a, D: Disk> Post<'a, D> {
             for key in served.keys(&self.members) {
                 self.covered.entry(key).or_default().merge(have);
             }
-            let label =
-                Label::Pack { served, ends: ends_beyond(self.graph(), have, &base), is_needed };
+            let ends = ends_beyond(self.graph(), have, &base);
+            let removals = removals::heeded(self.replica.dossier().permissions(), &base);
+            let label = Label::Pack { served, ends, removals, is_needed };
             self.add_pack(self.members.clone(), label, pack);
         }
     }
@@ -222,7 +230,8 @@ impl<'a, D: Disk> Post<'a, D> {
             let Some(pack) = owed.next_pack(graph, &mut have) else { break };
             let (served, ends) =
                 (Served::new(&audience, |it| it == key), ends_beyond(graph, &have, &base));
-            self.add_pack(audience.clone(), Label::Pack { served, ends, is_needed: true }, pack);
+            let label = Label::Pack { served, ends, removals: Vec::new(), is_needed: true };
+            self.add_pack(audience.clone(), label, pack);
         }
         self.parcels.len() > before
     }

@@ -193,6 +193,9 @@ impl Visit {
             let has_more = *has_more;
             return self.end_page(collector, has_more).map(|()| None);
         };
+        if collector.lacks_removals(&parcel) {
+            self.notices.iter().for_each(|parcel| collector.take_notices(parcel));
+        }
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.contents.as_ref().is_some_and(|it| it.is_receipt);
         if holds_notices(&parcel) && self.notices.len() < limits::RETRIED_NOTICES {

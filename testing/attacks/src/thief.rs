@@ -8,7 +8,7 @@ use hpke::{
     Deserializable, Kem, OpModeR, aead::ChaCha20Poly1305, kdf::HkdfSha256, kem::X25519HkdfSha256,
 };
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use tideline_core::codec::Reader;
+use tideline_core::codec::{Put, Reader};
 use tideline_sync::Message;
 
 /// What was taken from a hub.
@@ -29,6 +29,35 @@ impl Loot {
         String::from_utf8_lossy(&Vec::from_iter(self.bodies.iter().filter_map(pack)).concat())
             .into()
     }
+
+    /// Has the holder of `seed` change the last byte of what a sealed label says, if they can open it.
+    pub fn relabel(&self, seed: &[u8; 32], label: &mut Vec<u8>, last_byte: u8) {
+        let mut keys = self.wraps.iter().filter_map(|(id, wrap)| unwrap(seed, id, wrap));
+        if let Some(forged) = keys.find_map(|key| relabel(&key, label, last_byte)) {
+            *label = forged;
+        }
+    }
+}
+
+fn relabel(key: &[u8; 32], label: &[u8], last_byte: u8) -> Option<Vec<u8>> {
+    let (salt, sealed) = label.split_at_checked(24)?;
+    let (cipher, mut sealed) = (cipher(key, 0, salt)?, sealed.to_vec());
+    let padded = cipher.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?;
+    let mut plain = Reader::new(padded).bytes(usize::MAX, "a label").ok()?.to_vec();
+    *plain.last_mut()? = last_byte;
+    let mut forged = Vec::new();
+    forged.put_bytes(&plain);
+    cipher.seal_in_place_append_tag(nonce(), Aad::empty(), &mut forged).ok()?;
+    Some([salt, &forged].concat())
+}
+
+fn cipher(key: &[u8; 32], part: u8, salt: &[u8]) -> Option<LessSafeKey> {
+    let one_use = blake3::keyed_hash(key, &[&[part], salt].concat());
+    UnboundKey::new(&AES_256_GCM, one_use.as_bytes()).ok().map(LessSafeKey::new)
+}
+
+fn nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
 }
 
 fn unwrap(seed: &[u8; 32], id: &[u8; 32], wrap: &[u8; 80]) -> Option<[u8; 32]> {
@@ -43,10 +72,8 @@ fn unwrap(seed: &[u8; 32], id: &[u8; 32], wrap: &[u8; 80]) -> Option<[u8; 32]> {
 
 fn open_pack(key: &[u8; 32], body: &[u8]) -> Option<Vec<u8>> {
     let (salt, sealed) = body.split_at_checked(24)?;
-    let one_use = blake3::keyed_hash(key, &[&[1], salt].concat());
-    let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, one_use.as_bytes()).ok()?);
-    let (nonce, mut sealed) = (Nonce::assume_unique_for_key([0; 12]), sealed.to_vec());
-    let padded = cipher.open_in_place(nonce, Aad::empty(), &mut sealed).ok()?;
+    let (cipher, mut sealed) = (cipher(key, 1, salt)?, sealed.to_vec());
+    let padded = cipher.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?;
     match Message::decode(Reader::new(padded).bytes(usize::MAX, "a frame").ok()?).ok()? {
         Message::Pack { bytes, .. } => Some(bytes),
         _ => None,

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use tideline_core::Role;
-use tideline_mailbox::VisitError;
+use tideline_mailbox::{Mailbox, VisitError};
 
 use crate::office::{DAY_S, Lie, Office, Sabotage, key, seed};
 
@@ -21,6 +21,20 @@ fn a_member_who_always_gets_in_first_with_spoilt_parcels_costs_one_visit_by_each
         _ = office.visit("mal");
         office.visits(&["ann", "ben"])?;
         assert_eq!(office.text("ben"), "Urgent", "{sabotage:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_can_he_keep_two_colleagues_apart_by_calling_his_garbage_optional() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.person("mal")?.sabotage = Some(Sabotage::OptionalGarbage);
+    office.write("ann", "Urgent")?;
+    office.hand_over("ann", "mal")?;
+    for expected in ["", "Urgent"] {
+        _ = office.visit("mal");
+        office.visits(&["ann", "ben"])?;
+        assert_eq!(office.text("ben"), expected);
     }
     Ok(())
 }
@@ -95,6 +109,39 @@ fn what_follows_a_removal_is_not_sealed_for_its_subject_even_by_someone_who_rela
     assert!(stolen.contains("Before") && !stolen.contains("After"), "{stolen}");
     assert!(office.loot.read_with(&seed("cy")).contains("After"));
     assert_eq!(office.loot.read_with(&seed("a stranger")), "");
+    Ok(())
+}
+
+#[test]
+fn what_was_written_on_notice_of_a_removal_is_not_resealed_by_someone_who_was_denied_it()
+-> Result<()> {
+    for is_applied_before_posting in [false, true] {
+        let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
+        office.remove("ann", "mal")?;
+        let notices = office.last_serial() + 1;
+        office.visits(&["ann"])?;
+        // Cy is shown only the notice, so what she writes does not build on the removal.
+        office.hidden.extend(notices + 1..=office.last_serial());
+        office.visits(&["cy"])?;
+        let cy = office.person("cy")?;
+        assert_eq!(cy.laptop.dossier().permissions().roster.role(key("mal")), None);
+        office.write("cy", "Mal is gone")?;
+        if is_applied_before_posting {
+            office.hidden.clear();
+            office.person("cy")?.mailbox = Mailbox::default();
+        }
+        office.visits(&["cy"])?;
+
+        // Ben is shown only her pack, and would think that Mal had been left out by accident.
+        office.hidden.extend(notices..office.last_serial());
+        office.visits(&["ben"])?;
+        assert!(!office.loot.read_with(&seed("mal")).contains("Mal is gone"));
+
+        office.hidden.clear();
+        office.visits(&["cy", "ben"])?;
+        assert_eq!(office.text("ben"), "Mal is gone");
+        assert!(!office.loot.read_with(&seed("mal")).contains("Mal is gone"));
+    }
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Some laptops, one hub, and the ways in which either can misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use tideline_attacks::Loot;
 use tideline_core::{Founding, Key, OpId, Role, Signer};
 use tideline_hub::Store;
-use tideline_mailbox::{Mailbox, Reply, Request, Sealer, Step, Visit, VisitError};
+use tideline_mailbox::{Mailbox, Reply, Request, Sealer, Step, Visit, VisitError, wire::Serial};
 use tideline_sim::laptop::{Home, Laptop};
 
 pub const DAY_S: u32 = 24 * 3600;
@@ -43,6 +43,8 @@ pub enum Lie {
 pub enum Sabotage {
     /// Each body is garbage, properly signed.
     Garbage,
+    /// The same, and each label says that its pack is excluded work, which nobody need have.
+    OptionalGarbage,
     /// The wraps for this person do not open.
     BadWraps(Key),
 }
@@ -57,6 +59,8 @@ pub struct Office {
     pub people: BTreeMap<&'static str, Person>,
     pub store: Store,
     pub lie: Option<Lie>,
+    /// The parcels that the hub passes over without a word.
+    pub hidden: BTreeSet<Serial>,
     /// Whether visitors post large backlogs that they could leave to others.
     pub volunteers: bool,
     pub now_s: u32,
@@ -80,6 +84,7 @@ impl Office {
                 .into(),
             store: Store::open(None, u64::MAX)?,
             lie: None,
+            hidden: BTreeSet::new(),
             volunteers: true,
             now_s: 1000 * DAY_S,
             loot: Loot::default(),
@@ -99,6 +104,11 @@ impl Office {
 
     pub fn person(&mut self, name: &str) -> Result<&mut Person> {
         self.people.get_mut(name).context("there is no such person")
+    }
+
+    /// The serial of the latest parcel, if the hub has dropped none.
+    pub fn last_serial(&self) -> Serial {
+        self.loot.bodies.len() as Serial
     }
 
     pub fn text(&self, name: &str) -> String {
@@ -159,7 +169,7 @@ impl Office {
                 Step::Over(_) => return Ok(()),
                 Step::Send(draft) => {
                     let mut request = sealer.seal(draft, &self.random.random());
-                    sabotage.inspect(|it| it.spoil(&mut request, &laptop.signer));
+                    sabotage.inspect(|it| it.spoil(&mut request, name, &self.loot));
                     visit.handle(mailbox, sealer.open(self.ask(laptop.key(), &request)))?;
                 }
             }
@@ -180,6 +190,9 @@ impl Office {
         }
         let mut reply = self.store.answer(caller, &request, self.now_s);
         self.replies.push(reply.clone());
+        if let Reply::Page(page) = &mut reply {
+            page.parcels.retain(|listed| !self.hidden.contains(&listed.serial));
+        }
         self.falsify(&mut reply);
         let frame = reply.encode();
         self.replied_bytes += frame.len();
@@ -223,11 +236,18 @@ impl Office {
 }
 
 impl Sabotage {
-    fn spoil(self, request: &mut Request, signer: &Signer) {
+    fn spoil(self, request: &mut Request, name: &str, seen: &Loot) {
         let Request::Exchange { keys, parcels, .. } = request else { return };
         match self {
-            Self::Garbage => {
+            Self::Garbage | Self::OptionalGarbage => {
+                let new = keys.iter().flat_map(|key| key.wraps.iter().map(|&wrap| (key.id, wrap)));
+                let own =
+                    Loot { wraps: new.chain(seen.wraps.clone()).collect(), bodies: Vec::new() };
+                let signer = Signer::from_seed(seed(name));
                 for parcel in parcels {
+                    if self == Self::OptionalGarbage {
+                        own.relabel(&seed(name), &mut parcel.label, 0);
+                    }
                     parcel.body.reverse();
                     parcel.body_hash = blake3::hash(&parcel.body).into();
                     parcel.signature = signer.sign(&parcel.message());
