@@ -202,7 +202,16 @@ impl Service {
                 return Err(pending("neither the admin nor a hub answers yet"));
             }
             Decision::Used => return Err(refused("this link has been used for someone else")),
-            Decision::Expired => return Err(refused("this link has expired")),
+            // A grant that was signed in time outlasts the link.
+            Decision::Expired => match self.peer.join(&link.ticket, self.activity.observer()).await
+            {
+                Ok(id) => Ok(id),
+                Err(_) => {
+                    let hint = "ask the admin for another. If they approved you in time, you can \
+                                also use this one again while they are online";
+                    return Err(Kind::Forbidden.because("this link has expired", hint));
+                }
+            },
         };
         match joined {
             Err(Error::Dial(_) | Error::NotShared | Error::NoCopyYet | Error::Interrupted) => {

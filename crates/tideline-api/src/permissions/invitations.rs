@@ -145,6 +145,11 @@ pub(crate) async fn approve(
     Json(Approve { key }): Json<Approve>,
 ) -> Answer<Approved> {
     let (id, who) = (service.find(&dossier).await?, lookup::key(&key)?);
+    let has_hubs = service.reach_for_hubs(id).await?;
+    if has_hubs {
+        // The user's own removal may be waiting there. If no hub answers, the caveat below says so.
+        _ = service.peer.visit_hubs(id).await;
+    }
     service.check_invitations(id).await?;
     let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
     copy.now().require(service.peer.key(), core::Role::Admin)?;
@@ -162,7 +167,6 @@ pub(crate) async fn approve(
     let acted = service.act(&dossier, Intention::Grant(grant), Agreement::default()).await?;
 
     // The copy goes first, so that it is there when the newcomer hears.
-    let has_hubs = service.reach_for_hubs(id).await?;
     let is_told = !has_hubs
         || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
     let caveat = "No hub could be told. They can join once Tideline has run here while online.";

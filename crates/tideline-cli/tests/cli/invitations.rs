@@ -106,3 +106,51 @@ fn a_link_expires_and_only_an_admin_can_make_one() -> Result<()> {
     assert!(refusal(&dee, &format!("join {link}"))?.contains("expired"));
     await_requests(&ann, 0).map(drop)
 }
+
+#[test]
+fn someone_who_was_approved_in_time_can_fetch_their_copy_after_the_link_expires() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.up()?;
+    // An approval leaves nothing but its grant, once the invitation has expired.
+    let link = ann.field("invite d --role reader --name Dee --days 0", "link")?;
+    ann.run(&format!("grant d {} --role reader --name Dee", dee.key))?;
+    dee.run(&format!("join {link}"))?;
+    assert_eq!(dee.run("cat d notes")?, "The tide");
+    Ok(())
+}
+
+#[test]
+fn a_link_lets_in_someone_who_is_a_member_already_and_is_not_used_up_by_that() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let [ben, dee] = ["Ben", "Dee"].map(|name| Laptop::new(&sandbox, name));
+    let (ben, dee) = (ben?, dee?);
+    ann.up()?;
+    ann.run(&format!("grant d {} --role editor --name Ben", ben.key))?;
+    let link = ann.field("invite d --role reader --name Dee", "link")?;
+    assert!(Joining::start(&ben, &link)?.succeeds()?);
+
+    let dees = Joining::start(&dee, &link)?;
+    await_requests(&ann, 1)?;
+    ann.run(&format!("approve d {} --yes", dee.key))?;
+    assert!(dees.succeeds()?);
+    Ok(())
+}
+
+#[test]
+fn an_admin_whose_removal_is_waiting_at_the_hub_approves_nobody() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let link = ben.field("invite d --role editor --name Dee", "link")?;
+    let _waiting = Joining::start(&dee, &link)?;
+    await_requests(&ben, 1)?;
+
+    ann.run("revoke d Ben --yes")?;
+    ann.run("sync d")?;
+    assert!(refusal(&ben, &format!("approve d {} --yes", dee.key))?.contains("removed"));
+    Ok(())
+}

@@ -20,7 +20,7 @@ pub enum Decision {
     Approved,
     /// The admin has used the invitation for another key.
     Used,
-    /// Its time is over.
+    /// Its time is over. The admin has forgotten it, even if it was approved.
     Expired,
 }
 
@@ -37,11 +37,11 @@ impl Peer {
         while let Ok(Some(answer)) = timeout(patience, exchanges.join_next()).await {
             let Ok(Some(notes)) = answer else { continue };
             let mut answers = notes.iter().filter(|note| Some(note.author) == admin);
-            match answers.find_map(|note| note.approved) {
-                Some(key) if key == self.key() => return Decision::Approved,
-                Some(_) => return Decision::Used,
+            match answers.find_map(|note| note.answer) {
+                Some(answer) if answer.member == self.key() => return Decision::Approved,
+                Some(answer) if answer.is_used => return Decision::Used,
                 // An admin who is away must not hold up each request for a whole dial.
-                None => (decision, patience) = (Decision::Pending, limits::INVITATION_GRACE),
+                _ => (decision, patience) = (Decision::Pending, limits::INVITATION_GRACE),
             }
         }
         if unix_seconds() >= link.expires_at_s { Decision::Expired } else { decision }

@@ -8,14 +8,14 @@ use tideline_core::{
     limits::NAME_BYTES,
 };
 use tideline_mailbox::limits::SLOT_NOTES;
-use tideline_net::Endpoint;
+use tideline_net::{Endpoint, Hub};
 use tideline_store::Durability;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
     Link,
     link::Secret,
-    note::{NOTE_FRAME, Note, slot_of},
+    note::{Answer, NOTE_FRAME, Note, slot_of},
 };
 use crate::{Error, Peer, limits, peer::unix_seconds};
 
@@ -63,7 +63,7 @@ impl Invitation {
 
     fn hear(&mut self, note: Note) {
         let has_room = self.approved.is_none() && self.requests.len() < SLOT_NOTES;
-        if has_room && note.approved.is_none() && !self.requests.contains(&note.author) {
+        if has_room && note.answer.is_none() && !self.requests.contains(&note.author) {
             self.requests.push(note.author);
         }
     }
@@ -109,17 +109,21 @@ impl Peer {
     pub async fn check_invitations(&self, dossier: OpId) -> Result<bool, Error> {
         let hubs = Vec::from_iter(self.state().mailbox_hubs(dossier).into_iter().map(|it| it.1));
         let mut is_done = true;
-        for Invitation { secret, approved, .. } in self.invitations(dossier).await? {
-            let answer = approved.map(|key| Note::sign(self.signer(), &secret, Some(key)));
-            let heard = self.exchange_notes(&hubs, secret, &answer.unwrap_or_default());
-            let heard = Vec::from_iter(heard.join_all().await.into_iter().flatten());
+        for invitation in self.invitations(dossier).await? {
+            let (secret, answer) =
+                (invitation.secret, self.answer(&invitation, &invitation.requests));
+            let heard = self.leave_answer(&hubs, secret, answer).await;
             is_done &= hubs.is_empty() || !heard.is_empty();
             let hear = move |all: &mut Vec<Invitation>| {
                 let found = all.iter_mut().find(|invitation| invitation.secret == secret)?;
                 heard.into_iter().flatten().for_each(|note| found.hear(note));
-                Some(())
+                Some(found.clone())
             };
-            self.revise_invitations(hear).await?;
+            let revised = self.revise_invitations(hear).await?;
+            let latest = revised.and_then(|it| self.answer(&it, &it.requests));
+            if latest != answer {
+                self.leave_answer(&hubs, secret, latest).await;
+            }
         }
         Ok(is_done)
     }
@@ -130,11 +134,33 @@ impl Peer {
         let note = note.to_vec();
         let hear = move |all: &mut Vec<Invitation>| {
             let found = all.iter_mut().find(|invitation| slot_of(&invitation.secret).0 == slot)?;
-            found.hear(Note::check(&note, &found.secret)?);
-            Some((found.secret, found.approved))
+            let note = Note::check(&note, &found.secret)?;
+            found.hear(note);
+            Some((found.clone(), note.author))
         };
-        let (secret, approved) = self.revise_invitations(hear).await.ok()??;
-        Some(Note::sign(self.signer(), &secret, approved))
+        let (invitation, asker) = self.revise_invitations(hear).await.ok()??;
+        Some(Note::sign(self.signer(), &invitation.secret, self.answer(&invitation, &[asker])))
+    }
+
+    /// What to tell `askers`. A member among them needs no approval: they may have been granted a
+    /// role in another way, or be back with an empty disk.
+    fn answer(&self, invitation: &Invitation, askers: &[Key]) -> Option<Answer> {
+        let summary = self.state().summary(invitation.dossier);
+        let is_member = |key: &&Key| summary.as_ref().is_some_and(|it| it.members.contains(key));
+        let member = invitation.approved.or_else(|| askers.iter().rfind(is_member).copied())?;
+        Some(Answer { member, is_used: invitation.approved.is_some() })
+    }
+
+    /// Leaves an answer at the hubs, if there is one. It gives the notes at each hub that was reached.
+    async fn leave_answer(
+        &self,
+        hubs: &[Hub],
+        secret: Secret,
+        answer: Option<Answer>,
+    ) -> Vec<Vec<Note>> {
+        let note = answer.map(|_| Note::sign(self.signer(), &secret, answer));
+        let heard = self.exchange_notes(hubs, secret, &note.unwrap_or_default());
+        heard.join_all().await.into_iter().flatten().collect()
     }
 
     /// Shows `change` the invitations that have not expired, and saves what it leaves of them.

@@ -18,12 +18,20 @@ use crate::Peer;
 /// Begins a frame that hands a note straight to an admin's peer. A slot and a note follow.
 pub(super) const NOTE_FRAME: u8 = 130;
 
-/// A request to join, or an admin's word that they have approved one.
+/// A request to join, or an admin's answer to one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Note {
     pub author: Key,
-    /// In an admin's note, whom the invitation was used for.
-    pub approved: Option<Key>,
+    /// A request has none, and nor has the answer of an admin who has yet to decide.
+    pub answer: Option<Answer>,
+}
+
+/// An admin's word that someone may fetch a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Answer {
+    pub member: Key,
+    /// Whether the invitation was used for them. It is still good if they were a member without it.
+    pub is_used: bool,
 }
 
 /// Where the notes about an invitation are left.
@@ -32,9 +40,12 @@ pub(super) fn slot_of(secret: &Secret) -> SlotId {
 }
 
 impl Note {
-    pub fn sign(signer: &Signer, secret: &Secret, approved: Option<Key>) -> Vec<u8> {
+    pub fn sign(signer: &Signer, secret: &Secret, answer: Option<Answer>) -> Vec<u8> {
         let mut bytes = signer.key().0.to_vec();
-        bytes.put_option(approved, |key, out| out.put(&key.0));
+        bytes.put_option(answer, |answer, out| {
+            out.put(&answer.member.0);
+            out.put_byte(answer.is_used.into());
+        });
         let signature = signer.sign(&message(secret, &bytes));
         [&bytes[..], &signature].concat()
     }
@@ -47,7 +58,9 @@ impl Note {
     }
 
     fn decode(mut from: Reader) -> Result<Self, Malformed> {
-        let note = Self { author: Key::decode(&mut from)?, approved: from.option(Key::decode)? };
+        let answer =
+            |from: &mut Reader| Ok(Answer { member: Key::decode(from)?, is_used: from.flag()? });
+        let note = Self { author: Key::decode(&mut from)?, answer: from.option(answer)? };
         from.finish().map(|()| note)
     }
 }
