@@ -260,3 +260,43 @@ differed. The two-worlds test has no other partner connected, so it could not se
 - The audit's excuse for a suspended member is now also shown to need a harmed disk. It still takes a removal that was asked for and not
   acknowledged to be lost, even if it was refused or survived. The member's warning and every colleague's alert are required all the same.
 - The others are as strict as what they replaced.
+
+## The sealed home, invitations and the mailbox
+
+This round took half an hour, with the source. Each finding came from reading, and was then shown by a test that failed. There was no fuzzer,
+and the reviewer is no cryptographer.
+
+### What broke
+
+| Who | What happened | The mistake | Now |
+|---|---|---|---|
+| A hub and a removed member | **Read what was written by someone who knew of the removal.** The hub showed Cy only its notice, and Ben only Cy's pack. Ben saw that Mal had been left out, and sealed it for him. | Resealing is safe only if the removal is in the text's past, and a notice is in nothing's past | A pack's label names the removals that its poster knew of |
+| A member | Kept Ann's work from Ben for as long as he visited first, while she was told that it was at the hub | Garbage whose label called it optional raised no doubt | Every pack that fails raises one |
+| An invitee | Was approved in time, came back after the link expired, and was told to ask for another | The admin forgets an expired invitation | The link is then tried as a ticket |
+| A member with a link | Waited for ever, and the admin saw no request. That is anyone who followed the advice above, or is back with an empty disk. | Members were not listed, and so never answered | They are answered unasked, and the link stays good |
+| A removed admin | Was told "Approved" while her removal lay at the hub, and her invitee waited for a copy that never came | The hub was visited after signing | And before |
+| An owner | Was told that a change of passphrase had failed, and the old one no longer worked | The copy that decides was written first | It is written last |
+
+For the leak, I first thought of taking the pack and holding back all resealing until the removal came. A member could then have stopped every
+repair by naming a removal that does not exist. Refusing the pack harms only whoever names one.
+
+### What held
+
+These were read, and not run.
+
+- No key is used twice: each value and each part of a parcel has a random salt. A parcel key is derived from its audience, so only they ever get it,
+  and its id commits to the poster, the mailbox and the audience. A hub cannot move a label to another body, poster or mailbox.
+- Every step of a first sealing leaves the key readable, in the clear or under the passphrase. Only the key's files, the format's, the entry page
+  and the API's address and token are outside the home's cipher.
+- Without the link nobody can make a note, and a stranger at the admin's port gets the usual refusal after the usual delay.
+
+### What remains
+
+- The leak above remains for a colleague who is making a first copy, and for an edit that is one pack ahead of the removal in a long backlog.
+- A member who keeps claiming to have left a notice can hold up the packs that name it, until its poster has applied the removal.
+- A hub's quota is for each key, and keys are free. Anyone who ever had a ticket can fill a hub for thirty days.
+- An invitee is never told that their admin was removed, or that the dossier's hubs have changed. They wait until the link expires.
+- An admin's home that is restored from a backup forgets that a link was used. A second use still needs her approval.
+- `recover` refuses a home that has logs and no records, since nothing there shows whose key it had. Recover in an empty home, and copy the logs in.
+- The command line takes a passphrase of one letter, and `up` does not say that it was given one for a home that is not sealed.
+- The phrase is the key, so neither can be changed without the other, and a new passphrase does not protect an old copy of the home.
