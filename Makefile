@@ -145,11 +145,12 @@ pictures: editor
 # Real peers under faults and attacks, recorded and held against each promise: docs/PROMISES.md.
 # A run takes about a minute, and several cores.
 AUDIT_SEEDS ?= $(shell seq 1 24)
+AUDIT_HUB_SEEDS ?= $(shell seq 25 36)
 AUDIT_JOBS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 .PHONY: audit
 audit: build
 	cargo build --release --locked -p tideline-audit
-	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS)
+	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS) $(addprefix --with-hub=,$(AUDIT_HUB_SEEDS))
 
 # Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes about two and a half hours.
 PROSE ?= /usr/share/common-licenses/GPL-3

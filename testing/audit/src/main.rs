@@ -13,7 +13,7 @@ use anyhow::Result;
 use clap::Parser;
 use serde_json::json;
 use tideline_audit::{
-    checker::{self, Report},
+    checker::{self, Promise, Report},
     record,
     recorder::{Cast, alone, storm},
 };
@@ -25,8 +25,11 @@ enum Command {
     /// Records and checks runs on this machine
     Run {
         /// One run for each
-        #[arg(required = true)]
+        #[arg(required_unless_present = "with_hub")]
         seeds: Vec<u64>,
+        /// One run for each, in which the dossier lists a hub
+        #[arg(long, num_args = 1.., value_name = "SEED")]
+        with_hub: Vec<u64>,
         /// Where to leave the record, homes and logs of each run that does not keep them all
         #[arg(long, default_value = "target/audit")]
         keep: PathBuf,
@@ -55,10 +58,15 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let reports = match Command::parse() {
-        Command::Run { seeds, keep, jobs, settings } => run_all(settings, &seeds, jobs, &keep)?,
+        Command::Run { seeds, with_hub, keep, jobs, settings } => {
+            let plain = seeds.into_iter().map(|seed| (settings, seed));
+            let hubbed = storm::Settings { has_hub: true, ..settings };
+            let runs = Vec::from_iter(plain.chain(with_hub.into_iter().map(|seed| (hubbed, seed))));
+            run_all(&runs, jobs, &keep)?
+        }
         Command::Check { records } => vec![check(None, &records)?],
         Command::Prepare { directory, addresses } => {
-            return Cast::prepare(&directory, &addresses).map(|_| ExitCode::SUCCESS);
+            return Cast::prepare(&directory, &addresses, None).map(|_| ExitCode::SUCCESS);
         }
         Command::Laptop(settings) => return alone::run(&settings).map(|()| ExitCode::SUCCESS),
     };
@@ -71,14 +79,13 @@ fn main() -> Result<ExitCode> {
 }
 
 fn run_all(
-    settings: storm::Settings,
-    seeds: &[u64],
+    runs: &[(storm::Settings, u64)],
     jobs: NonZeroUsize,
     keep: &Path,
 ) -> Result<Vec<Report>> {
     let run_share = |first| {
-        let share = seeds.iter().skip(first).step_by(jobs.get());
-        Vec::from_iter(share.map(|&seed| run(settings, seed, keep)))
+        let share = runs.iter().skip(first).step_by(jobs.get());
+        Vec::from_iter(share.map(|&(settings, seed)| run(settings, seed, keep)))
     };
     thread::scope(|scope| {
         let threads = Vec::from_iter((0..jobs.get()).map(|it| scope.spawn(move || run_share(it))));
@@ -93,7 +100,8 @@ fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
     let record = directory.join("record.jsonl");
     storm::run(settings, seed, &directory, &record)?;
     let report = check(Some(seed), &[record])?;
-    if report.broken().is_empty() && report.untested().is_empty() {
+    let was_beyond_reach = |promise: &Promise| *promise == Promise::Mailbox && !settings.has_hub;
+    if report.broken().is_empty() && report.untested().iter().all(was_beyond_reach) {
         fs::remove_dir_all(directory)?;
     } else {
         eprintln!("seed {seed} broke a promise or left one untested: see {}", directory.display());

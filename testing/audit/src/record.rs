@@ -59,6 +59,8 @@ pub enum Event {
     Synced(Key),
     /// A fault began.
     Fault(Fault),
+    /// A fault of the hub began.
+    HubFault(Fault),
     /// The network was split, with these people on one side.
     Partition(Vec<Key>),
     /// An attack by this key ended.
@@ -74,6 +76,8 @@ pub enum Event {
     Healed,
     /// An admin who is alerted that a member is cut off is about to let them back in.
     Settling,
+    /// The calm is over, and from now on no two peers run at once.
+    Shifts,
 }
 
 /// The parts of an edit that the log leaves out.
@@ -109,7 +113,7 @@ pub enum Request {
     Vote(String),
 }
 
-/// What is done to a laptop.
+/// What is done to a laptop or a hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
@@ -145,17 +149,21 @@ impl Fault {
     }
 }
 
-/// The answers to `status`, `cat`, `members`, `trustees` and `log`, asked in that order.
+/// The answers to `status`, `cat`, `members`, `trustees`, `collisions` and `log`, asked in that order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
     /// The counts and the digest.
     pub status: Status,
     /// The document.
     pub text: String,
-    /// Who is in, and who is out.
+    /// Who is in, and who is out, by the operations that are applied.
     pub roster: Roster,
+    /// The same by the access roster, which heeds notices too.
+    pub access: Roster,
     /// The id of the charter in force.
     pub charter: String,
+    /// The marked sentences, in the order listed.
+    pub collisions: Vec<Collision>,
     /// The [`short`] id of every operation, in the order listed.
     pub log: Vec<String>,
     /// Those that were marked as excluded.
@@ -163,10 +171,15 @@ pub struct Reading {
 }
 
 impl Reading {
-    /// Whether nothing arrived between the first answer and the last, so that all five describe
+    /// Whether nothing arrived between the first answer and the last, so that all describe
     /// one state.
     pub fn is_still(&self) -> bool {
         self.status.operations >= self.log.len()
+    }
+
+    /// Whether it says that all its work is at a hub, for every other member to collect.
+    pub fn is_left_at_hub(&self) -> bool {
+        self.status.hubs.iter().any(|hub| hub.unposted == Some(0))
     }
 
     /// Whether it has an alert of this kind about this person.
@@ -194,6 +207,26 @@ pub struct Status {
     pub damage: Option<Damage>,
     /// How each partner is getting on.
     pub peers: Vec<Partner>,
+    /// How each hub is getting on.
+    pub hubs: Vec<Hub>,
+}
+
+/// A hub that the dossier lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hub {
+    /// How many operations are not yet there for every other member.
+    pub unposted: Option<usize>,
+    /// Why it cannot be used. Nothing is checked by it, but it explains failures.
+    pub problem: Option<String>,
+}
+
+/// A sentence that is marked because nobody who changed it ever saw it so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collision {
+    /// It stands for the sentence's text and wordings too.
+    pub id: String,
+    /// Its position in the text.
+    pub at: usize,
 }
 
 /// A report of damage.

@@ -12,7 +12,7 @@ use anyhow::Result;
 use super::{Verdict, evidence::Evidence};
 use crate::record::{Entry, Event, Key, Micros, Reading, Request, Roster, short};
 
-const ALLOWED: Micros = 10_000_000;
+pub const ALLOWED: Micros = 10_000_000;
 
 /// The verdict, and how many milliseconds the slowest member took.
 pub fn check(evidence: &Evidence) -> Result<(Verdict, Option<u64>)> {

@@ -1,13 +1,16 @@
 //! Holds a [record](crate::record) against each promise.
 
+mod access;
 mod authentic;
 mod authority;
 mod blameless;
+mod collisions;
 mod content;
 mod convergence;
 mod damage;
 mod evidence;
 mod finality;
+mod mailbox;
 mod saved;
 mod secrecy;
 mod state;
@@ -57,6 +60,12 @@ pub enum Promise {
     Told,
     /// Within ten seconds of healing, all members show one state, with all their counted work.
     Convergence,
+    /// Members who are never online together get each other's work from a hub.
+    Mailbox,
+    /// Equal operations show the same marked sentences.
+    Collisions,
+    /// A member is alerted wherever the access roster differs from the applied one.
+    Access,
 }
 
 /// How one promise fared.
@@ -133,7 +142,10 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     let evidence = Evidence::gather(entries)?;
     let whole = evidence.history(evidence.listed.iter().map(|operation| &operation.id));
     let graph = tideline_model::graph::Graph::new(&whole)?;
-    let (convergence, converged_ms) = convergence::check(&evidence)?;
+    // How things stand in the end is judged while the peers are still together.
+    let shifts = entries.iter().position(|entry| matches!(entry.event, Event::Shifts));
+    let calm = Evidence::gather(&entries[..shifts.unwrap_or(entries.len())])?;
+    let (convergence, converged_ms) = convergence::check(&calm)?;
     let modelled = state::model_each_log(&evidence);
     let promises = BTreeMap::from([
         (Promise::Survives, survives(&evidence)),
@@ -143,14 +155,17 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Trustees, state::trustees(&evidence, &modelled)),
         (Promise::Finality, finality::check(&evidence)),
         (Promise::Synced, synced::check(&evidence)),
-        (Promise::Blameless, blameless::check(&evidence)),
+        (Promise::Blameless, blameless::check(&calm)),
         (Promise::Damage, damage::check(&evidence)),
         (Promise::Authority, authority::check(&evidence, &graph)),
         (Promise::Held, state::held(&evidence)),
         (Promise::Authentic, authentic::check(&evidence)),
         (Promise::Secrecy, secrecy::check(&evidence, &graph)),
-        (Promise::Told, told::check(&evidence)),
+        (Promise::Told, told::check(&calm)),
         (Promise::Convergence, convergence),
+        (Promise::Mailbox, mailbox::check(&evidence, &calm)),
+        (Promise::Collisions, collisions::check(&evidence, &calm)),
+        (Promise::Access, access::check(&evidence)),
     ]);
     Ok(Report { promises, converged_ms, events: census(entries)? })
 }
@@ -180,6 +195,7 @@ fn census(entries: &[Entry]) -> Result<BTreeMap<String, u64>> {
         let kind = match &entry.event {
             Event::Signed(request, _) => tag(serde_json::to_value(request)?),
             Event::Fault(fault) => tag(serde_json::to_value(fault)?),
+            Event::HubFault(fault) => format!("hub {}", tag(serde_json::to_value(fault)?)),
             Event::Attacked { kind, sent_bytes: 1.., .. } => format!("attack {kind}"),
             Event::Read(reading) if reading.is_still() => "still reading".to_owned(),
             Event::Read(_) => "moving reading".to_owned(),

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::record::{Entry, Event, Reading, short};
 
-fn set(ids: &[String]) -> BTreeSet<&String> {
+pub fn set(ids: &[String]) -> BTreeSet<&String> {
     ids.iter().collect()
 }
 

@@ -46,7 +46,7 @@ pub struct Cast {
 impl Cast {
     /// Makes a home in `directory` for each address. The first holds the dossier and the others
     /// only their keys. The last two are the outcast's and the stranger's.
-    pub fn prepare(directory: &Path, addresses: &[SocketAddr]) -> Result<Self> {
+    pub fn prepare(directory: &Path, addresses: &[SocketAddr], hub: Option<&str>) -> Result<Self> {
         ensure!((FOUNDERS + 3..=20).contains(&addresses.len()), "a run takes 6 to 20 peers");
         let mut people = Vec::new();
         for (index, &address) in addresses.iter().enumerate() {
@@ -60,7 +60,8 @@ impl Cast {
         }
         let founder = Self::home(directory, 0);
         let trustees = people[..FOUNDERS].iter().flat_map(|person| ["--trustee", &person.key]);
-        let new: Vec<_> = ["new", "audit"].into_iter().chain(trustees).collect();
+        let hub = hub.into_iter().flat_map(|hub| ["--hub", hub]);
+        let new: Vec<_> = ["new", "audit"].into_iter().chain(trustees).chain(hub).collect();
         let dossier = tideline(&founder, &new, "dossier")?;
         for person in people[FOUNDERS..].iter().filter(|person| person.part != Part::Stranger) {
             tideline(&founder, &["grant", &dossier, &person.key, "--role", "editor"], "op")?;

@@ -16,7 +16,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use super::{
     Cast,
     api::{Api, Failure},
-    cast::Person,
+    cast::{Person, tideline},
     journal::Journal,
     program,
 };
@@ -40,6 +40,26 @@ impl Running {
         self.output.read_line(&mut line)?;
         serde_json::from_str(&line).context("the process ended without answering")
     }
+
+    pub fn id(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    /// Does something while every thread of a process is frozen.
+    pub fn pause(process: Pid, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        kill_process(process, Signal::STOP)?;
+        let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(process), halted)?;
+        let outcome = meanwhile();
+        kill_process(process, Signal::CONT)?;
+        outcome
+    }
+}
+
+/// The end of a process's log, on one line.
+pub fn last_words(log: &str) -> String {
+    let lines: Vec<_> = log.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join(" | ")
 }
 
 impl Drop for Running {
@@ -96,6 +116,9 @@ impl<'a> Laptop<'a> {
         let mut command = Command::new(program("tideline")?);
         command.arg("--home").arg(&self.home).args(["--json", "up", "--listen", listen]);
         command.args(["--api", "127.0.0.1:0", "--no-open", "--no-discovery"]);
+        if self.is_sealed() {
+            command.arg("--passphrase-file").arg(self.passphrase());
+        }
         command.stderr(OpenOptions::new().create(true).append(true).open(self.log())?);
         Ok(command)
     }
@@ -116,14 +139,25 @@ impl<'a> Laptop<'a> {
 
     /// Does something while every thread of the peer is frozen.
     pub fn paused(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
-        let process = self.life.lock().as_ref().map(|(running, _)| Pid::from_child(&running.child));
+        let process = self.life.lock().as_ref().map(|(running, _)| running.id());
         let Some(process) = process else { return meanwhile() };
-        kill_process(process, Signal::STOP)?;
-        let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        waitid(WaitId::Pid(process), halted)?;
-        let outcome = meanwhile();
-        kill_process(process, Signal::CONT)?;
-        outcome
+        Running::pause(process, meanwhile)
+    }
+
+    /// Protects the home with a passphrase, while no peer runs.
+    pub fn seal(&self) -> Result<()> {
+        let file = self.passphrase();
+        fs::write(&file, "the port sold the pier at dawn")?;
+        let seal = ["seal", "--new-passphrase-file", &file.to_string_lossy()];
+        tideline(&self.home, &seal, "phrase").map(drop)
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.passphrase().exists()
+    }
+
+    fn passphrase(&self) -> PathBuf {
+        self.home.with_extension("passphrase")
     }
 
     fn log(&self) -> PathBuf {
@@ -131,8 +165,6 @@ impl<'a> Laptop<'a> {
     }
 
     fn died(&self) -> Result<()> {
-        let log = fs::read_to_string(self.log())?;
-        let lines: Vec<_> = log.lines().collect();
-        self.note(Event::Died(lines[lines.len().saturating_sub(5)..].join(" | ")))
+        self.note(Event::Died(last_words(&fs::read_to_string(self.log())?)))
     }
 }

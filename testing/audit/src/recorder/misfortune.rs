@@ -58,6 +58,13 @@ impl<'a> Victim<'a> {
         Ok(())
     }
 
+    /// Kills the peer.
+    pub fn stop(&self) -> Result<()> {
+        self.laptop.kill()?;
+        self.network.detach(self.host);
+        Ok(())
+    }
+
     /// Suffers each fault in turn, with a calm before it, and is well again by `until`.
     pub fn suffer(
         &self,
@@ -104,8 +111,7 @@ impl<'a> Victim<'a> {
     }
 
     fn crash(&self, fault: Fault, dice: &mut impl Rng) -> Result<()> {
-        self.laptop.kill()?;
-        self.network.detach(self.host);
+        self.stop()?;
         match fault {
             Fault::PowerCut => self.disk.cut_power()?,
             Fault::OldDisk => self.disk.restore(&self.beside("backup"))?,
@@ -113,7 +119,8 @@ impl<'a> Victim<'a> {
             Fault::FlippedBytes => {
                 flip_bytes(&self.laptop.home, FLIPPED_BYTES, dice)?;
                 // In a large home they would never hit the key.
-                let copy = if dice.random() { "key" } else { "key.copy" };
+                let key = if self.laptop.is_sealed() { "key.sealed" } else { "key" };
+                let copy = if dice.random() { key.to_owned() } else { format!("{key}.copy") };
                 flip_bytes(&self.laptop.home.join(copy), 1, dice)?;
                 self.disk.settle()?;
             }

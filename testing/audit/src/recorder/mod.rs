@@ -8,10 +8,12 @@ mod api;
 mod attacks;
 mod cast;
 mod charters;
+mod hub;
 mod journal;
 mod laptop;
 mod misfortune;
 mod reader;
+mod shifts;
 pub mod storm;
 mod typist;
 

@@ -17,7 +17,7 @@ use super::{
     journal::now,
     laptop::Laptop,
 };
-use crate::record::{DOCUMENT, Event, Reading, short};
+use crate::record::{Collision, DOCUMENT, Event, Reading, short};
 
 const SYNC_PATIENCE: Duration = Duration::from_millis(1500);
 
@@ -26,6 +26,18 @@ struct LogLine {
     #[serde(flatten)]
     operation: Operation,
     excluded: bool,
+}
+
+#[derive(Deserialize)]
+struct Collisions {
+    listed: Vec<Collision>,
+}
+
+/// What came of asking a peer for a reading.
+enum Outcome {
+    Shown(Box<Reading>),
+    NoCopy,
+    Unanswered,
 }
 
 impl Laptop<'_> {
@@ -41,20 +53,33 @@ impl Laptop<'_> {
 
     /// Records what the peer shows. False if it says that it has no complete copy.
     pub fn read(&self) -> Result<bool> {
+        Ok(match self.record_reading()? {
+            Outcome::Shown(reading) => reading.status.complete,
+            Outcome::NoCopy => false,
+            Outcome::Unanswered => true,
+        })
+    }
+
+    /// Records what the peer shows, and returns it.
+    pub fn reading(&self) -> Result<Option<Reading>> {
+        let Outcome::Shown(reading) = self.record_reading()? else { return Ok(None) };
+        Ok(Some(*reading))
+    }
+
+    fn record_reading(&self) -> Result<Outcome> {
         let from = now();
-        let Some(api) = self.api() else { return Ok(true) };
+        let Some(api) = self.api() else { return Ok(Outcome::Unanswered) };
         let (reading, operations) = match ask(&api) {
             Ok(answers) => answers,
             Err(failure) if failure.is_not_found() => {
-                return self.span(from, Event::NoCopy).map(|()| false);
+                return self.span(from, Event::NoCopy).map(|()| Outcome::NoCopy);
             }
-            Err(failure) => return self.failed(from, failure).map(|()| true),
+            Err(failure) => return self.failed(from, failure).map(|()| Outcome::Unanswered),
         };
-        let is_complete = reading.status.complete;
         if self.list(&api, operations)? {
-            self.span(from, Event::Read(reading))?;
+            self.span(from, Event::Read(reading.clone()))?;
         }
-        Ok(is_complete)
+        Ok(Outcome::Shown(Box::new(reading)))
     }
 
     /// Asks someone for the dossier.
@@ -104,9 +129,11 @@ fn ask(api: &Api) -> Answer<(Reading, Vec<Operation>)> {
     };
     let text = String::from_utf8_lossy(&text).into_owned();
     let roster = api.get("members?applied=true")?;
+    let access = api.get("members")?;
     let Trustees { charter, .. } = api.get("trustees")?;
-    let mut reading =
-        Reading { status, text, roster, charter, log: Vec::new(), excluded: Vec::new() };
+    let Collisions { listed: collisions } = api.get("collisions")?;
+    let (log, excluded) = Default::default();
+    let mut reading = Reading { status, text, roster, access, charter, collisions, log, excluded };
     let mut operations = Vec::new();
     for line in api.bytes("log")?.split_inclusive(|&byte| byte == b'\n') {
         let LogLine { operation, excluded } = parse("log", line)?;

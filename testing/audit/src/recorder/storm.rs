@@ -18,9 +18,11 @@ use super::{
     Cast, WATCH,
     attacks::Hostile,
     cast::{FOUNDERS, Part},
+    hub::Hub,
     journal::{Journal, now},
     laptop::Laptop,
     misfortune::{Victim, wait},
+    shifts,
     typist::Habits,
 };
 use crate::record::{Event, Fault, Micros, Request, Roster};
@@ -43,6 +45,9 @@ pub struct Settings {
     /// Makes the disks ignore syncs, to show that the audit then fails
     #[arg(long)]
     pub lying_disks: bool,
+    /// Whether the dossier lists a hub, which has faults of its own, and one editor's home is sealed
+    #[arg(skip)]
+    pub has_hub: bool,
 }
 
 /// Runs a storm in an empty directory, and writes its record.
@@ -52,10 +57,14 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     let links = [Link::OFFICE, Link::OFFICE, Link::HOTEL].into_iter().cycle().take(settings.peers);
     let hosts = links.map(|link| network.add_host(link)).collect::<Result<Vec<_>, _>>()?;
     let addresses: Vec<_> = hosts.iter().map(|host| host.public_address()).collect();
-    let cast = Cast::prepare(directory, &addresses)?;
+    let hub = settings.has_hub.then(|| Hub::start(&directory.join("hub"), &journal)).transpose()?;
+    let cast = Cast::prepare(directory, &addresses, hub.as_ref().map(|it| it.address.as_str()))?;
     let mut victims = Vec::new();
     for (index, &host) in hosts.iter().enumerate() {
         let laptop = Laptop::new(&cast, index, Cast::home(directory, index), &journal);
+        if settings.has_hub && index == FOUNDERS + 1 {
+            laptop.seal()?;
+        }
         let victim = Victim::new(laptop, host, &network)?;
         if settings.lying_disks {
             victim.disk.ignore_syncs()?;
@@ -63,9 +72,13 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
         victim.boot(&mut dice)?;
         victims.push(victim);
     }
-    let mut storm = Storm { settings, network: &network, victims: &victims, dice };
+    let mut storm = Storm { settings, network: &network, victims: &victims, hub, dice };
     storm.gather()?;
     storm.watch(directory)?;
+    if let Some(hub) = &mut storm.hub {
+        shifts::run(&victims, hub, &mut storm.dice)?;
+        hub.kill()?;
+    }
     victims.iter().try_for_each(|victim| victim.laptop.kill())
 }
 
@@ -73,6 +86,7 @@ struct Storm<'a> {
     settings: Settings,
     network: &'a Network,
     victims: &'a [Victim<'a>],
+    hub: Option<Hub<'a>>,
     dice: ChaCha8Rng,
 }
 
@@ -142,6 +156,9 @@ impl Storm<'_> {
                 scope.spawn(move || duels(network, victims, stop_at, third)),
                 scope.spawn(move || ask_for_syncs(victims, stop_at - length / 3, fourth)),
             ]);
+            if let Some(hub) = &mut self.hub {
+                hub.suffer(stop_at, &mut self.dice)?;
+            }
             join(threads)
         })
     }

@@ -85,7 +85,7 @@ impl Laptop<'_> {
             return Ok(Some(Request::Delete(dice.random_range(0..length))));
         }
         let token = char::from_u32(FIRST_TOKEN + self.index as u32 * TOKENS_EACH + habits.typed);
-        let token = token.filter(|_| habits.typed < TOKENS_EACH).context("out of tokens")?;
+        let token = token.filter(|_| habits.typed < TOKENS_EACH - 1).context("out of tokens")?;
         habits.typed += 1;
         // Everyone crowds the two ends, where concurrent insertions must be put in order.
         let at = [0, length, dice.random_range(0..=length)][dice.random_range(0..3)];
@@ -116,6 +116,11 @@ impl Laptop<'_> {
             None => None,
         }
     }
+}
+
+/// A token that someone's work in the storm has not used.
+pub fn last_token(index: usize) -> Result<char> {
+    char::from_u32(FIRST_TOKEN + (index as u32 + 1) * TOKENS_EACH - 1).context("out of tokens")
 }
 
 fn spell(request: &Request) -> (&'static str, Value) {

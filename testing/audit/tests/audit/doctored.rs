@@ -8,7 +8,10 @@ use std::{
 
 use tideline_audit::{
     checker::{self, Promise, Report},
-    record::{Alert, Damage, Entry, Event, Fault, Partner, Person, Quote, Reading, Request, short},
+    record::{
+        Alert, Collision, Damage, Entry, Event, Fault, Hub, Partner, Person, Quote, Reading,
+        Request, short,
+    },
 };
 use tideline_model::scenario::{Act, Operation, Removal, Role};
 
@@ -481,6 +484,63 @@ fn damage_that_is_hushed_up_or_invented_is_caught() {
     assert!(breaches(Promise::Damage, |it| lose_to_a_scratch(it, None)) > 0);
     assert!(breaches(Promise::Damage, invent) > 0);
     assert_eq!(breaches(Promise::Damage, |it| lose_to_a_scratch(it, report())), 0);
+}
+
+#[test]
+fn a_sentence_that_only_one_peer_marks_is_caught() {
+    let mark = |it: &mut Reading| it.collisions.push(Collision { id: "f".into(), at: 0 });
+    assert!(breaches(Promise::Collisions, |it| it.reread(mark)) > 0);
+
+    let with_other_operations = |reading: &mut Reading| {
+        mark(reading);
+        reading.log.pop();
+    };
+    assert!(breaches(Promise::Collisions, |it| it.reread(with_other_operations)) > 0);
+}
+
+/// Two readings of a member have Dee in the access roster alone.
+fn let_in_on_notice(stage: &mut Stage, alerted_about: &str) {
+    let peer = stage.last().0;
+    for _ in 0..2 {
+        stage.reread(|reading| {
+            reading.access = reading.roster.clone();
+            reading.access.members.extend([&peer, "dee"].map(|it| (it.into(), Role::Editor)));
+            reading.status.alerts = vec![alert("served_on_notice", alerted_about)];
+        });
+    }
+}
+
+#[test]
+fn rosters_that_differ_without_an_alert_are_caught() {
+    assert!(breaches(Promise::Access, |it| let_in_on_notice(it, "eve")) > 0);
+    assert_eq!(breaches(Promise::Access, |it| let_in_on_notice(it, "dee")), 0);
+}
+
+/// One member signs an edit, and has this much `unposted`. Another starts, and shows it so much later.
+fn work_in_shifts(stage: &mut Stage, unposted: usize, collected_after: Option<u64>) {
+    let (author, mut reading) = (stage.last().0, stage.last().1.clone());
+    let is_colleague = |peer: &str| peer != author && reading.roster.members.contains_key(peer);
+    let colleague = stage.readings().find(|it| is_colleague(it.0)).unwrap().0.to_owned();
+    stage.add(&author, Event::Shifts);
+    let edit = stage.invent("c", &author, &stage.create().id, Act::Edit);
+    stage.add(&author, Event::Signed(Request::Delete(0), edit.clone()));
+    reading.log.push(short(&edit).to_owned());
+    reading.status.hubs = vec![Hub { unposted: Some(unposted), problem: None }];
+    stage.add(&author, Event::Read(reading.clone()));
+    stage.add(&colleague, Event::Started);
+    if collected_after.is_none() {
+        reading.log.pop();
+    }
+    stage.add(&colleague, Event::Read(reading));
+    stage.0.last_mut().unwrap().to += collected_after.unwrap_or(0);
+}
+
+#[test]
+fn work_that_is_not_left_at_the_hub_or_not_collected_in_time_is_caught() {
+    assert_eq!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 0, Some(9 * SECOND))), 0);
+    assert!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 0, Some(11 * SECOND))) > 0);
+    assert!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 0, None)) > 0);
+    assert!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 1, Some(0))) > 0);
 }
 
 /// Runs the program on what is left of the real record, and returns its complaint.

@@ -17,8 +17,16 @@ const MOST_STORMS: u64 = 8;
 
 /// Few short storms test all of these as well. Each storm is held to them, but it is `make audit`
 /// that insists on their being tested.
-const NOT_WAITED_FOR: [Promise; 5] =
-    [Promise::Trustees, Promise::Finality, Promise::Synced, Promise::Blameless, Promise::Damage];
+const NOT_WAITED_FOR: [Promise; 8] = [
+    Promise::Trustees,
+    Promise::Finality,
+    Promise::Synced,
+    Promise::Blameless,
+    Promise::Damage,
+    Promise::Mailbox,
+    Promise::Collisions,
+    Promise::Access,
+];
 
 /// The first storm that put every other promise to the test or broke one. A breach is never passed over.
 static RECORD: LazyLock<Vec<Entry>> = LazyLock::new(|| {
@@ -32,7 +40,8 @@ static RECORD: LazyLock<Vec<Entry>> = LazyLock::new(|| {
 });
 
 fn record_a_storm(seed: u64) -> Vec<Entry> {
-    let settings = Settings { peers: 7, seconds: 20, per_minute: 2000, lying_disks: false };
+    let settings =
+        Settings { peers: 7, seconds: 20, per_minute: 2000, lying_disks: false, has_hub: false };
     let directory = tempfile::tempdir().unwrap();
     // It stays until the next run, so that a failure can be looked into.
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("audit.jsonl");
