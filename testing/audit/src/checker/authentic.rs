@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tideline_model::scenario::{Act, Operation};
+use tideline_model::scenario::{Act, Charter, Operation};
 
 use super::{Verdict, content::Content, evidence::Evidence};
 use crate::record::{Event, Request, short};
@@ -47,7 +47,12 @@ pub fn check(evidence: &Evidence) -> Verdict {
     verdict
 }
 
+fn terms(charter: &Charter) -> (&String, HashSet<&String>, usize) {
+    (&charter.follows, HashSet::from_iter(&charter.trustees), charter.quorum)
+}
+
 fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> bool {
+    let find = |id: &str| evidence.operations.get(short(id));
     match (request, &operation.act, evidence.content(operation)) {
         (Request::Insert(_, token), _, Some(Content::Insert(_, text))) => text.chars().eq([*token]),
         (Request::Grant(person, wanted), Act::Grant { who, role, .. }, _) => {
@@ -60,6 +65,14 @@ fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> boo
             HashSet::<&String>::from_iter(wanted) == HashSet::from_iter(&charter.trustees)
         }
         (Request::Vote(charter), Act::Endorse { motion }, _) => charter == motion,
+        // A vote or a contest may have to be cast as a charter, which then says what was asked for.
+        (Request::Vote(voted_for), Act::Charter(charter), _) => find(voted_for)
+            .is_some_and(|it| matches!(&it.act, Act::Charter(it) if terms(it) == terms(charter))),
+        (Request::Contest, Act::Charter(charter), _) => {
+            let is_upheld = |id: &&String| charter.upholds.contains(id);
+            let contest = operation.prev.as_ref().filter(is_upheld).and_then(|id| find(id));
+            contest.is_some_and(|it| it.by == operation.by && matches!(it.act, Act::Revoke { .. }))
+        }
         (Request::Delete(_), _, Some(Content::Delete(_)))
         | (Request::Confirm(_), Act::Endorse { .. } | Act::Charter(_), _)
         | (Request::Contest, Act::Revoke { .. }, _) => true,

@@ -2,6 +2,7 @@
 
 use rand::{Rng, seq::IteratorRandom};
 use serde::Deserialize;
+use serde_json::Value;
 use tideline_model::scenario::Role;
 
 use super::{
@@ -24,20 +25,15 @@ struct Charters {
 
 #[derive(Deserialize)]
 struct Proposal {
-    awaits_you: bool,
-    charter: Charter,
-}
-
-#[derive(Deserialize)]
-struct Charter {
-    id: String,
+    /// The step that is this trustee's to take, if there is one.
+    remedy: Value,
 }
 
 /// The next step of `me` as a trustee, if they are one and have any.
 pub fn next_step(api: &Api, cast: &Cast, me: &Key, dice: &mut impl Rng) -> Option<Request> {
     let Charters { proposals } = api.get("charters").ok()?;
-    if let Some(proposal) = proposals.into_iter().find(|proposal| proposal.awaits_you) {
-        return Some(Request::Vote(proposal.charter.id));
+    if let Some(charter) = proposals.iter().find_map(|it| it.remedy["vote"]["op"].as_str()) {
+        return Some(Request::Vote(charter.to_owned()));
     }
     let Trustees { trustees, .. } = api.get("trustees").ok()?;
     let Roster { members, .. } = api.get("members").ok()?;

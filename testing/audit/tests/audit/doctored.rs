@@ -13,7 +13,7 @@ use tideline_audit::{
         Request, short,
     },
 };
-use tideline_model::scenario::{Act, Operation, Removal, Role};
+use tideline_model::scenario::{Act, Charter, Operation, Removal, Role};
 
 use crate::RECORD;
 
@@ -208,6 +208,40 @@ fn an_edit_that_its_author_never_asked_for_is_caught() {
     let unask =
         |it: &mut Stage| it.0.retain(|it| !matches!(it.event, Event::Asked(Request::Insert(..))));
     assert!(breaches(Promise::Authentic, unask) > 0);
+}
+
+/// The founder revokes Ann and writes a charter. A request is then answered with a changed copy of it.
+fn answer_with_a_charter(
+    stage: &mut Stage,
+    request: fn(String) -> Request,
+    change: fn(&mut Charter),
+) {
+    let (create, revocation) = (stage.create(), stage.hire_and_fire("ann").1);
+    let mut charter = Charter {
+        follows: create.id,
+        trustees: vec![create.by.clone()],
+        quorum: 1,
+        upholds: vec![revocation.clone()],
+        drops: Vec::new(),
+    };
+    let first = stage.invent("c", &create.by, &revocation, Act::Charter(charter.clone()));
+    change(&mut charter);
+    let answer = stage.invent("d", &create.by, &revocation, Act::Charter(charter));
+    if let Some(Event::Listed(operation)) = stage.0.last_mut().map(|entry| &mut entry.event) {
+        operation.prev = Some(revocation);
+    }
+    stage.add(&create.by, Event::Signed(request(first), answer));
+}
+
+#[test]
+fn a_charter_that_does_not_say_what_a_vote_or_a_contest_asked_for_is_caught() {
+    let count = |request: fn(String) -> Request, change: fn(&mut Charter)| {
+        breaches(Promise::Authentic, |it| answer_with_a_charter(it, request, change))
+    };
+    assert_eq!(count(Request::Vote, |_| ()), 0);
+    assert!(count(Request::Vote, |it| it.trustees = vec!["ann".into()]) > 0);
+    assert_eq!(count(|_| Request::Contest, |_| ()), 0);
+    assert!(count(|_| Request::Contest, |it| it.upholds.clear()) > 0);
 }
 
 #[test]
