@@ -38,7 +38,7 @@ fn an_admin_who_restores_a_backup_a_hundred_times_loses_nothing_and_is_still_hea
     let text = bob.run("cat d notes")?;
     assert!((0..100).all(|nth| text.contains(&format!("<{nth}>"))), "{text}");
     assert_eq!(bob.json("members d")?["removed"][&mal.key], "final");
-    assert!(!concerns(&ann)?.contains("work_waiting"));
+    assert_eq!([concerns(&ann)?, concerns(&bob)?], ["[]"; 2]);
     Ok(())
 }
 

@@ -88,7 +88,7 @@ fn compaction_shrinks_the_disk_and_all_can_still_be_loaded_and_proven() -> Resul
     let mut office = Office::of_editors(&["bob", "cy"])?;
     office.connect("ann", "bob")?;
     for name in ["ann", "bob"].repeat(200) {
-        office.insert(name, None, "x")?;
+        office.write(name, "x")?;
         office.fleet.run(50)?;
     }
     let replica = &mut office.fleet.laptop(key("ann"))?.replica;
