@@ -55,6 +55,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
 | [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
+| [The preview](preview.md) | The listener speaks during the handshake; and where the bytes of a catch-up go |
 | [The ledger](ledger.md) | Pasts are sets that share their structure, and a new operation is swept alone |
 | [Views](views.md) | A dossier is copied on write, so every view runs on a copy and no save waits for it |
 | [Rivals](rivals.md) | How Automerge, yrs and Loro are compared fairly, and where they win |

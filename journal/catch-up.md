@@ -18,7 +18,8 @@ Office took 238 ms against a floor of 168. The laptop's own work left only after
 member is known to hold is very likely missing there too, so it now goes **right behind the laptop's tips**, as a guess. Office fell
 to 184 ms, and hotel from 506 to 380.
 
-It helps only if the laptop's side is really unshared. If it got that work from a third member, it takes the extra half round as before.
+It helped only if the laptop's side was really unshared. If it got that work from a third member, it took the extra half round as before,
+and our benchmark hid that. [The preview](preview.md) has replaced the guess.
 
 *A wrong guess:* when a crash had lost the record of what was shared, we fell back on the laptop's own latest operations. That sent
 20,000 duplicates, and was dropped. No hint is better than a bad one.
@@ -93,6 +94,4 @@ stay. About 20 of the 28 are the program's own code.
 
 ## What next
 
-Two thirds of the signatures in the early pack are the revocation's, and the receiver has many of them; skipping those is worth up to
-6 ms. Leaving [ids on disk](hashes.md) would take an open dossier from 100 MB to 36. On a real link, the only thing left to remove is the
-handshake's round trip.
+Leaving [ids on disk](hashes.md) would take an open dossier from 100 MB to 36. What is left on the wire is in [the journal of the preview](preview.md#bytes).

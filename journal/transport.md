@@ -55,7 +55,23 @@ have a controller of our own. Medians, of 2 to 20 trials:
 No single first window suits all three links. Office takes 213, 190 and 178 ms with 256, 512 and 1,024 kB, because
 the window also sets the pace. But 500 kB on the hotel link takes 847, 952 and 968 ms, because the burst overflows
 the queue. So the handshake's round trip picks the window. That table is fitted to our three links: a thin link at
-80 ms pays with one burst of loss. Fairness to other traffic on the link was not measured.
+80 ms pays with one burst of loss.
+
+**It is not fair to CUBIC.** Two senders shared one receiver's emulated link, with a queue of one round trip. These are their shares of
+the link from the tenth second to the fortieth, in two runs on a busy machine. The call is a steady stream at a quarter of the link's rate.
+CUBIC was the library's own, swapped in for the measurement by a patch that is not kept.
+
+| Link | Alone: ours / CUBIC | Together: ours / CUBIC | Two of CUBIC, each | A call's overflow beside ours / CUBIC |
+|---|---|---|---|---|
+| 20 Mbit/s, 80 ms | 64–73 / 65–73% | 61–74 / **5–10%** | 30–42% | 1.7 / 0.1–0.3% |
+| Hotel, with no loss | 85–88 / 85–88% | 73–86 / **5–9%** | 38–46% | 1.4–2.0 / 0.2% |
+| Hotel | 82–86 / 33–35% | 63–85 / **8–10%** | 29–42% | 0.9–1.5 / 0% |
+| Field | 82–86 / 8–13% | 74–76 / 11–12% | 11–16% | 0.8 / 0% |
+
+On a clean link ours gains nothing in a long transfer, and leaves CUBIC a quarter of its share or less. A call keeps its rate, and loses up to
+2% of its packets. Where packets are lost at random, ours is 2.5 to 10 times as fast. It stays for now, since a catch-up is over in a second
+and CUBIC cannot fetch a first copy over the field link in a minute. A long import or first copy does crowd out other downloads. The
+likely cure is to cut as CUBIC does whenever a loss comes with a queue; that is not built.
 
 Wrong guesses:
 
@@ -70,7 +86,7 @@ Wrong guesses:
 The first round trip is assumed to be 100 ms. The usual 333 gave a better field p99 (7.0 against 7.8 s) and a worse
 median (4.3 against 4.1), and makes whoever dials a peer that is still starting wait 1 s in place of 0.3.
 The handshake costs one round trip. Resumption could save it, but only until a restart, and its data can be
-replayed; it was not built.
+replayed; it was not built. [A question in the first packet](preview.md) saves half of one.
 
 ## Keeping the emulator in the path
 
