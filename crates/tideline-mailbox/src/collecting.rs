@@ -149,7 +149,7 @@ impl<D: Disk> Collector<'_, D> {
             Label::Copy { served, tips } => (served.keys(audience).collect(), &tips[..]),
             Label::Report(_) => return,
         };
-        let ends = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
+        let ends = graph.cut_of(ends.iter().filter_map(|name| graph.locate(name)));
         let others = named.into_iter().filter(|_| is_believed || poster == me);
         for key in others.chain([poster]).filter(|&key| key != me && roster.standing(key).is_some())
         {
@@ -160,7 +160,7 @@ impl<D: Disk> Collector<'_, D> {
             });
             // The user's own parcels always count, or a repair would be posted for ever.
             if poster == me || !recipient.doubts.contains(&poster) {
-                ends.iter().for_each(|&end| recipient.covered.insert(graph, end));
+                recipient.covered.merge(&ends);
                 recipient.has_copy |= key == poster || matches!(label, Label::Copy { .. });
                 if let Label::Notices { digest } = label {
                     recipient.told = *digest;

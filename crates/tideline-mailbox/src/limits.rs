@@ -35,6 +35,8 @@ pub const INLINE_BODIES_BYTES: usize = 512 * KIB;
 /// A post ends with the pack that takes it past this many bytes before compression. That is a few
 /// seconds of the field link, after which the poster looks again at what others have left.
 pub(crate) const POST_BYTES: usize = MIB;
+/// How much of a backlog, by size, is walked at a time to find what it builds on: a few packs.
+pub(crate) const STRETCH_SIZE: u64 = 4 * MIB as u64;
 /// A parcel of notices ends with the one that takes it past this many bytes.
 pub(crate) const NOTICES_BYTES: usize = 256 * KIB;
 /// The most parcels in a post.

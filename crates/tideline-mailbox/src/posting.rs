@@ -34,9 +34,9 @@ pub(crate) struct Post<'a, D> {
     /// What each other member will have been left, once these parcels are.
     covered: BTreeMap<Key, Cut>,
     bytes: usize,
-    /// Whether a large backlog of other people's work is to be left to someone else.
-    defers: bool,
-    /// Whether one was.
+    /// Whether this is the time for work that can wait, or be left to someone else.
+    is_volunteer: bool,
+    /// Whether some such work was put off.
     pub has_deferred: bool,
     pub parcels: Vec<Outgoing>,
 }
@@ -64,14 +64,12 @@ impl<'a, D: Disk> Post<'a, D> {
         let members = audience(replica);
         let others = colleagues(replica).filter(|&key| members.position(key).is_some());
         let covered = others.map(|key| (key, covered(key).unwrap_or_default())).collect();
-        let role = replica.dossier().permissions().roster.role(replica.owner());
-        let defers = !is_volunteer && role != Some(Role::Admin);
         let mut post = Self {
             replica,
             members,
             covered,
             bytes: 0,
-            defers,
+            is_volunteer,
             has_deferred: false,
             parcels: Vec::new(),
         };
@@ -132,22 +130,31 @@ impl<'a, D: Disk> Post<'a, D> {
     /// Adds what counts and its past, and then excluded work, one author at a time so that a
     /// recipient can decline one person's flood.
     fn add_packs_beyond(&mut self, mut have: Cut) {
-        let graph = self.graph();
-        let mut want = have.clone();
-        graph.add_provable_history(&mut want, self.replica.essentials().tips(graph));
+        let (graph, essentials) = (self.graph(), self.replica.essentials());
         let is_anothers =
             |piece: &Piece| graph.branch(piece.branch()).author != self.replica.owner();
-        if self.defers && !is_small(graph.pieces_between(&have, &want).filter(is_anothers)) {
+        let role = self.replica.dossier().permissions().roster.role(self.replica.owner());
+        let defers = !self.is_volunteer && role != Some(Role::Admin);
+        if defers && !is_small(graph.pieces_between(&have, essentials).filter(is_anothers)) {
             self.has_deferred = true;
             return;
         }
-        self.add_packs(&mut have, &want, true);
+        while !self.is_full() && !have.covers(essentials) {
+            let want = next_stretch(graph, &have, essentials);
+            self.add_packs(&mut have, &want, true);
+            if !have.covers(&want) {
+                return;
+            }
+        }
 
         let mut spare = BTreeMap::<Key, Vec<Op>>::new();
-        for (_, branch) in graph.branches().filter(|(id, it)| want.end(*id) < it.seqs.end) {
+        for (_, branch) in graph.branches().filter(|(id, it)| have.end(*id) < it.seqs.end) {
             spare.entry(branch.author).or_default().push(branch.tip());
         }
         for (author, tips) in spare {
+            if self.is_full() {
+                return;
+            }
             let mut want = have.clone();
             graph.add_provable_history(&mut want, tips);
             if author == self.replica.owner() || is_small(graph.pieces_between(&have, &want)) {
@@ -198,12 +205,21 @@ impl<'a, D: Disk> Post<'a, D> {
         let replica = self.replica;
         let (ledger_size, before) =
             (replica.dossier().permissions().ledger.len(), self.parcels.len());
-        if mailbox.outsiders_served_at == Some(ledger_size) {
+        if mailbox.outsiders_served_at == Some(ledger_size) || !replica.answers_to_outsiders() {
             return;
         }
         for key in outsiders(mailbox, replica) {
             let recipient = mailbox.coverage.recipients.entry(key).or_default();
-            if !recipient.is_finished && !self.add_outsider(key, recipient) && !self.is_full() {
+            if recipient.is_finished || self.is_full() {
+                continue;
+            }
+            // Each one's readable past is a walk of the whole history, which must not hold up the
+            // catch-up of a laptop that has just come online.
+            if !self.is_volunteer {
+                self.has_deferred = true;
+                return;
+            }
+            if !self.add_outsider(key, recipient) && !self.is_full() {
                 recipient.is_finished = !replica.is_worth_dialling(key);
             }
         }
@@ -215,7 +231,7 @@ impl<'a, D: Disk> Post<'a, D> {
     /// Adds what one former member is owed and has not been left. Says whether there was any.
     fn add_outsider(&mut self, key: Key, recipient: &Recipient) -> bool {
         let (graph, before) = (self.graph(), self.parcels.len());
-        let Some(mut owed) = self.replica.owed_to_outsider(key) else { return false };
+        let mut owed = self.replica.owed_to_outsider(key);
         let audience = Audience::new([key, self.replica.owner()]);
         if recipient.told != self.digest(&owed.notices) {
             self.add_notices(audience.clone(), std::mem::take(&mut owed.notices));
@@ -290,6 +306,20 @@ fn outsiders<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> BTreeSet<Key> 
     let latest = standing.filter_map(|it| ledger.get(it).who()).filter(is_outsider);
     let known = mailbox.coverage.recipients.keys().copied().filter(is_outsider);
     latest.take(limits::LATEST_REMOVED).chain(known).collect()
+}
+
+/// `have`, and the earliest of the `essentials` that it lacks, with their past. Finding a past takes
+/// a walk on the dossier's thread, so a long backlog is walked only as far as it is posted.
+fn next_stretch(graph: &Graph, have: &Cut, essentials: &Cut) -> Cut {
+    let mut size = 0;
+    let earliest = graph.pieces_between(have, essentials).take_while(|piece| {
+        let has_room = size < limits::STRETCH_SIZE;
+        size += piece.size();
+        has_room
+    });
+    let mut want = have.clone();
+    graph.add_provable_history(&mut want, earliest.map(|piece| piece.last()));
+    want
 }
 
 /// Whether some operations are few enough to post though they may not be needed.

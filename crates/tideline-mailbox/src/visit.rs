@@ -52,7 +52,7 @@ pub enum Outcome {
     /// There is, and another visit should follow soon.
     #[default]
     Unfinished,
-    /// A large backlog of other people's work is left to post. A later visit should volunteer.
+    /// Only work that can wait is left to post. A later visit should volunteer.
     Deferred,
 }
 
@@ -91,6 +91,7 @@ pub struct Visit {
 impl Visit {
     /// A visit that posts a large backlog of other people's work only if the user is an admin, or
     /// it `is_volunteer`. Otherwise 300 members would all upload each newcomer's first copy at once.
+    /// Former members too are served only by a volunteer.
     pub fn new(is_volunteer: bool) -> Self {
         Self { is_volunteer, ..Self::default() }
     }

@@ -62,17 +62,17 @@ impl<D: Disk> Replica<D> {
         entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect()
     }
 
-    /// What to leave for someone who is no member. Not everyone need do it, so there is an answer
-    /// only if the user is an admin or has ever signed a permission operation.
-    pub fn owed_to_outsider(&self, who: Key) -> Option<Owed> {
-        let (local, me) = (self.local(0), self.signer.key());
-        let Permissions { ledger, roster, .. } = local.permissions;
-        // This is asked first, since working out a readable past walks the whole history.
-        if roster.role(me) != Some(Role::Admin) && ledger.authored_by(me).is_empty() {
-            return None;
-        }
-        let (notices, operations) = outsider_entitlement(local, who);
-        Some(Owed { notices, operations, segment_start: Op(0) })
+    /// Whether it falls to the user to tell former members their standing. Not everyone need do it,
+    /// so it falls to admins and to whoever has ever signed a permission operation.
+    pub fn answers_to_outsiders(&self) -> bool {
+        let (Permissions { ledger, roster, .. }, me) = (self.dossier.permissions(), self.owner());
+        roster.role(me) == Some(Role::Admin) || !ledger.authored_by(me).is_empty()
+    }
+
+    /// What to leave for someone who is no member. Working it out walks the whole history.
+    pub fn owed_to_outsider(&self, who: Key) -> Owed {
+        let (notices, operations) = outsider_entitlement(self.local(0), who);
+        Owed { notices, operations, segment_start: Op(0) }
     }
 
     /// Takes a pack at the expense of `poster`, who says whether it `is_needed` by work that counts.

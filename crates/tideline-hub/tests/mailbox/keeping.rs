@@ -109,3 +109,19 @@ fn work_is_posted_once_and_nobody_downloads_somebody_elses_first_copy() -> Resul
     assert!(office.people["dee"].laptop.replica.is_complete() && office.text("dee") == text);
     Ok(())
 }
+
+#[test]
+fn a_former_member_is_told_by_a_later_visit_than_the_members_are() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy"])?;
+    let is_listed = |office: &Office, by: &str| {
+        office.people[by].laptop.dossier().permissions().roster.role(key("cy")).is_some()
+    };
+    office.remove("ann", "cy")?;
+    office.volunteers = false;
+    office.visits(&["ann", "ben", "cy"])?;
+    assert_eq!(["ben", "cy"].map(|by| is_listed(&office, by)), [false, true]);
+    office.volunteers = true;
+    office.visits(&["ann", "cy"])?;
+    assert!(!is_listed(&office, "cy"));
+    Ok(())
+}
