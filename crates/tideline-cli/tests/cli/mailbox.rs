@@ -353,3 +353,28 @@ fn status_says_how_each_peer_is_reached_or_why_none_is() -> Result<()> {
     ann.run(&format!("sync d --with {}", ben.address()?))?;
     await_status(&ann, "/peers/0/relayed", &json!(false))
 }
+
+#[test]
+fn a_running_peer_follows_a_hub_that_has_moved_to_another_address() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [mut ann, ..] = office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.up_with(|as_usual| as_usual)?;
+    await_status(&ann, "/hubs/0/unposted", &json!(0))?;
+    let old = hub.address().to_owned();
+    drop(hub);
+    // Its port is kept only if it is free.
+    let _squatter = UdpSocket::bind(old.split_once('@').context("no place")?.1)?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    assert_ne!(hub.address(), old);
+    ann.run(&format!("hubs d --add {} --remove {old}", hub.address()))?;
+    await_status(&ann, "/hubs/0/unposted", &json!(0))?;
+
+    // Left to the poll, which comes after 30 s at the soonest, this would miss a lid that closes.
+    sleep(Duration::from_secs(2));
+    let began = Instant::now();
+    write(&ann, "Moved. ")?;
+    await_status(&ann, "/hubs/0/unposted", &json!(0))?;
+    assert!(began.elapsed().as_secs() < 20, "the edit waited for a poll");
+    Ok(())
+}

@@ -25,10 +25,11 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
     while !peer.state().is_shutting_down {
         let mut running = std::mem::take(&mut tasks);
         for route in peer.automatic_routes() {
-            let key = (route.dossier, route.hub_key);
+            let key = (route.dossier, route.hub.clone());
             let start =
                 || JoinSet::from_iter([keep_visiting(peer.clone(), endpoint.clone(), route)]);
-            tasks.insert(key, running.remove(&key).unwrap_or_else(start));
+            let task = running.remove(&key).unwrap_or_else(start);
+            tasks.insert(key, task);
         }
         drop(running);
         tokio::select! {
