@@ -73,11 +73,19 @@ impl ChangeHubs {
     pub(crate) fn applied_to(&self, listed: &[String]) -> Result<Vec<String>, Problem> {
         let mut hubs = listed.to_vec();
         for typed in &self.remove {
-            if !listed.iter().any(|hub| is_meant_by(hub, typed)) {
-                let hint = "`tideline hubs DOSSIER` lists those that are";
-                return Err(Kind::NotFound.because(format!("{typed:?} is not listed"), hint));
+            match listed.iter().filter(|hub| is_meant_by(hub, typed)).count() {
+                0 => {
+                    let hint = "`tideline hubs DOSSIER` lists those that are";
+                    return Err(Kind::NotFound.because(format!("{typed:?} is not listed"), hint));
+                }
+                1 => hubs.retain(|hub| !is_meant_by(hub, typed)),
+                // A hub that has lost its disk comes back in the same place under a new address.
+                _ => {
+                    let cause = format!("more than one listed hub is at {typed}");
+                    let hint = "give the whole address, as `tideline hubs DOSSIER` prints it";
+                    return Err(Kind::Conflict.because(cause, hint));
+                }
             }
-            hubs.retain(|hub| !is_meant_by(hub, typed));
         }
         for typed in &self.add {
             let hub = parse_hub(typed)?.to_string();

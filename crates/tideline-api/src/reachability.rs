@@ -111,12 +111,12 @@ impl Reachability<'_> {
             ),
             IsolationCause::NoHub => (
                 "No colleague is on this network, and the dossier lists no hub through which to reach the others.".into(),
-                "Ask an admin to list a hub. Laptops behind different routers need one, and it keeps work for those who are asleep.",
+                "Laptops behind different routers need one. Ask an admin to list a hub and to send you a fresh ticket, and `tideline join` with that.",
             ),
             IsolationCause::Connecting => ("Connecting to a hub.".into(), "That takes a few seconds at most."),
             IsolationCause::HubsUnreachable => (
                 format!("{} cannot be reached from this network.", self.unreachable_hubs()),
-                "If this network has a sign-in page, open it in a browser. If other sites work, tell whoever runs the hub.",
+                "If this network has a sign-in page, open it in a browser. If other sites work, tell an admin. If the hub has been replaced, `tideline join` with a fresh ticket.",
             ),
             IsolationCause::NobodyOnline if self.deposits.is_empty() => (
                 "The relay answers, but no colleague is online.".into(),
@@ -124,7 +124,7 @@ impl Reachability<'_> {
             ),
             IsolationCause::NobodyOnline => (
                 "The hub answers, but no colleague is online.".into(),
-                "There is nothing to do: your work is left at the hub, sealed, until they collect it.",
+                "Your work is left at the hub, sealed, until they collect it. A colleague who has not heard of this hub needs a fresh ticket.",
             ),
         };
         Isolation { cause, message, hint: hint.into() }

@@ -127,6 +127,23 @@ fn a_hub_that_an_admin_removes_is_left() -> Result<()> {
 }
 
 #[test]
+fn a_hub_that_has_lost_its_disk_is_replaced_and_a_fresh_ticket_brings_a_member_back() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let old = relay_only(&sandbox, "old")?;
+    let (ann, dee) = two_homes(&sandbox, &[&old])?;
+    let (address, place) = (old.address().to_owned(), old.listen_address().to_string());
+    drop(old);
+    let new = HubProcess::start_with(&sandbox, "new", |it| it.args(["--listen", &place]))?;
+    list(&ann, "d", &new)?;
+    assert!(refusal(&ann, &format!("hubs d --remove {place}"))?.contains("more than one"));
+    ann.run(&format!("hubs d --remove {address}"))?;
+    dee.run(&format!("join {}", ann.field("ticket d", "ticket")?))?;
+    passes_an_edit(&ann, &dee)?;
+    passes_an_edit(&dee, &ann)
+}
+
+#[test]
 fn a_relay_that_only_the_inviter_names_is_remembered_by_both() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let hub = relay_only(&sandbox, "hub")?;
