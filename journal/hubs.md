@@ -61,13 +61,44 @@ relayed, is then about 40,000 packets a second. `tideline-lab bench hub` raises 
 **That misses the brief's peak.** All 10,000 connected in 10 to 12 s, and the hub's memory peaked at 277 MB. These are single steps of 3 s, from two runs, on 32 cores with a load
 average over 110. The hub never got its two cores, so the limit on a quiet machine is unknown; 34 µs a packet suggests about 58,000. The runs predate the cure for the pings described below.
 
-The surprise was the idle traffic. A relayed connection costs the hub 2.1 packets a second, and **a direct one still costs 1.1**, since QUIC keeps its spare path
-through the hub alive. At 50 connections for each of 10,000 laptops that is 275,000 a second, seven times the edits. The benchmark's first version lost 4% of its packets at the lowest
+The benchmark's first version lost 4% of its packets at the lowest
 load, probably because its clients answered no pings until all had connected.
+
+## Idle traffic
+
+The surprise was the idle traffic. A relayed connection costs the hub 2.1 packets a second, and a direct one still cost 1.1, since QUIC keeps its spare path
+through the hub alive. At 50 connections for each of 10,000 laptops that was 275,000 a second, seven times the edits.
+
+| Way to stop it | |
+|---|---|
+| Close the path | iroh does not let us, and keeps every path of a custom transport open |
+| Ping less often | iroh ignores any period above five seconds |
+| Dial again, directly, once a hole is punched | It would end every stream just after a catch-up |
+| **Drop what the dialler sends on that path, until QUIC gives it up** | The connection is not disturbed |
+
+A connection that is direct after eight seconds is muted at its hubs for fifteen. Eight more were not always enough, probably because the peer
+counts the silence from its own next ping. Muting is by peer, since our transport cannot tell connections
+apart, so any handshake with that peer ends it. The spare path bought little: when the direct one died, it took over no sooner than a new dial does.
+
+## What a second reader found
+
+These were tried through the command line, between namespaces with address translation.
+
+| Tried | Result |
+|---|---|
+| A hub behind its own router, with `--advertise` and one forwarded port, which is not the one it listens on | Works, with a direct path |
+| UDP stops passing in mid-session | Edits pass again within 6 s |
+| A hub moves to another address | A running peer kept visiting the mailbox by the old route, so an edit could wait a minute to be left. Mended. |
+| A hub comes back with an empty disk | It is another hub. `--remove IP:PORT` dropped the new one with the old, and `status` never mentioned a fresh ticket. Both are mended. |
+| A hub is listed when the members are already apart | They need a fresh ticket, which `status` now says |
+| Multicast, link-local, truncated and unreachable addresses beside a good one | Refused, or shown as unreachable. Edits still pass. |
+| A stranger holds 3,000 connections and sends junk over UDP | A member who restarts has an edit through in 0.1 s, three times of three |
+| A capture of a join and some edits at the laptop's router | Holds no key, dossier id, password or text. It does show that the program is Tideline, and the hub's knock. |
 
 ## What remains
 
-- A connection that has become direct should give up its path through the hub. iroh offers no way to close one.
+- A connection that stays relayed still costs its hub 2.1 packets a second while idle.
+- A relay's URL is shown whole in `status`, with any password that an admin put in it.
 - Whoever has the address can overload the hub, and the only remedy is a new address.
 - A plain relay's certificate is checked against the system's store as it was when first needed.
 - A member who is away while every hub is replaced needs a fresh ticket.

@@ -305,6 +305,7 @@ impl Endpoint {
                 Err(error) if is_other_version(&error) => return Err(DialError::OtherVersion),
                 Err(error) => return Err(DialError::Failed(error.into())),
                 Ok(quic) => {
+                    self.shared.hubs.leave_once_direct(&quic);
                     let mut connection = Connection::new(quic, Arc::default());
                     connection.asked = asked.map(Arc::new);
                     connection.admit();

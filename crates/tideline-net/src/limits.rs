@@ -101,6 +101,10 @@ pub(crate) const HUB_QUEUE: usize = 512;
 pub(crate) const HUB_BATCH_PACKETS: NonZeroUsize = NonZeroUsize::new(32).expect("it is not zero");
 /// How often the absent are called again. Whoever arrives calls at once, so this is only for repair.
 pub(crate) const ROLL_CALL_PERIOD: Duration = Duration::from_secs(60);
+/// How long a connection is watched before its path through a hub is muted. A dead one has ended by then.
+pub(crate) const HUB_PATH_WATCH: Duration = Duration::from_secs(8);
+/// How long that path is muted. The peer counts [`PATH_SILENCE`] from its first unanswered ping.
+pub(crate) const HUB_PATH_MUTE: Duration = Duration::from_secs(15);
 /// Traffic moves to another path of the same kind only if that is quicker by this much.
 pub(crate) const PATH_SWITCH_GAIN: Duration = Duration::from_millis(5);
 /// How many changes a listener may fall behind: a roll call of the largest dossiers.

@@ -7,6 +7,7 @@
 
 mod address;
 mod connect;
+mod leaving;
 mod link;
 mod proxy;
 mod punching;
@@ -20,7 +21,11 @@ use std::{
 
 pub use address::{BadHub, Hub, Password};
 pub(crate) use connect::system_resolver;
-use iroh::{SecretKey, TransportAddr, endpoint::Builder};
+use iroh::{
+    SecretKey, TransportAddr,
+    endpoint::{Builder, Connection},
+};
+use leaving::Leaving;
 pub use link::HubState;
 use link::Link;
 use tokio::{
@@ -42,6 +47,7 @@ pub(crate) struct Hubs {
     /// Each link's task, which stops when it is dropped.
     tasks: Mutex<BTreeMap<HubId, JoinSet<()>>>,
     connected: watch::Sender<BTreeSet<Hub>>,
+    leaving: Leaving,
     arrivals: mpsc::Sender<Arrival>,
     changes: broadcast::Sender<Change>,
 }
@@ -55,13 +61,18 @@ impl Hubs {
     ) -> (Arc<Self>, Builder) {
         let (arrivals, unread) = mpsc::channel(limits::HUB_QUEUE);
         let (links, connected) = (watch::Sender::default(), watch::Sender::default());
-        let transport = Transport { links: links.subscribe(), arrivals: Mutex::new(Some(unread)) };
+        let leaving = Leaving::default();
+        let transport = Transport {
+            links: links.subscribe(),
+            leaving: leaving.clone(),
+            arrivals: Mutex::new(Some(unread)),
+        };
         let builder = builder
             .add_custom_transport(Arc::new(transport))
             .path_selector(Arc::new(punching::PreferDirect))
             .ca_tls_config(trust::trusting(connected.subscribe()));
         let (runtime, tasks) = (Handle::current(), Mutex::default());
-        let hubs = Self { secret, runtime, links, tasks, connected, arrivals, changes };
+        let hubs = Self { secret, runtime, links, tasks, connected, leaving, arrivals, changes };
         (Arc::new(hubs), builder)
     }
 
@@ -80,6 +91,12 @@ impl Hubs {
             () = punching::ask_for_address(quic, self.connected.subscribe()) => {}
             never = follow => never,
         }
+    }
+
+    /// Has a connection that this peer dialled give up its paths through hubs, once it is direct.
+    pub fn leave_once_direct(&self, connection: &Connection) {
+        let peer = *connection.remote_id().as_bytes();
+        self.runtime.spawn(self.leaving.clone().follow(peer, connection.weak_handle()));
     }
 
     /// Connects to these hubs and no others, and seeks the given keys at each.

@@ -19,7 +19,7 @@ use n0_watcher::Watchable;
 use noq_udp::RecvMeta;
 use tokio::sync::{mpsc, watch};
 
-use super::{Hub, link::Link};
+use super::{Hub, leaving::Leaving, link::Link};
 use crate::{Key, limits};
 
 /// Tells this transport's addresses from those of others. It never leaves the process.
@@ -62,6 +62,7 @@ pub(super) struct Arrival {
 #[derive(Debug)]
 pub(super) struct Transport {
     pub links: watch::Receiver<Links>,
+    pub leaving: Leaving,
     /// Taken when iroh binds the transport, which it does once.
     pub arrivals: Mutex<Option<mpsc::Receiver<Arrival>>>,
 }
@@ -70,7 +71,7 @@ impl CustomTransport for Transport {
     fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
         let arrivals = self.arrivals.lock().unwrap_or_else(PoisonError::into_inner).take();
         Ok(Box::new(Reader {
-            links: self.links.clone(),
+            sender: Sender { links: self.links.clone(), leaving: self.leaving.clone() },
             arrivals: arrivals.ok_or(io::ErrorKind::AddrInUse)?,
             unread: None,
             addresses: Watchable::default(),
@@ -78,8 +79,11 @@ impl CustomTransport for Transport {
     }
 }
 
-#[derive(Debug)]
-struct Sender(watch::Receiver<Links>);
+#[derive(Clone, Debug)]
+struct Sender {
+    links: watch::Receiver<Links>,
+    leaving: Leaving,
+}
 
 impl CustomSender for Sender {
     fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
@@ -94,7 +98,8 @@ impl CustomSender for Sender {
         transmit: &Transmit<'_>,
     ) -> Poll<io::Result<()>> {
         if let Some((hub, peer)) = decode(destination)
-            && let Some(link) = self.0.borrow().get(&hub)
+            && self.leaving.lets_pass(peer, transmit.contents)
+            && let Some(link) = self.links.borrow().get(&hub)
             && let Ok(peer) = PublicKey::from_bytes(&peer)
         {
             let segment_size = transmit.segment_size.and_then(|it| NonZeroU16::new(it as u16));
@@ -108,7 +113,7 @@ impl CustomSender for Sender {
 /// Hands what the hubs deliver to iroh, one datagram to a buffer.
 #[derive(Debug)]
 struct Reader {
-    links: watch::Receiver<Links>,
+    sender: Sender,
     arrivals: mpsc::Receiver<Arrival>,
     /// The rest of a batch that did not fit the last buffers.
     unread: Option<Arrival>,
@@ -136,7 +141,7 @@ impl CustomEndpoint for Reader {
     }
 
     fn create_sender(&self) -> Arc<dyn CustomSender> {
-        Arc::new(Sender(self.links.clone()))
+        Arc::new(self.sender.clone())
     }
 
     fn poll_recv(

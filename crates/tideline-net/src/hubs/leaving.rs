@@ -1,0 +1,72 @@
+//! Giving up a connection's path through a hub, once a direct path has lasted.
+//!
+//! QUIC pings every path that it has, so each direct connection would cost its hub a packet a second
+//! for ever. iroh offers no way to close a path, but it gives up one that is silent. So the peer that
+//! dialled mutes the path until that happens. If the direct path fails later, the connection ends, and
+//! the next dial goes through the hub again.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use iroh::{
+    TransportAddr,
+    endpoint::{Connection, WeakConnectionHandle},
+};
+use tokio::time::sleep;
+
+use super::transport::is_hub;
+use crate::{Key, limits};
+
+/// The bit of a QUIC packet's first byte that is set only during a handshake.
+const LONG_HEADER: u8 = 0x80;
+
+/// The peers whose paths through hubs are being given up.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Leaving(Arc<Mutex<BTreeMap<Key, Stage>>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// The connection seems direct, but it may be dead, and a new one may need the hub.
+    Watched,
+    Muted,
+}
+
+impl Leaving {
+    /// Whether `packet` is to be sent to `peer` through a hub. A handshake always is, and it ends
+    /// the muting, since it begins a connection that has no other path yet.
+    pub fn lets_pass(&self, peer: Key, packet: &[u8]) -> bool {
+        let mut stages = self.stages();
+        if packet.first().is_some_and(|byte| byte & LONG_HEADER != 0) {
+            stages.remove(&peer);
+        }
+        stages.get(&peer) != Some(&Stage::Muted)
+    }
+
+    /// Has a connection leave its hubs whenever it can. This ends soon after the connection does.
+    pub async fn follow(self, peer: Key, connection: WeakConnectionHandle) {
+        let open = || connection.upgrade().filter(|it| it.close_reason().is_none());
+        while open().is_some() {
+            self.stages().entry(peer).or_insert(Stage::Watched);
+            sleep(limits::HUB_PATH_WATCH).await;
+            if open().is_some_and(|it| has_spare_hub_path(&it)) {
+                self.stages().entry(peer).and_modify(|stage| *stage = Stage::Muted);
+                sleep(limits::HUB_PATH_MUTE).await;
+            }
+            self.stages().remove(&peer);
+        }
+    }
+
+    fn stages(&self) -> MutexGuard<'_, BTreeMap<Key, Stage>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Whether a connection uses a direct path, and still has one through a hub.
+fn has_spare_hub_path(connection: &Connection) -> bool {
+    let is_relayed = |to: &TransportAddr| matches!(to, TransportAddr::Custom(it) if is_hub(it));
+    let paths = connection.paths();
+    paths.iter().any(|path| path.is_selected() && !is_relayed(path.remote_addr()))
+        && paths.iter().any(|path| is_relayed(path.remote_addr()))
+}
