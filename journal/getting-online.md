@@ -61,10 +61,27 @@ With logging on, 40 more trials took at most 1.3 s. We never found the cause, an
 
 Within minutes of their arrival the benchmark showed two things that no test had. Every catch-up on a new network took 0.8 s longer, because
 streams wait for a visit to the mailbox, and the task that restarts visits had a `select!` arm that any other news disabled. That is mended.
-The other shows only at full size, where the median rose to 3.6 s, and is not: see [Performance](../docs/PERFORMANCE.md#getting-online).
+
+The other showed only at full size, where the median rose to 3.6 s. **We guessed wrongly** that the laptop's streams were waiting while it collected
+parcels that it already held. A profile showed the dossier's thread walking the whole history, at a few tenths of a second a time, to choose what to post:
+
+| Walk | Share of all processor time, in the first trials | Remedy |
+|---|---|---|
+| The readable past of each of the last eight people removed, at every visit | 28%, and 61% a few trials later | Only admins do it, and only after the random wait, not on coming online |
+| The past of all that the hub lacked, for each megabyte posted, and just to decide to post none | 33% | Decide from the essentials alone, and walk one stretch at a time |
+
+| A home's Wi-Fi, 14 trials at a load of about 100 | Median | Worst |
+|---|---|---|
+| With both walks | 3.5 s | 8.0 s |
+| With the second | 1.32 s | 3.8 s |
+| With neither | 1.23 s | 1.9 s |
+
+So streams still wait for the whole collection. It runs beside the roll call and the handshake, and is work that the catch-up would do anyway.
+The benchmark's laptops are editors, so the admin's case is reasoned and not measured.
 
 ## What remains
 
+- **A restart** is the slowest case. It loads the dossier and only then visits the mailbox, for which its streams wait.
 - **A line that drops for two to five seconds.** The connection survives, and is slower than a new one would be. It probes once a second,
   and we suspect its collapsed window for the rest. Closing it when a hub says that its peer has come back would be quick, and would let
   a hub cut direct connections at will.

@@ -50,7 +50,10 @@ the laptop shows all that was left and the hub has stored all of the laptop's si
 | The same, with the homes in memory | Office | 4 | 0.46 to 0.56 s | 1.0 s | |
 
 Three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one**: each is admitted and synced to disk alone, because each
-has its own poster to charge. One sync for a whole page is the next thing to try. All 300 came from one poster; 150 posters would add as many unwrappings.
+has its own poster to charge. A later run, at a load of 120, took 1.6 to 3.1 s. Two ways to sync once for a page were thought through and not built. Commits that
+are not synced would make a power cut look like [damage](../crates/tideline-store/src/log/wal.rs). Gathering blocks in memory would show and
+confirm work that a failed write then loses. The sound way is to stage many packs as one batch, with a charge for each poster.
+All 300 came from one poster; 150 posters would add as many unwrappings.
 
 `bench mailbox-members` has a member of a dossier of 302 leave one sentence over the field link, once each:
 
