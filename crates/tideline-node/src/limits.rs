@@ -18,6 +18,11 @@ pub const SET_ASIDE_DELAY: Duration = Duration::from_secs(2);
 pub const SET_ASIDE_LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// How many dossiers load at once for the network's sake. The user's never wait.
 pub const BACKGROUND_LOADS: usize = 2;
+/// How many operations may be in the dossiers that are open only to catch up: about 200 MB of memory.
+/// No one dossier counts for more than half.
+pub const LEASED_OPERATIONS: u32 = 10_000_000;
+/// The longest that a stream waits for one of those to close, and that one of them is waited for.
+pub const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// How many events a watcher may fall behind before it must read the dossier afresh.
 pub const EVENTS: usize = 1024;
 

@@ -10,11 +10,14 @@ use tideline_core::{Dossier, Founding, Key, Op, OpId, Refusal, Setting, Signer};
 use tideline_net::Endpoint;
 use tideline_store::{Durability, LockedHome};
 use tideline_sync::Millis;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::{
     Error, OpenDossier, Summary, Ticket,
-    dossier::worker::{Job, Urgency, Worker},
+    dossier::{
+        lease::{Lease, Leases},
+        worker::{Job, Urgency, Worker},
+    },
     limits,
     mail::Mail,
     network::{addresses::AddressBook, connections::Contact, stream::Stream},
@@ -35,6 +38,7 @@ pub(crate) struct Shared {
     state: Mutex<State>,
     pub endpoint: OnceLock<Endpoint>,
     loads: Arc<Semaphore>,
+    leases: Leases,
     pub partners_changed: Notify,
     /// Says that the mailboxes which are to be visited may have changed.
     pub routes_changed: Notify,
@@ -121,6 +125,7 @@ impl Peer {
             started: Instant::now(),
             endpoint: OnceLock::new(),
             loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
+            leases: Leases::new(),
             partners_changed: Notify::new(),
             routes_changed: Notify::new(),
             network_changed: Notify::new(),
@@ -177,13 +182,27 @@ impl Peer {
     pub async fn summaries(&self) -> Result<Vec<Summary>, Error> {
         let mut summaries = Vec::new();
         for id in self.dossiers() {
-            let dormant = self.state().dossiers.get(&id).and_then(Slot::dormant);
-            summaries.push(match dormant {
-                Some(summary) => Summary::clone(&summary),
-                None => self.with(id, |open| open.summary()).await?,
-            });
+            summaries.push(self.summary(id).await?);
         }
         Ok(summaries)
+    }
+
+    /// Listing a dossier is no use of it, so this neither keeps one open nor reopens one that is closing.
+    async fn summary(&self, id: OpId) -> Result<Summary, Error> {
+        let worker = self.state().dossiers.get(&id).and_then(|slot| slot.worker.clone());
+        if let Some(worker) = worker {
+            let (answer, answered) = oneshot::channel();
+            worker.post_as(Urgency::User, move |open| _ = answer.send(open.summary()));
+            match answered.await {
+                Ok(summary) => return Ok(summary),
+                Err(_) => worker.stopped().await,
+            }
+        }
+        let dormant = self.state().dossiers.get(&id).and_then(Slot::dormant);
+        match dormant {
+            Some(summary) => Ok(Summary::clone(&summary)),
+            None => self.with(id, |open| open.summary()).await,
+        }
     }
 
     /// Makes a dossier with these settings, all in one write. The founding's first admin must be this
@@ -299,8 +318,21 @@ impl Peer {
         }
     }
 
-    /// The thread of a dossier, started if need be. `permit` is held while it loads.
+    /// The thread of a dossier, started if need be, which then runs until the dossier is idle. `permit`
+    /// is held while it loads.
     pub(crate) fn worker(&self, id: OpId, permit: impl Send + 'static) -> Result<Worker, Error> {
+        // This comes first, so that the thread which is found is not about to close for its lease.
+        self.open_worker(id).inspect(Worker::end_lease);
+        self.leased_worker(id, permit, None).inspect(Worker::end_lease)
+    }
+
+    /// The thread of a dossier. If it has to be started, it holds `lease`.
+    fn leased_worker(
+        &self,
+        id: OpId,
+        permit: impl Send + 'static,
+        lease: Option<Lease>,
+    ) -> Result<Worker, Error> {
         let mut state = self.state();
         if state.is_shutting_down {
             return Err(Error::ShuttingDown);
@@ -309,7 +341,7 @@ impl Peer {
         if let Some(worker) = slot.open_worker() {
             return Ok(worker.clone());
         }
-        let worker = Worker::start(self.clone(), id, slot.worker.take(), permit);
+        let worker = Worker::start(self.clone(), id, slot.worker.take(), permit, lease);
         slot.worker = Some(worker.clone());
         self.0.openings.send_replace(());
         Ok(worker)
@@ -317,9 +349,41 @@ impl Peer {
 
     /// As [`Peer::worker`], but waits its turn, so that many stale dossiers do not slow the user's.
     pub(crate) async fn background_worker(&self, id: OpId) -> Result<Worker, Error> {
-        let is_open = self.state().dossiers.get(&id).and_then(Slot::open_worker).is_some();
-        let permit = if is_open { None } else { self.0.loads.clone().acquire_owned().await.ok() };
-        self.worker(id, permit)
+        self.worker(id, self.turn_to_load(id).await)
+    }
+
+    /// As [`Peer::background_worker`], but a closed dossier also waits for a [`Lease`].
+    pub(crate) async fn stream_worker(&self, id: OpId) -> Result<Worker, Error> {
+        let dormant = self.state().dossiers.get(&id).and_then(Slot::dormant);
+        let wake_all = || {
+            let state = self.state();
+            state.dossiers.values().filter_map(Slot::open_worker).for_each(|it| it.post(|_| {}));
+        };
+        let lease = match dormant {
+            Some(summary) => tokio::select! {
+                lease = self.0.leases.take(id, summary.operations, wake_all) => lease,
+                () = self.opened(id) => None,
+            },
+            None => None,
+        };
+        self.leased_worker(id, self.turn_to_load(id).await, lease)
+    }
+
+    async fn turn_to_load(&self, id: OpId) -> Option<OwnedSemaphorePermit> {
+        match self.open_worker(id) {
+            Some(_) => None,
+            None => self.0.loads.clone().acquire_owned().await.ok(),
+        }
+    }
+
+    /// Waits until something else has opened a dossier.
+    async fn opened(&self, id: OpId) {
+        let mut openings = self.0.openings.subscribe();
+        while self.open_worker(id).is_none() && openings.changed().await.is_ok() {}
+    }
+
+    fn open_worker(&self, id: OpId) -> Option<Worker> {
+        self.state().dossiers.get(&id).and_then(Slot::open_worker).cloned()
     }
 
     pub(crate) fn set_summary(&self, summary: Summary) {

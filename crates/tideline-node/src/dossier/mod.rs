@@ -3,6 +3,7 @@
 pub(crate) mod damage;
 pub(crate) mod delivery;
 pub(crate) mod disk;
+pub(crate) mod lease;
 pub(crate) mod mailboxes;
 pub(crate) mod open;
 pub(crate) mod set_aside;

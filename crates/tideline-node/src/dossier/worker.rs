@@ -12,6 +12,7 @@ use tideline_core::OpId;
 use tideline_sync::{Access, Message};
 use tokio::{runtime::Handle, sync::watch};
 
+use super::lease::Lease;
 use crate::{Error, Event, OpenDossier, Peer, limits};
 
 /// Something to do with the dossier, or with the reason that it could not be loaded. If it returns
@@ -36,6 +37,8 @@ struct Queue {
     /// those took, so neither kind starves the other.
     prompt_share: Duration,
     is_stopping: bool,
+    /// Held while the dossier is open only to catch up.
+    lease: Option<Lease>,
 }
 
 impl Queue {
@@ -68,9 +71,11 @@ impl Worker {
         id: OpId,
         predecessor: Option<Self>,
         permit: impl Send + 'static,
+        lease: Option<Lease>,
     ) -> Self {
         let (is_running, running) = watch::channel(());
         let worker = Self { queue: Arc::default(), running, runtime: Handle::current() };
+        worker.queue().lease = lease;
         let own = worker.clone();
         std::thread::spawn(move || {
             let _until_closed = (StopOnExit(own.clone()), is_running);
@@ -122,6 +127,11 @@ impl Worker {
         self.queue.1.notify_one();
     }
 
+    /// Lets the dossier stay open until it is idle, however many others are waiting to open.
+    pub fn end_lease(&self) {
+        self.queue().lease = None;
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.queue().is_stopping
     }
@@ -152,6 +162,7 @@ impl Worker {
     fn run(&self, mut open: OpenDossier) {
         open.peer.set_summary(open.summary());
         let (mut waiting, mut last_used) = (Vec::<Job>::new(), Instant::now());
+        let mut has_had_stream = false;
         loop {
             let operations = open.dossier().graph().end();
             match self.next_job(open.patience(last_used)) {
@@ -177,6 +188,21 @@ impl Worker {
             waiting.retain_mut(|job| !job(Ok(&mut open)));
             open.pump(|| self.queue().is_empty(), || self.is_user_waiting());
             open.keep_notices();
+            has_had_stream |= !open.send_queues.is_empty();
+            self.make_room(|| has_had_stream && waiting.is_empty() && open.is_in_sync());
+        }
+    }
+
+    /// If another dossier is waiting for this one's lease, closes it as soon as it `is_done`.
+    fn make_room(&self, is_done: impl FnOnce() -> bool) {
+        if self.queue().lease.as_ref().is_some_and(Lease::is_wanted) {
+            let is_done = is_done();
+            let mut queue = self.queue();
+            if is_done && queue.lease.is_some() {
+                queue.is_stopping |= queue.network.is_empty() && queue.prompt.is_empty();
+            } else {
+                queue.lease.take_if(|lease| lease.has_lapsed());
+            }
         }
     }
 
@@ -310,6 +336,12 @@ impl OpenDossier {
         {
             tracing::debug!(%error, "small blocks could not be joined");
         }
+    }
+
+    /// Whether closing it now would interrupt nothing.
+    fn is_in_sync(&self) -> bool {
+        let mut sessions = self.replica.peers().filter_map(|peer| self.replica.progress(peer));
+        !self.is_wanted() && sessions.all(|progress| progress.is_in_sync)
     }
 
     fn is_wanted(&self) -> bool {

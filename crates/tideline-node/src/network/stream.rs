@@ -226,7 +226,7 @@ impl Task {
                 Some(ours) => (Opening::Woken, self.park(ours, hello, &mut lane).await?),
                 None => (opening, hello),
             };
-        let worker = self.peer.background_worker(self.dossier).await.ok()?;
+        let worker = self.peer.stream_worker(self.dossier).await.ok()?;
         self.peer.await_mail(self.dossier).await;
         let remote = self.remote;
         let queues = self.queues.clone();
