@@ -63,6 +63,28 @@ Each variant below is a change of one line, run in turn with the others, twice.
 16 KiB takes nearly all of the gain in loading, for a quarter of the bytes that 64 KiB would write on each keystroke.
 Incremental blob reads were not measured: with no overflow pages there is nothing for them to save.
 
+## Beside a plain log
+
+`alternatives/plain-log` is one file of checksummed records, in 70 lines where the store's log has 1,200. It does not encrypt. This is one
+run, step by step in turn, on a machine so busy that every sync took 4 ms. The blocks are today's, which [hold no ids](hashes.md); the tables above
+are from when they did.
+
+| | The store | The plain log |
+|---|---|---|
+| Append a keystroke, median and p99 | 4.0, 12.0 ms | 4.0, 9.5 ms |
+| Append 100 kB | 4.0, 35.8 ms | 4.0, 8.8 ms |
+| Join 64 keystrokes | 4.0, 13.1 ms | 4.0, 8.0 ms |
+| Open and load 7.5 MB | 8.5 ms | 3.3 ms |
+| The file, after 3,200 keystrokes | 8.7 MB | 8.3 MB |
+| Lost to one wrong bit | nothing | its block, 100 kB |
+
+**The plain log is as quick at the median, better in the tail, and far simpler.** The store's slow appends are probably its checkpoints. What the store
+has over it is mostly not SQLite's: the repair of a byte, the mark of where the log ends, and encryption would all carry over. SQLite's own part is
+to reuse the space of joined blocks, which a plain log must get back by rewriting the file. With logs a tenth of their old size, that is cheap.
+
+The store stays for now, because the tests of crashes, full disks and damage were written against it, and the gain is 5 ms of opening. Starting
+afresh, I would take the plain log.
+
 ## Wrong guesses
 
 - **The second thread does not make reading faster.** With a consumer that does nothing, one core loads in 31–32 ms
