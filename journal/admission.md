@@ -39,8 +39,7 @@ machine with four times as much work as cores, so the sizes are sound and the ti
 The seven checks of `scripts/full/crowd.jsonl`, on 39 peers, took 0.3 to 1.9 s before and 0.2 to 1.8 s now.
 
 **The last two rows are the price of giving up turns, and they miss the ten seconds.** Every peer takes its own flood before it hears of the
-others', and must then pass it on. We have not found how much of the wait is the busy machine, and how much is an honest edit that is
-anchored in junk or queued behind it. We chose quotas all the same: turns took 600 lines, slowed every honest return, and cannot help
+others', and must then pass it on. The honest edits' wait was later [traced to the receiver's queue, and cured](slowest.md). We chose quotas all the same: turns took 600 lines, slowed every honest return, and cannot help
 where peers are apart or work comes by mailbox, while this attack needs a sitting editor and ends with their removal.
 
 ## Choices within the quotas
@@ -66,8 +65,3 @@ where peers are apart or work comes by mailbox, while this attack needs a sittin
 
 `testing/sim/delays.txt` puts back eight defects, and `make mutants` fails unless the tests on the virtual clock notice each. Our scripts'
 `weigh` steps now have limits, of at least twice what was measured. `make test-attacks` runs the quotas at full size.
-
-Two tests of catching up once ran at 3 bytes a millisecond, and run at 60 and 20 since packs are padded to pay for their work.
-At 3 both still fail. A returning laptop is sent 40,000 duplicates, because its patience is a fixed second and the pack takes longer:
-with a patience of 100 s that test passes. The first copy fails even then, since its 63 kB take 21 s and it allows 9.5. Patience that
-follows the bytes as they arrive has yet to be built.

@@ -57,7 +57,7 @@ if "beside" were defined by ids and not by one replica's runs. That is not built
   changed nothing. Sorted lists that merge add 130 ns.
 - **Indexing only the start of each fork**, as before, leaves a scan of all long forks for every name in an unsigned pack.
 - **A cap on a pack is not proof before work.** A full pack of one letter compresses to 200 bytes, which still bought
-  20 ms. A frame must now have a byte for every 256 units, and 64 for each signature, since false signatures compress
+  20 ms. A frame must now have a byte for every 256 units ([later 1,024](slowest.md#padding)), and 64 for each signature, since false signatures compress
   too. A full pack of prose is far longer than that already. Two tests of slow links had relied on such text being free.
 - **Orphans multiplied it again.** Sixteen held packs, each read nearly to its end, were tried anew for every keystroke
   that arrived. A stream's orphans now hold one pack's work in all, and each is tried sixteen times.

@@ -31,7 +31,7 @@ pub const PACK_WORK: u64 = 4 << 20;
 pub const PACK_BYTES: usize = PACK_WORK as usize;
 /// The most work that a pack may ask for each byte of the frame that carries it. A pack that
 /// compresses better than this is padded.
-pub const WORK_PER_FRAME_BYTE: u64 = 256;
+pub const WORK_PER_FRAME_BYTE: u64 = 1024;
 
 // Peers need not agree on the rest.
 
