@@ -44,6 +44,8 @@ pub(crate) const IMPORTED_ORPHANS: OrphanLimits =
 pub(crate) const NOTICES: usize = 4096;
 /// A frame of notices ends with the one that takes it past this many bytes.
 pub(crate) const NOTICES_BYTES: usize = MIB as usize;
+/// The same for the first frame to a member who takes us for none. Each is eight times the last.
+pub(crate) const FIRST_STANDING_BYTES: usize = 16 << 10;
 /// How many bytes of one account's notices come to be held: 10,000 at once, and then one in three seconds.
 pub(crate) const NOTICE_PACE: Rate = Rate { burst: 2 * MIB, per_second: 64 };
 /// The live keys' notices, with their past, that may wait with one stream. That is 150,000 or so.

@@ -14,9 +14,16 @@ pub(crate) struct NoticeOutbox {
     queue: Vec<OpId>,
     /// Whether all that the peer should know is among those.
     is_current: bool,
+    /// The size at which the next frame ends, if that is less than usual.
+    short_frame_bytes: Option<usize>,
 }
 
 impl NoticeOutbox {
+    /// An outbox whose frames start short and grow, for a peer that may hold most of their past.
+    pub fn starting_short() -> Self {
+        Self { short_frame_bytes: Some(limits::FIRST_STANDING_BYTES), ..Self::default() }
+    }
+
     /// Permissions have changed, so there may be more to tell.
     pub fn reconsider(&mut self) {
         self.is_current = false;
@@ -53,7 +60,9 @@ impl NoticeOutbox {
             }
         }
         let (mut notices, mut bytes) = (Vec::new(), 0);
-        while bytes < limits::NOTICES_BYTES
+        let most_bytes = self.short_frame_bytes.unwrap_or(limits::NOTICES_BYTES);
+        self.short_frame_bytes = Some(8 * most_bytes).filter(|&it| it < limits::NOTICES_BYTES);
+        while bytes < most_bytes
             && notices.len() < limits::NOTICES
             && let Some(id) = self.queue.pop()
         {

@@ -5,11 +5,14 @@
 //! *view*: their readable past, and what they have shown that they hold. An operation outside it
 //! is treated exactly like one that does not exist. Nothing here is told of new operations, only of
 //! new permissions, and it looks at those only through [`deciding`].
+//!
+//! The one exception is a *newcomer*: someone unheard of here, whom a sitting admin has invited. Their
+//! grant is joined to the permission operations that are held, and makes them a member.
 
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Op, OpId, Pack,
+    Key, Op, OpId, Pack, Role,
     graph::{Cut, Graph, Name},
     rule::{Entry, Removal, Standing},
 };
@@ -95,8 +98,15 @@ impl Outsider {
         view
     }
 
+    fn is_newcomer(&self, local: Local) -> bool {
+        let is_admin = |who| local.permissions.roster.role(who) == Some(Role::Admin);
+        !local.permissions.ledger.names(self.peer) && self.introducer.is_some_and(is_admin)
+    }
+
     fn entitlement(&mut self, local: Local) -> &Entitlement {
         let Local { graph, permissions, .. } = local;
+        // A newcomer who takes us for a member need not be shown that we are one.
+        let knows_us = !self.is_mutual && self.is_newcomer(local);
         self.entitlement.get_or_insert_with(|| {
             // A guest of someone who is removed shares their fate, even if their grant is not here.
             let is_guest = |sponsor: &Key| {
@@ -104,7 +114,10 @@ impl Outsider {
             };
             let subject = self.introducer.filter(is_guest).unwrap_or(self.peer);
             self.readable.update(permissions, local.me, subject);
-            let mut entries = standing_of_both(local, self.peer, self.introducer);
+            let mut entries = match knows_us {
+                true => Vec::new(),
+                false => standing_of_both(local, self.peer, self.introducer),
+            };
             if subject != self.peer {
                 entries.extend(deciding(permissions, &local.essentials.cut, subject));
             }
@@ -188,9 +201,12 @@ impl Outsider {
         let (Local { graph, permissions, now, .. }, view) = (local, self.view(local));
         let ledger = permissions.ledger;
         self.noticed.retain(|&id| ledger.find(id).is_some());
+        let is_newcomer = self.is_newcomer(local);
         let is_known = |id| {
             let op = ledger.find(id).and_then(|entry| permissions.op_of(entry));
-            self.noticed.contains(&id) || op.is_some_and(|op| view.contains(graph, op))
+            self.noticed.contains(&id)
+                || is_newcomer && ledger.find(id).is_some()
+                || op.is_some_and(|op| view.contains(graph, op))
         };
         let ready = inbox.take_ready(permissions, is_known, pacer, now);
         self.noticed.extend(ready.iter().map(|notice| notice.permission.id(ledger.dossier())));

@@ -382,8 +382,8 @@ fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_
             office.start(name, office.peer("ann").home());
         }
         office.start("dee", Home::default());
-        // A very slow link stands in for a long history: the packs, padded to 63 kB, take a second.
-        let link = Link { delay: 40, bytes_per_ms: 60 };
+        // A very slow link stands in for a long history: the packs, padded to 16 kB, take 5 s.
+        let link = Link { delay: 40, bytes_per_ms: 3 };
         for partner in partners {
             let (from, to) = if dials { ("dee", partner) } else { (partner, "dee") };
             office.fleet.connect(key(from), key(to), Opening::Chosen, link)?;
@@ -409,5 +409,34 @@ fn a_first_copy_among_busy_partners_comes_once_and_completes_even_if_its_source_
         assert!(sent < most, "{sent} operations were sent (dials: {dials})");
         assert!(office.agree(&["bob", "cy", "dee"]));
     }
+    Ok(())
+}
+
+#[test]
+fn meeting_a_colleague_who_joined_meanwhile_costs_no_more_after_years_of_comings_and_goings()
+-> Result<()> {
+    let extra_bytes = |departed: usize| -> Result<usize> {
+        let mut office = Office::with(&[])?;
+        for name in (0..departed).map(|nth| nth.to_string()) {
+            office.grant("ann", &name, Role::Editor)?;
+            office.remove("ann", &name)?;
+        }
+        office.grant("ann", "bob", Role::Editor)?;
+        let before = office.peer("ann").home();
+        office.grant("ann", "new", Role::Editor)?;
+        office.start("new", office.peer("ann").home());
+        office.write("new", "news")?;
+        let mut bytes_with = |colleague| -> Result<usize> {
+            office.start("bob", before.clone());
+            office.fleet.sent_bytes.clear();
+            office.sync("bob", colleague)?;
+            assert!(office.agree(&["bob", colleague]));
+            Ok(office.fleet.sent_bytes.values().sum())
+        };
+        Ok(bytes_with("new")? - bytes_with("ann")?)
+    };
+    let (few, many) = (extra_bytes(200)?, extra_bytes(800)?);
+    println!("a stranger costs {few} bytes more after 200 have left, and {many} after 800");
+    assert!(many < few + few / 10, "{few} bytes, and then {many}");
     Ok(())
 }

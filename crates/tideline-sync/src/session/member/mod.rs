@@ -159,7 +159,7 @@ impl Member {
         self.unwanted.announced.clone_from(&tips.no_room_for);
         *their_request = Some(if tips.pull { Request::Everything } else { Request::Offers });
         let Some(Query { number, names }) = &tips.names else {
-            *standing_outbox = Some(NoticeOutbox::default());
+            *standing_outbox = Some(NoticeOutbox::starting_short());
             return None;
         };
         let bits = holdings.note_tips(graph, names, |name| graph.locate(name));
@@ -372,7 +372,8 @@ impl Member {
         local: Local,
         serving: Serving,
     ) -> Option<(Message, usize)> {
-        if let Some(notices) = self.preface(local).or_else(|| self.standing_notices(local)) {
+        let notices = self.preface(local).or_else(|| self.standing_notices(conversation, local));
+        if let Some(notices) = notices {
             return Some((notices, 0));
         }
         let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
@@ -460,13 +461,21 @@ impl Member {
         preface.as_mut()?.poll(local.permissions, &holdings.confirmed).map(Message::Notices)
     }
 
-    /// The notices that decide our standing and theirs, if they take us for no member.
-    fn standing_notices(&mut self, local: Local) -> Option<Message> {
+    /// The notices that decide our standing and theirs, if they take us for no member. The newest may
+    /// be all that they lack, so nothing follows a frame until they have had the chance to say so.
+    fn standing_notices(
+        &mut self,
+        conversation: &mut Conversation,
+        local: Local,
+    ) -> Option<Message> {
         let Epoch { holdings, standing_outbox, .. } = &mut self.epoch;
         let outbox = standing_outbox.as_mut().filter(|_| !holdings.is_waiting())?;
         let deciding = |who| deciding(local.permissions, &local.essentials.cut, who);
         let entries = || [local.me, self.peer].map(deciding).concat();
-        outbox.next(local.permissions, entries, &holdings.confirmed).map(Message::Notices)
+        let notices = outbox.next(local.permissions, entries, &holdings.confirmed)?;
+        let query = holdings.query(local.graph, conversation.next_query(), &[]);
+        conversation.say(Message::Probe(query));
+        Some(Message::Notices(notices))
     }
 
     fn announce(&mut self, conversation: &mut Conversation, local: Local, is_paced: bool) {
