@@ -63,5 +63,5 @@ where peers are apart or work comes by mailbox, while this attack needs a sittin
 
 ## Checks
 
-`testing/sim/delays.txt` puts back eight defects, and `make mutants` fails unless the tests on the virtual clock notice each. Our scripts'
+`testing/sim/delays.txt` puts back defects, and `make mutants` fails unless the tests on the virtual clock notice each. Our scripts'
 `weigh` steps now have limits, of at least twice what was measured. `make test-attacks` runs the quotas at full size.

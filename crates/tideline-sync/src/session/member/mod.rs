@@ -462,7 +462,7 @@ impl Member {
     }
 
     /// The notices that decide our standing and theirs, if they take us for no member. The newest may
-    /// be all that they lack, so nothing follows a frame until they have had the chance to say so.
+    /// be all that they lack, so no frame follows another until they have had the chance to say so.
     fn standing_notices(
         &mut self,
         conversation: &mut Conversation,
@@ -473,8 +473,10 @@ impl Member {
         let deciding = |who| deciding(local.permissions, &local.essentials.cut, who);
         let entries = || [local.me, self.peer].map(deciding).concat();
         let notices = outbox.next(local.permissions, entries, &holdings.confirmed)?;
-        let query = holdings.query(local.graph, conversation.next_query(), &[]);
-        conversation.say(Message::Probe(query));
+        if outbox.is_due() {
+            let query = holdings.query(local.graph, conversation.next_query(), &[]);
+            conversation.say(Message::Probe(query));
+        }
         Some(Message::Notices(notices))
     }
 
