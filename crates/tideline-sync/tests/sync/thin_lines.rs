@@ -142,14 +142,15 @@ fn an_import_is_uploaded_again_if_its_first_receiver_does_not_pass_it_on() -> Re
 #[test]
 fn junk_from_someone_since_removed_does_not_delay_a_catch_up_on_a_thin_line() -> Result<()> {
     let catch_up = |junk_bytes| -> Result<Millis> {
-        let mut office = Office::of_editors(&["mal", "sam"])?;
+        let mut office = Office::of_editors(&["cy", "mal", "sam"])?;
         if junk_bytes > 0 {
             import(&mut office, "mal", junk_bytes)?;
         }
         office.sync("sam", "mal")?;
         office.remove("ann", "mal")?;
         import(&mut office, "ann", 100_000)?;
-        import(&mut office, "sam", 100_000)?;
+        import(&mut office, "cy", 100_000)?;
+        office.sync("sam", "cy")?;
         office.fleet.connect(key("sam"), key("ann"), Opening::Requested, Link::FIELD)?;
         office.converge(&["ann", "sam"], 100_000)?.context("they never agreed")
     };
