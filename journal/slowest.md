@@ -55,4 +55,24 @@ and the thread took streams in turn, so a typist's twenty keystrokes a second we
 The last column is no better, and may be worse: every peer must still take in the junk that the removal's author had seen.
 An edit that really is anchored in junk waits for as much of it as it needs.
 
-The same order of sending cures a laptop that took junk from someone since removed: simulated on the field link, 1,135 ms with 5 MB of junk and without.
+The same order of sending cures a laptop that took junk from someone since removed: simulated on the field link, 1.4 s with 5 MB of junk and without,
+against 6.7 s in order of arrival. Our first test of this passed without the cure, because all of the honest work was in the early pack. Real peers on faster links
+still [take several times as long](../docs/PERFORMANCE.md#in-a-newsroom) with junk as without, and we have not found why.
+
+## A colleague who joined meanwhile
+
+An outsider's notices were held only with their whole past, so that they could not learn what we hold. A new member is an outsider until their grant
+has come, so each side sent the other every permission operation that there had ever been. Someone whom a sitting admin has invited may now link what we hold, and sends the newest 16 KiB first.
+
+| Bytes beyond those for a known colleague, simulated | After 200 people have left | After 800 |
+|---|---|---|
+| With the whole past | 82 kB | 323 kB |
+| Now | 17 kB | 17 kB |
+
+On real peers, after 300, a catch-up fell from 555 kB to 177, where a known colleague takes 150. It still costs some round trips more.
+
+## Padding
+
+Two tests once ran at 3 bytes a millisecond, and were sped up when packs came to be padded. One failed from fixed patience. The other copies 400,000 identical keystrokes, which were
+padded to 63 kB. A frame now needs a byte for 1,024 units of work, not 256, and both run at 3 again. Prose was never padded, so it gains nothing. The price is that a false pack
+asks four times as much for each byte, which its sender's share of time still bounds.
