@@ -124,6 +124,8 @@ pub(crate) struct SetAsideWork {
     files: Files,
     /// When to ask the replica whether there is anything to divide.
     next_look: Option<Millis>,
+    /// Whether permissions have changed since the last look.
+    have_permissions_changed: bool,
     /// Whether the first look is over. After it, a division that can wait is left for the closing.
     is_in_use: bool,
     /// Whether one has been.
@@ -145,6 +147,7 @@ impl SetAsideWork {
         let work = Self {
             files,
             next_look: Some(0),
+            have_permissions_changed: false,
             is_in_use: false,
             is_postponed: false,
             not_before: 0,
@@ -189,6 +192,7 @@ impl SetAsideWork {
 
     /// Operations have been added. Only a change of permissions can exclude a great deal at once.
     pub fn handle_update(&mut self, has_permissions: bool, now: Millis) {
+        self.have_permissions_changed |= has_permissions;
         let delay = if has_permissions { 0 } else { limits::SET_ASIDE_DELAY.as_millis() as Millis };
         self.next_look = Some(self.next_look.unwrap_or(Millis::MAX).min(now + delay));
     }
@@ -219,7 +223,8 @@ impl SetAsideWork {
             self.finish(thread, replica, damage, now);
         } else if !self.is_busy() && self.due(now).is_some_and(|due| due <= now) {
             self.next_look = None;
-            self.is_postponed = self.is_in_use && replica.can_division_wait();
+            let have_changed = std::mem::take(&mut self.have_permissions_changed);
+            self.is_postponed = self.is_in_use && replica.can_division_wait(have_changed);
             self.is_in_use = true;
             if !self.is_postponed {
                 self.begin(replica);

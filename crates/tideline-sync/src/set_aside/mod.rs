@@ -115,10 +115,12 @@ impl<D: Disk> Replica<D> {
 
     /// Whether a division is better left until the dossier is closed or next opened. It copies the
     /// whole log, so in a large dossier a removed person must not be able to cause one at will.
-    pub fn can_division_wait(&self) -> bool {
+    /// And it uses up their allowance, so in no dossier may it overtake work that they are still
+    /// handing over, which is the only other cause than a change of permissions.
+    pub fn can_division_wait(&self, have_permissions_changed: bool) -> bool {
         let (dossier, SetAside { manifest, is_rewrite_due, .. }) = (&self.dossier, &self.set_aside);
         let counted = dossier.graph().branches().map(|(id, _)| dossier.load_of(id).counted);
-        counted.sum::<u64>() >= limits::LARGE_DOSSIER_BYTES
+        (!have_permissions_changed || counted.sum::<u64>() >= limits::LARGE_DOSSIER_BYTES)
             && !is_rewrite_due
             && manifest.is_still_excluded(dossier)
             && heavy_burdens(dossier, &self.essentials.cut, self.signer.key(), manifest)

@@ -87,7 +87,8 @@ fn an_honest_absence_stays_loaded_and_still_spreads() -> Result<()> {
 }
 
 #[test]
-fn only_in_a_large_dossier_can_setting_aside_an_allowance_of_junk_wait() -> Result<()> {
+fn an_allowance_of_junk_is_set_aside_at_once_only_after_a_removal_from_a_small_dossier()
+-> Result<()> {
     for (junk, mib, is_large, can_wait) in [
         (Junk::Forks, 3, false, false),
         (Junk::Forks, 3, true, true),
@@ -97,7 +98,8 @@ fn only_in_a_large_dossier_can_setting_aside_an_allowance_of_junk_wait() -> Resu
         let (mut office, first) = littered(junk, mib << 20, &["ann"])?;
         office.write("ann", &"work".repeat(if is_large { 8 << 20 } else { 1 }))?;
         office.remove_mal_since("ann", first)?;
-        assert_eq!(office.peer("ann").replica.can_division_wait(), can_wait, "{mib} MiB");
+        assert_eq!(office.peer("ann").replica.can_division_wait(true), can_wait, "{mib} MiB");
+        assert_eq!(office.peer("ann").replica.can_division_wait(false), mib < 16, "{mib} MiB");
     }
     Ok(())
 }
