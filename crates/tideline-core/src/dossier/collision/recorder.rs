@@ -18,11 +18,9 @@ use crate::{
     limits,
 };
 
-/// The [steps](Reader) that a save may spend on reading sentences, since the user waits for that.
-/// Where they run out, the author records what they have seen of everyone.
-pub(super) const BUDGET_STEPS: usize = 10_000;
-/// What each change in a save adds to its budget. An ordinary one needs a quarter of this.
-const STEPS_PER_CHANGE: usize = 6000;
+/// The [steps](Reader) that each change may spend on reading sentences, since the user waits for
+/// that. Where they run out, the author records what they have seen of everyone.
+pub(super) const BUDGET_STEPS: usize = 18_000;
 /// What each character that a change deletes adds.
 const STEPS_PER_CHAR: usize = 16;
 /// A record names an edit up to this [size](crate::graph::Piece::size) later than it must, which
@@ -45,7 +43,6 @@ pub struct Recorder {
     recorded: BTreeMap<Key, Vec<Op>>,
     /// The first character of each sentence that has been marked since `prev`.
     pub(super) marked: BTreeSet<Char>,
-    steps_left: usize,
     /// Whether all that the author has seen has been recorded since `prev`.
     has_recorded_all: bool,
 }
@@ -54,15 +51,7 @@ impl Recorder {
     /// For edits that follow `prev`, by someone who sees `version`.
     pub fn new(prev: Option<Op>, version: Cut) -> Self {
         let (recorded, marked) = Default::default();
-        Self {
-            prev,
-            version,
-            watched_since: None,
-            recorded,
-            marked,
-            steps_left: BUDGET_STEPS,
-            has_recorded_all: false,
-        }
+        Self { prev, version, watched_since: None, recorded, marked, has_recorded_all: false }
     }
 
     /// Says that the author has seen nothing beyond this version, as when their page lags.
@@ -94,11 +83,10 @@ impl Recorder {
 
         let mut edits = Vec::new();
         let is_one_document = root == dossier.root_of(last);
-        let steps = self.steps_left + STEPS_PER_CHANGE + STEPS_PER_CHAR * positions.len();
+        let steps = BUDGET_STEPS + STEPS_PER_CHAR * positions.len();
         let reader = &mut Reader::within(steps);
         let examined =
             is_one_document.then(|| self.examine(dossier, root, &positions, reader, &mut edits));
-        self.steps_left = reader.steps_left.unwrap_or(0);
         if !self.has_recorded_all {
             let examined = examined.flatten();
             self.has_recorded_all = examined.is_none();
@@ -119,8 +107,9 @@ impl Recorder {
     ) -> Option<Vec<(BranchId, Contribution)>> {
         let (mut contributions, mut is_complete) = (Vec::new(), true);
         let excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
-        for sentence in excerpt.at(positions) {
-            let stretch = excerpt.narrow(dossier, sentence, reader)?;
+        // These are all read first, since comparing wordings may use up the budget.
+        let read = |sentence| Some((sentence, excerpt.narrow(dossier, sentence, reader)?));
+        for (sentence, stretch) in excerpt.at(positions).map(read).collect::<Option<Vec<_>>>()? {
             is_complete &= !stretch.is_crowded && !stretch.is_abridged;
             let changed = stretch.contributions(&(0..stretch.chars.len()));
             let changed = Vec::from_iter(stretch.branches.iter().copied().zip(changed));

@@ -12,8 +12,10 @@ use crate::{Char, Dossier, Op, bits::masks, graph::BranchId, limits};
 
 /// A reader with a budget skips the rest of some hidden text after so many spans of it.
 const HIDDEN_SPANS: usize = 96;
-/// About the steps that it will take to tell who had seen the changes on one branch.
-const BRANCH_STEPS: usize = 192;
+/// About the steps that it will take to tell who had seen the changes in one log.
+const LOG_STEPS: usize = 48;
+/// The same for a fork, which must also be compared with the other branches of its log.
+const FORK_STEPS: usize = 256;
 
 pub(super) struct Stretch<'a> {
     pub dossier: &'a Dossier,
@@ -148,7 +150,11 @@ impl<'a> Stretch<'a> {
         reader: &mut Reader,
     ) -> Option<()> {
         let (branch, seq) = self.dossier.graph.position(op);
-        reader.spend(if self.slots.contains_key(&branch) { LOOKUP_STEPS } else { BRANCH_STEPS })?;
+        reader.spend(match self.slots.contains_key(&branch) {
+            true => LOOKUP_STEPS,
+            false if self.dossier.graph.branch(branch).parent.is_some() => FORK_STEPS,
+            false => LOG_STEPS,
+        })?;
         let slot = *self.slots.entry(branch).or_insert_with(|| {
             self.branches.push(branch);
             self.branches.len() - 1
