@@ -8,8 +8,11 @@ use std::{
 
 use tideline_core::{Char, Op};
 
-/// Keystrokes that crossed within this time were typed together. It allows for a slow link.
-const TOGETHER: Duration = Duration::from_millis(2500);
+/// Keystrokes that crossed within this time were typed together. A page sends one keystroke for each
+/// round trip, so on a slow link the last of a burst is saved seconds after it was typed.
+const TOGETHER: Duration = Duration::from_secs(8);
+/// For so long after their last keystroke, someone is taken to be still looking at the result.
+const ATTENTION: Duration = Duration::from_millis(2500);
 /// Someone who has not typed for this long has stopped, and is looking at the result.
 const PAUSE: Duration = Duration::from_millis(600);
 
@@ -40,6 +43,6 @@ impl Watching {
     /// The place of the last keystroke, for a short while after the typing has stopped.
     pub fn paused_at(&self, now: Instant) -> Option<Char> {
         let (then, place) = self.keystroke?;
-        (PAUSE..TOGETHER).contains(&now.duration_since(then)).then_some(place)
+        (PAUSE..ATTENTION).contains(&now.duration_since(then)).then_some(place)
     }
 }
