@@ -35,18 +35,20 @@ and Undo reverses the edits between that mark and the choice, and signs it again
 Keystrokes cross all the time, and each crossing is a collision until the next keystroke. `make bench-together` has three browsers type
 on real peers, with all that reaches each page 160 ms late, and counts the marks that anyone is shown.
 
-| They type, at a load average of 40 to 150 | Marks shown in ten minutes, seed 1 |
-|---|---|
-| Each in a sentence of their own | 0 |
-| Anywhere in five sentences | 16 |
-| All in one sentence | 5 |
+| They type, at a load average of 40 to 150 | A crossing lasts 2.5 s | 8 s |
+|---|---|---|
+| Each in a sentence of their own, ten minutes | 0 marks | |
+| Anywhere in five sentences, ten minutes | 16 | |
+| The same for 2.5 minutes, side by side, seeds 1 and 2 | 8 and 10 | 0 and 0 |
+| All in one sentence, ten minutes | 5 | |
 
-The aim is one in ten minutes, so it is missed when people share a sentence. Such a load delays pages by seconds, and the cause has not
-been separated from that. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26 in two minutes: two people who type
-on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
+The aim is one in ten minutes, and the full ten minutes have not been run at 8 s. Every mark that we traced was signed because a change in
+dispute was older than the limit. A page sends one keystroke for each round trip, so a burst on a slow link is probably still being saved
+seconds after it was typed. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26 in two minutes: two people
+who type on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
 
 Only a typist's own peer knows that they were watching, so it decides: it signs no mark if everything in dispute arrived in the last
-2.5 s while a colleague was connected. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
+8 s while a colleague was connected. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
 just heard each other. Without that condition, syncing straight after offline work would have settled "shall not not enter" unasked.
 Two deletions of one character always leave a mark.
 
@@ -56,11 +58,24 @@ Two deletions of one character always leave a mark.
 |---|---|---|
 | `bench catch-up --link office`: bytes, in three trials | 174 to 177 kB | 186 to 189 kB, 7% more |
 | Its time, which that load makes meaningless | 234 to 375 ms | 341 to 502 ms |
-| Its processor time, most of it making the history | 11 s | 110 s |
 | `bench collisions`: the first search of that history | 0.4 s, finding none | 1.9 s, finding 4,398 |
 
 "Before" also lacks the other changes of version 3. The property test, at 3,000 seeds, misses no sentence among 1,602 marks; 353 of those
 are on sentences that someone saw, as happens to any that is typed in while it is marked.
+
+The lab plans its records with the real recorder, which reads the sentence at each run of typing. That is most of the cost of making a history.
+
+| Processor time for 2 million keystrokes, seed 1 | No records | At first | Now |
+|---|---|---|---|
+| In runs of 20 | 2.6 s | 24 s | 11 s |
+| In runs of 8 | 3.5 s | 97 s | 42 s |
+
+The gain came from checkpoints of each log's size in place of a walk over 128 KiB of edits, from reading a row of keystrokes as one change,
+and from dropping threads. The aim was 1.5 times the first column, and it is missed. What is left is mostly waiting on memory, for each
+piece of a sentence and each of its authors. A planner that guessed would be quicker, but would not sign what real typing does.
+
+A change may spend 18,000 steps on reading, and skips long hidden text. A restoration reads each sentence once, before its save begins. Of
+a block that was deleted again and again, only the first excluded deletion on each branch is kept, once for the whole survey.
 
 A survey is kept, and later ones examine only the sentences near new edits; a change of permissions starts it afresh. `status` never
 begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character, a sentence is marked without comparing wordings.
@@ -71,16 +86,19 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 |---|---|---|
 | A side's wording is the whole stretch as they saw it | They recorded only their own sentence. A neighbour that the merge had joined to it would have been offered as deleted. | Their sentences as they saw them, and the rest as it is |
 | That is enough where a rival joined two sentences | Choosing gave "the roof, and rent Rent is due" | What lies at the seam is left out too |
+| One budget can serve a whole save | One costly change starved the rest, which then recorded everyone: 66% more tips in the lab's history | Each change has its own |
 | A preview can survey whatever a removal excludes | The button to remove a flooder stayed disabled for 20 s | A flood is not previewed, and the preview says so |
 
 ## What it misses
 
 - Each sentence is judged by itself. A paragraph that two people move is there twice, and a word that one deletes lives on in the copy
   that another moved. Both read as someone saw them.
-- The end of a line ends a sentence, even in text that was wrapped by hand, and so does the stop after an initial.
-- A save reads at most 100,000 characters, hidden ones included. Typing in a collision that is larger clears its mark.
+- Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun, before one that begins
+  with a capital, still ends a sentence. Deleting the "Mr" of "Mr. Hale" is not seen as a change to the sentence that then begins at "Hale".
+- Typing in a collision that is too large for the budget clears its mark. With a smaller budget that began at 1,500 to 2,500 typed characters,
+  or 4,000 to 6,000 pasted ones, in one sentence. It comes sooner if people typed it at the same time.
+- Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
+- If one side splits a sentence that another changes, only the changed half is marked, and the other's wording repeats the first half.
 - If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.
-- The cost fuzzer's corpus fails. In a hostile sentence a keystroke takes up to 870,000 steps, where 40,000 are allowed; restoring reads
-  such a sentence again for each passage; and a survey of a paste that is deleted again and again grows faster than its history.
-- An editor can lie about what they saw, as they can simply choose. Excluded deletions are not capped, so a removed editor's
-  thousands of deletions of one long text slow a survey until they are set aside.
+- An editor can lie about what they saw, as they can simply choose. A removed editor who deletes one long text on thousands of
+  forks can still slow a survey, until those are set aside.
