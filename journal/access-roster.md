@@ -43,7 +43,8 @@ allowance. It served him for good. Each defence had been added for one attack, a
   sent what linked things that the other had shown it held, and each refused what linked things outside its own view. Neither does so now.
 - A grant at first waived only revocations that were notices. Seed 27530 with charters has one that is applied, and stands only by a notice. The
   grant did not link it either, since it was not essential, and the step was in vain.
-- Opening the lane as soon as a first copy's tips came let notices overtake the Hello, which is out of phase. The simulator caught it. The lane waits a round trip.
+- Opening the lane as soon as a first copy's tips came let notices overtake the Hello, which is out of phase. The simulator caught it. The lane waits a round trip,
+  and [a preface on the main stream](hostile-reviews.md#the-access-roster-and-the-quotas) covers the gap.
 
 ## How it was checked
 

@@ -300,3 +300,42 @@ These were read, and not run.
 - `recover` refuses a home that has logs and no records, since nothing there shows whose key it had. Recover in an empty home, and copy the logs in.
 - The command line takes a passphrase of one letter, and `up` does not say that it was given one for a home that is not sealed.
 - The phrase is the key, so neither can be changed without the other, and a new passphrase does not protect an old copy of the home.
+
+## The access roster and the quotas
+
+This round took an hour, and was by someone who had written neither. It read the code, and then tried each suspicion as a test, in the simulator or
+on real peers. Nothing that it found lost work.
+
+### What broke
+
+| Who | What happened | Now | Test |
+|---|---|---|---|
+| Someone whom a notice removes | The step that the alert offers, removing him afresh, **sent him all that had been written since the notice**. His readable past went by the applied revocations alone. | It is what the revocations of both rosters share, and a notice shares nothing | `removal_by_notice::removing_someone_afresh` |
+| The same, beside a returning laptop or a first copy | Packs came a round trip before the lane opened, and **the laptop passed him the newer text** | Notices go on the main stream before the first pack. An earlier fix had opened the lane early, and raced the Hello. | `a_returning_laptop`, `so_is_a_first_copy` |
+| The same | He replayed his own removal on new streams. Each replay was charged to its author, whose next revocation then waited for its content. | What is held already is free | `replaying_an_admins_notice` |
+| A trustee who was voted out by a charter that is lost | The later charter kept the *applied* trustees, so her vote and one honest one made her a trustee again | It repeats the lost charter, and signs its lost revocations afresh | `lost_notices::superseding_a_lost_charter` |
+| A founder whose contest was lost | She was an admin by one roster and her remover by the other, so nobody could sign anything | She can contest again | `a_founder_whose_contest_is_lost`, seed 1728 |
+| A removed editor, alone | He gave 39 kB of forks to an honest member, who passed them on. **Admins were offered her removal**, as the carrier of a flood. | What an allowance bounds drains no quota | `quotas::whoever_passes_on` |
+| A former editor's key, with a member's | Junk that was set aside no longer counted against a small disk, so each round took half of what was left | It has had its share | `quotas::setting_a_former_editors_junk_aside` |
+
+Two more were read and mended with no test that failed first. A trustee who was barred for damage looked like a member, so any open vote "would restore" her and
+showed her its past. And the alert looked only for a direct link to a flood's sponsor, so it missed a puppet's work and blamed the carrier.
+
+### What held
+
+- A vote that would restore a removed trustee. Every way that we found of making an unrelated motion restore him needs a colluder who could get him served anyway.
+- The days that the simulator ended with no admin. There were 17 in 12,000 with charters. One was the lost contest above. In three, someone who was cut off could have contested,
+  as their alert said, and the simulator did not try. It now takes both steps, and fails a day on which an honest admin has none. In each of the other 13 the lost notice is an admin's
+  resignation, which would leave nobody able to act had it arrived whole. The program refuses the last admin's, unless it crosses another removal, but the simulator signs it.
+
+### What remains
+
+- **A dossier with no admin has no way back** but a new one. The rule would let trustees carry a grant, and the program does not offer that. A handover whose grant and
+  resignation are both lost ends there too.
+- A peer cannot tell an honest carrier from a lying one before the edit that needs the flood has come. The alert still offers the carrier's removal then, with a warning.
+- Read, and not run: 65,000 tiny forks under a former member's key empty its relayed quota. If an editor hangs different text on them at two peers, and someone honest
+  types inside it, no removal frees that edit. A day does, or a forced sync.
+- Read, and not run: a damaged record of notices reads as none. A notice by an admin who is unknown here, with more than a frame of past, is trimmed before its grant arrives, and
+  is told again only on the next stream. A notice that is over its pace is tried again on the next frame of notices or change of permissions, and not by a timer.
+- As their authors knew: a removal refills its subject's quotas once, two keys evade the pace of notices, and an admin learns that a removed editor's work stayed behind only
+  from a sync that she runs herself.

@@ -65,7 +65,9 @@ fn a_signature_that_was_wrongly_left_out_is_sent_in_the_end() -> Result<()> {
 }
 
 #[test]
-fn a_founder_whose_contest_was_lost_settles_it_by_another() -> Result<()> {
-    assert_eq!(run_day(1728, Day::OfCharters)?.without_admin, 0);
+fn a_contest_settles_a_lost_contest_or_a_notice_that_removes_every_honest_admin() -> Result<()> {
+    for seed in [1728, 3460, 4330] {
+        assert_eq!(run_day(seed, Day::OfCharters)?.without_admin, 0);
+    }
     Ok(())
 }

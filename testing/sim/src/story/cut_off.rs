@@ -42,7 +42,7 @@ impl Story {
                 has_acted |= self.let_back_in(name, &all)?;
             }
             if !has_acted && !cut_off.is_empty() {
-                has_acted = self.contest_afresh(&all)?;
+                has_acted = self.contest(&all, &cut_off)?;
             }
             if !has_acted {
                 self.check_that_no_admin_is_left(&all, &cut_off)?;
@@ -98,17 +98,19 @@ impl Story {
         Ok(true)
     }
 
-    /// Has someone who is an admin only by a notice contest their removal again. Says whether anyone did.
-    fn contest_afresh(&mut self, all: &Dossier) -> Result<bool> {
+    /// Has someone contest who is cut off, or is an admin only by a notice. Says whether anyone could.
+    fn contest(&mut self, all: &Dossier, cut_off: &[&str]) -> Result<bool> {
         let can_contest = |name: &&str| {
             let (laptop, key) = (self.laptop_of(name), self.key(name));
-            self.is_admin_by_access(name)
-                && all.roster().role(key) < Some(Role::Admin)
+            let is_unsettled = cut_off.contains(name)
+                || self.is_admin_by_access(name) && all.roster().role(key) < Some(Role::Admin);
+            is_unsettled
+                && laptop.replica.is_complete()
                 && laptop.dossier().now().plan_contest(key).is_ok()
         };
         let Some(name) = HONEST.into_iter().find(can_contest) else { return Ok(false) };
         let now = self.fleet.now;
-        self.steps.push(format!("{now:6} {name} contests afresh"));
+        self.steps.push(format!("{now:6} {name} contests"));
         self.laptop(name)?.act(now, |view, by| view.plan_contest(by))?;
         Ok(true)
     }

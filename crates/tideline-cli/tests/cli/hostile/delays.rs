@@ -35,7 +35,8 @@ fn an_editors_forks_stop_at_their_quota_and_do_not_hold_up_whoever_relays_them()
     let mut intruder = Intruder::on(&sandbox, &mal)?;
     let root = intruder.begin_typing(intruder.key(), 1)?;
     intruder.fork(root, 2000)?;
-    assert!(is_beyond_quota(intruder.send(&ann)?));
+    let answer = intruder.send(&ann)?;
+    assert!(is_beyond_quota(answer), "{answer:?}");
     assert!((100..150).contains(&count(&ann, "operations")?));
     assert_that_ann_is_still_heard(&ann, &mal, &[bob])
 }

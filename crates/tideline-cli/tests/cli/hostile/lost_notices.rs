@@ -43,6 +43,23 @@ fn an_admin_who_is_let_back_in_after_a_lost_removal_can_remove_others() -> Resul
 }
 
 #[test]
+fn repeating_a_lost_removal_does_not_send_its_subject_what_was_written_meanwhile() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "admin")?;
+    ann.up()?;
+    Intruder::on(&sandbox, &cy)?.send_word([revocation_of(&mal)?], &ann)?;
+    ann.run("edit d notes --at 0 --insert Secret.")?;
+
+    take_step(&ann)?;
+    _ = mal.sync("d", &ann);
+    assert_eq!(mal.run("cat d notes")?, "The tide");
+    assert_eq!(standing(&mal, &mal)?, "final");
+    Ok(())
+}
+
+#[test]
 fn a_founder_whose_lost_notice_removes_everyone_gets_a_new_copy_and_lets_them_back() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
