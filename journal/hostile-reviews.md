@@ -328,6 +328,12 @@ showed her its past. And the alert looked only for a direct link to a flood's sp
   as their alert said, and the simulator did not try. It now takes both steps, and fails a day on which an honest admin has none. In each of the other 13 the lost notice is an admin's
   resignation, which would leave nobody able to act had it arrived whole. The program refuses the last admin's, unless it crosses another removal, but the simulator signs it.
 
+### The test that failed once
+
+`an_editors_forks_stop_at_their_quota` failed in 2 runs of 630, and the hostile client was at fault. A peer that is short of partners learns a member's address when he
+connects, and may open a stream to him just as he opens his. Only one is kept, and the client took the loss of its own for a refusal. With 700 ms between its dial and
+its stream, 14 runs of 40 failed so. It now sends again if the peer has said hello on another stream, and with that same delay none of 40 failed.
+
 ### What remains
 
 - **A dossier with no admin has no way back** but a new one. The rule would let trustees carry a grant, and the program does not offer that. A handover whose grant and

@@ -17,6 +17,8 @@ use crate::attack::Target;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// The wait for the connection to close.
 const PAUSE: Duration = Duration::from_millis(200);
+/// How many streams are tried, if the peer prefers one of its own to each.
+const ATTEMPTS: u32 = 10;
 
 /// What a peer did with a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +45,7 @@ pub struct HostileClient {
 struct Stream {
     sender: FrameSender,
     receiver: FrameReceiver,
-    _connection: Connection,
+    connection: Connection,
 }
 
 /// A peer's reply to a query, and any refusal that came before it.
@@ -85,11 +87,10 @@ impl HostileClient {
         Ok(Answer::Read)
     }
 
-    /// Sends a message, and returns once the peer has dealt with it. A peer that chooses its own
-    /// partners may end the stream by opening another, so it is tried a few times.
+    /// Sends a message, and returns once the peer has dealt with it. It is tried a few times.
     pub fn tell(&mut self, message: &Message) -> Result<()> {
         let mut ask = |_| self.ask(vec![message.clone()], Vec::new()).ok().flatten();
-        (0..10).find_map(&mut ask).map(drop).context("it hung up")
+        (0..ATTEMPTS).find_map(&mut ask).map(drop).context("it hung up")
     }
 
     /// Whether the peer admits to holding each of these operations.
@@ -102,32 +103,40 @@ impl HostileClient {
 
     /// Sends messages and then a query, whose answer shows that all before it has been dealt with.
     /// There is no reply if the peer hangs up.
+    ///
+    /// A peer that is short of partners may open a stream to us just as we open ours, and keep its own.
+    /// That says nothing of the messages, so they are sent again.
     fn ask(&mut self, mut messages: Vec<Message>, names: Vec<Name>) -> Result<Option<Reply>> {
         self.last_query += 1;
         messages.push(Message::Probe(Query { number: self.last_query, names }));
-        let mut stream = match self.stream.take() {
-            Some(stream) => stream,
-            None => {
-                let names = Some(Query { number: 0, names: Vec::new() });
-                let tips = Message::Tips(Tips { names, ..Tips::default() });
-                messages.splice(..0, [Message::Hello(self.hello.clone()), tips]);
-                self.runtime.block_on(self.dial())?
+        for _ in 0..ATTEMPTS {
+            let (mut stream, greeting) = match self.stream.take() {
+                Some(stream) => (stream, Vec::new()),
+                None => (self.runtime.block_on(self.dial())?, self.greeting()),
+            };
+            let frames = Vec::from_iter(greeting.iter().chain(&messages).map(Message::encode));
+            let exchange = stream.exchange(frames, self.last_query);
+            let reply = self.runtime.block_on(async { timeout(PATIENCE, exchange).await });
+            if let Some(reply) = reply.context("the peer never answered")? {
+                // After declining a pack, a peer ignores the others of that epoch.
+                self.stream = reply.decline.is_none().then_some(stream);
+                return Ok(Some(reply));
+            } else if !self.runtime.block_on(stream.was_crossed()) {
+                break;
             }
-        };
-        let frames = Vec::from_iter(messages.iter().map(Message::encode));
-        let exchange = async { timeout(PATIENCE, stream.exchange(frames, self.last_query)).await };
-        let reply = self.runtime.block_on(exchange).context("the peer never answered")?;
-        // After declining a pack, a peer ignores the others of that epoch.
-        if reply.as_ref().is_some_and(|reply| reply.decline.is_none()) {
-            self.stream = Some(stream);
         }
-        Ok(reply)
+        Ok(None)
+    }
+
+    fn greeting(&self) -> Vec<Message> {
+        let names = Some(Query { number: 0, names: Vec::new() });
+        vec![Message::Hello(self.hello.clone()), Message::Tips(Tips { names, ..Tips::default() })]
     }
 
     async fn dial(&self) -> Result<Stream> {
         let connection = self.endpoint.dial(self.target.key.0, &self.target.addresses).await?;
         let (sender, receiver) = connection.open_stream().await?;
-        Ok(Stream { sender, receiver, _connection: connection })
+        Ok(Stream { sender, receiver, connection })
     }
 }
 
@@ -138,6 +147,20 @@ impl Drop for HostileClient {
 }
 
 impl Stream {
+    /// Whether the peer has opened a stream of its own on this connection, and said hello on it.
+    async fn was_crossed(&self) -> bool {
+        let hears_hello = async {
+            while let Ok((_sender, mut receiver)) = self.connection.accept_stream().await {
+                let frame = receiver.receive(limits::FRAME_BYTES).await.ok().flatten();
+                if frame.is_some_and(|frame| Hello::decode(&frame).is_ok()) {
+                    return true;
+                }
+            }
+            false
+        };
+        timeout(PAUSE, hears_hello).await.unwrap_or(false)
+    }
+
     async fn exchange(&mut self, frames: Vec<Vec<u8>>, query: u32) -> Option<Reply> {
         for frame in frames {
             self.sender.send(frame).await.ok()?;
