@@ -328,6 +328,9 @@ showed her its past. And the alert looked only for a direct link to a flood's sp
   as their alert said, and the simulator did not try. It now takes both steps, and fails a day on which an honest admin has none. In each of the other 13 the lost notice is an admin's
   resignation, which would leave nobody able to act had it arrived whole. The program refuses the last admin's, unless it crosses another removal, but the simulator signs it.
 
+Seed 15718 with charters failed once the preface had changed its timing, and the checker was at fault. It counted the work of a removed laptop as within reach, though damage
+had made that laptop bar the only member. That work must now arrive once its user has accepted the loss.
+
 ### The test that failed once
 
 `an_editors_forks_stop_at_their_quota` failed in 2 runs of 630, and the hostile client was at fault. A peer that is short of partners learns a member's address when he
@@ -336,6 +339,9 @@ its stream, 14 runs of 40 failed so. It now sends again if the peer has said hel
 
 ### What remains
 
+- **Seed 20390 with charters fails the stricter check, and the defect is real.** A lost charter removes the only applied admin and restores another. Repeating it needs a removed
+  trustee's vote, and she is not sent its past, since it would not restore her. She writes a twin, and each has one vote. Members converge, but nobody can act as an admin.
+  Showing her the motion would show her newer text, so the cure is a decision and not a patch.
 - **A dossier with no admin has no way back** but a new one. The rule would let trustees carry a grant, and the program does not offer that. A handover whose grant and
   resignation are both lost ends there too.
 - A peer cannot tell an honest carrier from a lying one before the edit that needs the flood has come. The alert still offers the carrier's removal then, with a warning.

@@ -3,7 +3,7 @@
 //! That may keep a member from converging only while people are told of it, and one step must end it.
 
 use anyhow::{Result, bail, ensure};
-use tideline_core::{Dossier, Role};
+use tideline_core::{Deed, Dossier, Role, View};
 use tideline_sync::Access;
 
 use super::{HONEST, Story};
@@ -42,7 +42,7 @@ impl Story {
                 has_acted |= self.let_back_in(name, &all)?;
             }
             if !has_acted && !cut_off.is_empty() {
-                has_acted = self.contest(&all, &cut_off)?;
+                has_acted = self.contest(&all, &cut_off)? || self.supersede_lost_charter()?;
             }
             if !has_acted {
                 self.check_that_no_admin_is_left(&all, &cut_off)?;
@@ -98,21 +98,52 @@ impl Story {
         Ok(true)
     }
 
-    /// Has someone contest who is cut off, or is an admin only by a notice. Says whether anyone could.
+    /// Has someone contest who is cut off, or is an admin only by a notice. Says whether anyone won.
     fn contest(&mut self, all: &Dossier, cut_off: &[&str]) -> Result<bool> {
         let can_contest = |name: &&str| {
             let (laptop, key) = (self.laptop_of(name), self.key(name));
             let is_unsettled = cut_off.contains(name)
                 || self.is_admin_by_access(name) && all.roster().role(key) < Some(Role::Admin);
+            let has_tried = self.steps.iter().any(|it| it.ends_with(&format!("{name} contests")));
             is_unsettled
+                && !has_tried
                 && laptop.replica.is_complete()
                 && laptop.dossier().now().plan_contest(key).is_ok()
         };
-        let Some(name) = HONEST.into_iter().find(can_contest) else { return Ok(false) };
-        let now = self.fleet.now;
-        self.steps.push(format!("{now:6} {name} contests"));
-        self.laptop(name)?.act(now, |view, by| view.plan_contest(by))?;
-        Ok(true)
+        for name in Vec::from_iter(HONEST.into_iter().filter(can_contest)) {
+            let now = self.fleet.now;
+            self.steps.push(format!("{now:6} {name} contests"));
+            let laptop = self.laptop(name)?;
+            laptop.act(now, |view, by| view.plan_contest(by))?;
+            // A trustee may contest anything, but wins only with the others' votes.
+            if laptop.dossier().now().require(laptop.key(), Role::Admin).is_ok() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Has the first trustee who can do so vote to repeat a lost charter that seats an honest admin.
+    /// Says whether there was one.
+    fn supersede_lost_charter(&mut self) -> Result<bool> {
+        let plan = |view: &View, by| view.voter(by).supersede_lost_charter();
+        let can_vote = |name: &&str| {
+            let laptop = self.laptop_of(name);
+            laptop.replica.is_complete() && plan(&laptop.dossier().now(), laptop.key()).is_ok()
+        };
+        let has_admin = HONEST.iter().any(|name| self.is_admin_by_access(name));
+        let admins_first = HONEST.into_iter().filter(|name| self.is_admin_by_access(name));
+        let voter = admins_first.chain(HONEST).find(can_vote).filter(|_| has_admin);
+        let (Some(name), now) = (voter, self.fleet.now) else { return Ok(false) };
+        self.steps.push(format!("{now:6} {name} votes to repeat the lost charter"));
+        let laptop = self.laptop(name)?;
+        loop {
+            let act = plan(&laptop.dossier().now(), laptop.key())?;
+            laptop.sign(now, |author| author.act(&act).map(drop))?;
+            if act.endorses || matches!(act.deeds[..], [Deed::Endorse(_)]) {
+                return Ok(true);
+            }
+        }
     }
 
     /// A notice means what its operation means, and an operation can remove the last admin. Then

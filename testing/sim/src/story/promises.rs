@@ -99,12 +99,15 @@ impl Story {
     }
 
     /// The members, and whoever serves one of them. A removed peer that thinks them all removed too
-    /// cannot be shown otherwise without being sent newer text, and rightly keeps what it has.
+    /// cannot be shown otherwise without being sent newer text, and rightly keeps what it has. One
+    /// that has barred them all for damage is within reach once its user has accepted the loss.
     fn on_speaking_terms(&self, all: &Dossier) -> Vec<&'static str> {
         let members = self.members(all, &HONEST);
         let serves_one = |name: &str| {
-            let roster = self.laptop_of(name).dossier().permissions().roster;
-            members.iter().any(|member| roster.role(self.key(member)).is_some())
+            let replica = &self.laptop_of(name).replica;
+            let roster = replica.dossier().permissions().roster;
+            let mut keys = members.iter().map(|member| self.key(member));
+            keys.any(|member| roster.role(member).is_some() && !replica.is_barred(member))
         };
         HONEST.into_iter().filter(|name| members.contains(name) || serves_one(name)).collect()
     }
