@@ -59,6 +59,12 @@ The same order of sending cures a laptop that took junk from someone since remov
 against 6.7 s in order of arrival. Our first test of this passed without the cure, because all of the honest work was in the early pack. Real peers on faster links
 still [take several times as long](../docs/PERFORMANCE.md#in-a-newsroom) with junk as without, and we have not found why.
 
+## A typist who shut the network out
+
+On the busy machine, `bench catch-up --flood --typing 20` timed out in 4 trials of 23. Meanwhile the peer had no session with its colleague, handled none of the
+flooder's frames, and saved only some fifteen keystrokes a second. The user's jobs always went first, and one was always waiting. They now give way after 100 ms.
+None of 30 trials then timed out, but four took 0.5 to 0.85 s against a median of 0.09, so the target of twice the median is missed there. We have not measured it on a quiet machine.
+
 ## A colleague who joined meanwhile
 
 An outsider's notices were held only with their whole past, so that they could not learn what we hold. A new member is an outsider until their grant

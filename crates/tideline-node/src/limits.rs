@@ -30,6 +30,8 @@ pub const EVENTS: usize = 1024;
 pub const QUEUED_BYTES: usize = 256 << 10;
 /// Frames from this size are checked, and packs compressed, off the network's threads.
 pub const HEAVY_FRAME_BYTES: usize = 2048;
+/// Once the user's jobs have kept the network's waiting for this long, they give way for as long.
+pub const USER_TURN: Duration = Duration::from_millis(100);
 /// How many shorter frames of one stream may wait for the dossier's thread together.
 pub const LIGHT_FRAMES: usize = 16;
 /// A partner that is being sent long packs gets its next when the thread has no job, or after this.

@@ -36,6 +36,9 @@ struct Queue {
     /// How much longer prompt jobs go ahead of the network's others. They get as long as the last of
     /// those took, so neither kind starves the other.
     prompt_share: Duration,
+    /// Since when the user's jobs have been keeping others waiting. If that is still to come, they are
+    /// giving way until then.
+    user_first_since: Option<Instant>,
     is_stopping: bool,
     /// Held while the dossier is open only to catch up.
     lease: Option<Lease>,
@@ -48,6 +51,20 @@ impl Queue {
             Urgency::Prompt => self.prompt_share.saturating_sub(spent),
             Urgency::Network => spent,
         };
+    }
+
+    /// The user's next job, unless the user's jobs have had their turn. Otherwise someone who typed
+    /// faster than their peer could save would hear from nobody.
+    fn next_user_job(&mut self, now: Instant) -> Option<Job> {
+        if self.user.is_empty() || self.prompt.is_empty() && self.network.is_empty() {
+            self.user_first_since = None;
+            return self.user.pop_front();
+        }
+        let since = self.user_first_since.get_or_insert(now);
+        if now >= *since + limits::USER_TURN {
+            *since = now + limits::USER_TURN;
+        }
+        if now < *since { None } else { self.user.pop_front() }
     }
 
     fn is_empty(&self) -> bool {
@@ -213,7 +230,7 @@ impl Worker {
             .1
             .wait_timeout_while(self.queue(), patience, is_idle)
             .unwrap_or_else(PoisonError::into_inner);
-        if let Some(job) = queue.user.pop_front() {
+        if let Some(job) = queue.next_user_job(Instant::now()) {
             return Some((Urgency::User, job));
         }
         if !queue.prompt.is_empty() && (!queue.prompt_share.is_zero() || queue.network.is_empty()) {
@@ -365,5 +382,20 @@ impl OpenDossier {
             tracing::debug!(%error, "a dossier will have to be loaded to be listed");
         }
         peer.closed(summary, has_log);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_who_always_has_a_job_waiting_takes_turns_with_the_network() {
+        let job = || -> Job { Box::new(|_| true) };
+        let (mut queue, start) = (Queue::default(), Instant::now());
+        queue.user.extend(std::iter::repeat_with(job).take(6));
+        queue.network.push_back(job());
+        let is_users = |step| queue.next_user_job(start + limits::USER_TURN / 2 * step).is_some();
+        assert_eq!([0, 1, 2, 3, 4, 5].map(is_users), [true, true, false, false, true, true]);
     }
 }
