@@ -1,6 +1,7 @@
 //! Talking to a member, who is told of everything and sent whatever they lack.
 
 mod agreement;
+mod closure;
 mod lane;
 mod pace;
 mod packs;

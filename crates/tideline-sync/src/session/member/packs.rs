@@ -13,7 +13,7 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
-use super::relaying::independent_of;
+use super::{closure::Closure, relaying::independent_of};
 use crate::{
     Message, Preview,
     fair_share::served_bytes,
@@ -39,6 +39,7 @@ pub(super) struct Backlog {
     /// What had been requested when the last choice was made, if that was of a bulk, and the live
     /// edits that have gone since.
     chosen_from: Cut,
+    closure: Closure,
     /// Our early pack, until their tips show whether it fitted.
     guess: Option<Guess>,
     /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
@@ -215,8 +216,7 @@ impl Backlog {
         let mut doubts = holdings.doubts(graph, held, &graph.cut_of(tips.iter().copied()));
         if doubts.is_empty() {
             tips.retain(|&tip| spare.is_none_or(|author| graph.author(tip) == author));
-            let mut want = held.clone();
-            graph.add_provable_history(&mut want, tips);
+            let want = self.closure.of(graph, held, tips);
             doubts = holdings.doubts(graph, held, &want);
             if doubts.is_empty() {
                 let mark = bulk_mark(graph, held, &want);
