@@ -20,7 +20,7 @@ use crate::{
     limits,
     preview::Guessed,
     session::{
-        bulk::{bulk_mark, heavy_author},
+        bulk::{Weighing, bulk_mark},
         conversation::Conversation,
         holdings::{Estimate, Holdings},
         local::Local,
@@ -40,6 +40,7 @@ pub(super) struct Backlog {
     /// edits that have gone since.
     chosen_from: Cut,
     closure: Closure,
+    weighing: Weighing,
     /// Our early pack, until their tips show whether it fitted.
     guess: Option<Guess>,
     /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
@@ -134,7 +135,7 @@ impl Backlog {
         let (mut want, mut result) = (base.clone(), base.clone());
         let mut tips = ends_beyond(graph, needed, &base);
         // Someone else's flood may have been ended while the user was away.
-        let heavy = heavy_author(graph, &base, needed).filter(|&it| it != local.me);
+        let heavy = self.weighing.heavy_author(graph, &base, needed).filter(|&it| it != local.me);
         tips.retain(|&tip| Some(graph.author(tip)) != heavy);
         graph.add_provable_history(&mut want, tips);
         let options = PackOptions { signed: Some(&signed), ..PackOptions::default() };
@@ -205,7 +206,8 @@ impl Backlog {
         if is_in_part {
             needed = independent_of(&self.delayed, graph, held, &needed);
         }
-        let mut tips = lightest_first(graph, held, &needed);
+        let heavy = self.weighing.heavy_author(graph, held, &needed);
+        let mut tips = lightest_first(graph, held, &needed, heavy);
         let is_spare = tips.is_empty() && !is_in_part;
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);
@@ -287,9 +289,9 @@ impl Backlog {
 
 /// The tips of `needed` whose past is to be sent next. If one author's work would fill the pack, these
 /// are the tips of what does not build on it, or else everyone else's tips, or else that author's.
-fn lightest_first(graph: &Graph, held: &Cut, needed: &Cut) -> Vec<Op> {
+fn lightest_first(graph: &Graph, held: &Cut, needed: &Cut, heavy: Option<Key>) -> Vec<Op> {
     let tips = ends_beyond(graph, needed, held);
-    let Some(heavy) = heavy_author(graph, held, needed) else { return tips };
+    let Some(heavy) = heavy else { return tips };
     let apart = ends_beyond(graph, &independent_of(&[heavy].into(), graph, held, needed), held);
     let others = Vec::from_iter(tips.iter().copied().filter(|&tip| graph.author(tip) != heavy));
     [apart, others].into_iter().find(|tips| !tips.is_empty()).unwrap_or(tips)
