@@ -339,9 +339,9 @@ its stream, 14 runs of 40 failed so. It now sends again if the peer has said hel
 
 ### What remains
 
-- **Seed 20390 with charters fails the stricter check, and the defect is real.** A lost charter removes the only applied admin and restores another. Repeating it needs a removed
-  trustee's vote, and she is not sent its past, since it would not restore her. She writes a twin, and each has one vote. Members converge, but nobody can act as an admin.
-  Showing her the motion would show her newer text, so the cure is a decision and not a patch.
+- **Seed 20390 with charters failed the stricter check, and the defect was real.** Repeating a lost charter needed a removed trustee's vote, and she could not be shown
+  the members' copy without newer text. She wrote a twin, and each had one vote. Now her twin goes higher than theirs, and they vote for it. If the votes of two
+  removed trustees are needed, each still writes their own.
 - **A dossier with no admin has no way back** but a new one. The rule would let trustees carry a grant, and the program does not offer that. A handover whose grant and
   resignation are both lost ends there too.
 - A peer cannot tell an honest carrier from a lying one before the edit that needs the flood has come. The alert still offers the carrier's removal then, with a warning.

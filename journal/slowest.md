@@ -82,3 +82,9 @@ On real peers, after 300, a catch-up fell from 555 kB to 177, where a known coll
 Two tests once ran at 3 bytes a millisecond, and were sped up when packs came to be padded. One failed from fixed patience. The other copies 400,000 identical keystrokes, which were
 padded to 63 kB. A frame now needs a byte for 1,024 units of work, not 256, and both run at 3 again. Prose was never padded, so it gains nothing. The price is that a false pack
 asks four times as much for each byte, which its sender's share of time still bounds.
+
+## A cost that the cure brought
+
+Choosing whose work goes first weighed the next 4 MiB for every pack, and walked all that was left of a history whenever a light author's tip lay
+behind a heavy one's work. The cost fuzzer found serving growing with the power 1.35. Keeping the walk until it was sent gave 1.27, which was my
+first guess and not enough. Keeping the weighing too brought it under the limit of 1.2.

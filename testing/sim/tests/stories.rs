@@ -79,7 +79,6 @@ fn a_removed_laptop_that_bars_every_member_hands_over_its_work_once_the_loss_is_
 }
 
 #[test]
-#[ignore = "an open defect: a removed trustee cannot be sent the charter that needs her vote"]
 fn trustees_repeat_a_lost_charter_that_had_restored_an_admin() -> Result<()> {
     run_day(20_390, Day::OfCharters).map(drop)
 }

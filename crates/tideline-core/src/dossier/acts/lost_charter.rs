@@ -73,14 +73,23 @@ impl Voter<'_> {
         let is_copy = |&it: &Entry| terms.names_the_same(applied, it) && is_heeded(it);
         let copies = Vec::from_iter(applied.entries().filter(is_copy));
         let asked = self.all_to_uphold(&terms)?;
+        // A removed trustee is not sent the members' copies, so they must be able to vote for the removed
+        // one's. That therefore goes one higher than any that they need to write.
+        let is_removed = view.permissions().roster.role(self.key).is_none();
+        let least_height = if is_removed { ledger.height(lost) + 2 } else { 0 };
         let will_do = |&it: &Entry| {
             revocations.is_empty()
                 && ledger.lateness(it) > ledger.lateness(lost)
+                && (ledger.height(it) >= least_height || applied.get(it).author != self.key)
                 && view.does_no_more(it, &asked, &self.drops)
                 && self.says_enough(it, &terms)
         };
         let latest = copies.iter().copied().max_by_key(|&it| ledger.lateness(it));
-        match latest.filter(will_do) {
+        // Anyone's copy will do once a trustee has voted for it, but is no reason to write another.
+        let has_vote = |&it: &Entry| view.roster().voters(it).next().is_some();
+        let voted_for = applied.entries().filter(|&it| terms.names_the_same(applied, it));
+        let candidates = voted_for.filter(has_vote).chain(latest).filter(will_do);
+        match candidates.max_by_key(|&it| ledger.lateness(it)) {
             Some(copy) => self.vote_for(copy, follows),
             None if copies.len() >= limits::CHARTER_COPIES => Err(ActError::BeyondRepair),
             None => Ok(Act { endorses: false, ..self.write(&terms, revocations)? }),

@@ -190,6 +190,11 @@ impl Ledger {
         ids.iter().filter_map(|&id| self.find(id))
     }
 
+    /// "The most charters on any path back to the `create`, itself included."
+    pub fn height(&self, charter: Entry) -> u32 {
+        self.record(charter).height
+    }
+
     /// A key by which the later of two charters is the greater: "the greatest height, and then the
     /// lowest id".
     pub fn lateness(&self, charter: Entry) -> impl Ord + Copy + use<> {
