@@ -237,6 +237,24 @@ fn a_lost_block_strands_only_the_work_that_builds_on_it() -> Result<()> {
 }
 
 #[test]
+#[ignore = "an open defect: the record of what Ann had seen links Bob's later block too"]
+fn a_lost_block_strands_no_replacement_in_another_sentence() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    for text in ["First. ", "Second."] {
+        office.write("bob", text)?;
+        office.sync("ann", "bob")?;
+    }
+    let second = office.peer("ann").replica.disk().blocks() - 1;
+    office.fleet.laptop(key("ann"))?.splice(1, 1, "I", 0)?;
+
+    let home = office.peer("ann").home();
+    home.disk.damage(second);
+    office.start("ann", home);
+    assert_eq!(office.text("ann"), "FIrst. ");
+    Ok(())
+}
+
+#[test]
 fn damage_ends_when_the_lost_block_is_back_though_junk_that_is_set_aside_builds_on_it() -> Result<()>
 {
     let (mut office, first) = littered(Junk::Pastes, HEAVY_BYTES, &["ann", "bob"])?;
