@@ -125,3 +125,21 @@ fn a_first_copy_of_an_import_comes_only_once_over_a_hotel_link() -> Result<()> {
     assert!(sent[1..].iter().sum::<usize>() < sent[0] / 10, "{sent:?}");
     Ok(())
 }
+
+#[test]
+fn an_import_is_not_uploaded_again_to_a_colleague_who_gets_it_by_relay() -> Result<()> {
+    let mut office = among_many(&["bob", "cy", "dee"])?;
+    office.connect("ann", "bob")?;
+    office.connect("bob", "cy")?;
+    office.write("dee", &figures(400_000))?;
+    for (name, delay) in [("bob", 100), ("cy", 100), ("ann", 300)] {
+        let link = Link { delay, bytes_per_ms: 200 };
+        office.fleet.connect(key("dee"), key(name), Opening::Requested, link)?;
+    }
+    let end = office.peer("dee").dossier().graph().end();
+    let has_all = |fleet: &Fleet| fleet.laptops()[&key("ann")].dossier().graph().end() == end;
+    assert!(office.fleet.run_until(60_000, has_all)?.is_some());
+    let [taken, wasted] = ["bob", "ann"].map(|to| office.fleet.sent_bytes[&(key("dee"), key(to))]);
+    assert!(wasted < taken / 3, "{wasted} bytes, beside {taken}");
+    Ok(())
+}
