@@ -114,3 +114,31 @@ member shows the alert. Seed 8's record still fails that, for want of the alerts
 | The simulator excuses a member who is cut off by a notice, or barred by a damaged peer | Too kind. One peer's doubt excused a member whom five others should serve, even if that peer was itself removed, and a bar was taken on the replica's word, for good. Now a member is excused only if no converging member must serve them, a bar must be reported, and once the losses are accepted all must converge. Of 7,000 seeds, that failed only one that was failing already. The excuse for a notice does hide members who stay apart: seed 8 is that case. |
 | The checker takes an edit's salt from `why` | Sound, since the id must still agree. But a peer with no salts, or the same one every time, would have passed. That is now checked. |
 | An attacker who lacks the role forges a grant | Upheld. It happens only to a stranger, a reader, or an editor who revokes, and they are hung up on. Members and the removed use their true grants, and the records show their forks, puppets and revocations in honest logs. No attack now sends a *truly signed* operation by an unnamed key, so only the engine's tests cover that refusal. |
+
+## The third round
+
+Version 3 brought hubs, mailboxes, the access roster, quotas, marks, sealed homes and links. The check gained a real hub with faults of its own, a sealed home, and three
+promises: *mailbox*, *collisions* and *access*. Each has a lie that it catches, and with `--mailbox-gigabytes 0` real peers broke *mailbox* six times in one run.
+A digest leaves the marks out, so equal digests are compared only among members who have converged.
+
+There were 68 runs: 18 at `7b36846`, 18 at `48f9068`, and 32 after the last fix, at `2ba3e0e`. None was run twice, and none missed a deadline.
+
+| It reported | The cause | What changed |
+|---|---|---|
+| Seed 101: a contest was answered with a charter | A trustee with a pending vote must contest by a charter. This one left out those whom he had removed, and so proposed him as the only trustee. | **The check.** It accepts a charter that upholds the contest, or has the terms that were voted for. Its author made that change, and it has had no second reader. |
+| Ten runs never tested *trustees* | The recorder read `awaits_you`, which had become `remedy`, and took the error for having nothing to vote on. `make test` does not insist on that promise, so it stayed green. | The recorder |
+| Seed 217: edits count beside a concurrent revocation | A grant had waived it. All 235 failing readings come from that one revocation, and each of the 43 edits follows the waiver. | Nothing. The rule and the brief's sentence differ here, and that is not for the check to settle. |
+
+### Changes that others had made to tests
+
+| Change | Verdict |
+|---|---|
+| Larger bounds on a member's forks and floods; the tests of turns and of room are gone | Looser, as the specification is: the bound of 64 MiB was withdrawn. The 108 MiB for twelve peers is all that the attacker offers, so only its ten seconds can fail. |
+| Two tests of a removed senior's notice are reversed. Trustees who begin one vote at once take two rounds. | As the access roster and version 3 require |
+| The simulator and the audit require an alert and a step where they excused a member | Stricter. A day that leaves no admin is still excused. |
+| The simulator does not pool a removed laptop that has barred every member (seed 15718) | Upheld: its work is required once the loss is accepted |
+| The hostile client sends again when its stream was crossed | Upheld: only if the peer has opened a stream of its own, and no assertion changed |
+| Compaction was given bare insertions; a hundred restores might raise an alert; an import might be uploaded twice | Looser with no such reason. The system passes all three again, and they are restored. |
+| `a_lost_block_strands_only_the_work_that_builds_on_it` was given a bare insertion | **Looser, and the original still fails.** A real edit follows a record that links a colleague's later work, so losing that block strands the edit until the block is fetched again. |
+| `make check-rule` searches 16 operations and 6 keys, not 20 and 7; and 13 and 5, or 12 and 6, not 15 and 6 | Looser. The claims are new and the circuits larger, but the larger sizes have not been run. |
+| The test of one quota among several peers left `make test` for `make test-attacks` | As strict for the new quota, but `.ci/run` no longer runs it |
