@@ -60,7 +60,7 @@ impl Recorder {
     }
 
     /// Says that the author has just watched everything from `op` on arrive. Keystrokes that merely
-    /// [crossed](super::crossing) in that time are then no reason to mark a sentence.
+    /// crossed in that time are then no reason to mark a sentence.
     pub fn watched_since(&mut self, op: Op) {
         self.watched_since = Some(op);
     }
