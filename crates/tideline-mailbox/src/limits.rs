@@ -9,7 +9,7 @@ const MIB: usize = 1024 * KIB;
 pub const FRAME_BYTES: usize = 16 * MIB;
 /// The longest sealed body: a full pack, with its padding.
 pub const BODY_BYTES: usize = PACK_BYTES + PACK_BYTES / 8;
-/// The longest sealed label, which is room for [`NAMES`] names, and [`DOUBTS`] keys or as many removals.
+/// The longest sealed label, which is room for `NAMES` names, and `DOUBTS` keys or as many removals.
 pub const LABEL_BYTES: usize = 160 * KIB;
 /// The most recipients of one key.
 pub const RECIPIENTS: usize = 8192;
