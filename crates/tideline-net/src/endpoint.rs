@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// Names the protocol, and the version of its framing, in the handshake.
-const PROTOCOL: &[u8] = b"tideline/3";
+const PROTOCOL: &[u8] = b"tideline/4";
 
 /// How to start an [`Endpoint`].
 #[derive(Clone)]
