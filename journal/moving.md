@@ -50,11 +50,21 @@ left behind, on every peer alike, and the old dossier lists it by author. The ed
   those who had followed the first. It is now refused until the first is called off.
 - Word of a demotion was ignored, so that person became a founding admin.
 
+## A move that is killed
+
+A move writes to two logs. Of ten kills spread over one, four left a dossier of which nobody had heard, and running it again made a third.
+
+| Option | Why not, or why |
+|---|---|
+| Sign the pointer first | A crash or a full disk would send every member to a dossier that does not exist, and pause their typing. |
+| Always finish the first attempt | Days later it would let in someone who has since been removed, and leave the newer text behind. |
+| Delete the first attempt | Its owner may have written in it, and nothing else in the program deletes a log. |
+| **Record each attempt's salt before founding** | The same people and text give the same dossier, and each step skips what is done. Otherwise the outdated attempt is pointed at the new one, like any dossier that has moved. |
+
 ## What remains
 
 - A removal that missed the move is named in the old dossier, and nothing in the new one mentions it.
 - Work that missed the move is named, and must be copied across by hand.
 - Only the mover holds the new dossier at first, so they must be reachable until someone has followed.
-- A crash between founding and pointing leaves a dossier of which nobody has heard, and no command deletes one. The two
-  then share a name, and must be given by id: 4 of 10 kills, spread over one move, ended so. None lost any text.
+- Until an interrupted move is run again, the two dossiers share a name and must be given by id. An outdated attempt stays in the list.
 - The two dossiers have one name. Once the new one is complete the name means that, and the old one goes by its id.

@@ -29,7 +29,7 @@ pub struct Service {
     pub(crate) surveys: Surveys,
     views: Arc<Semaphore>,
     /// Held from planning on a copy until the plan is signed.
-    planning: Arc<Mutex<()>>,
+    pub(crate) planning: Arc<Mutex<()>>,
 }
 
 impl Service {

@@ -4,6 +4,7 @@
 //! pointer in the old one. No peer follows a pointer unasked, since whoever signed it is the most
 //! senior admin of what it points to, and chose the people and trustees there.
 
+mod attempts;
 mod company;
 mod contents;
 mod pointer;
@@ -13,15 +14,14 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, Role, Setting};
+use tideline_core::{Dossier, Key, Op, Role, Setting};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::pointer::Moved;
-use self::{company::Company, contents::Contents, pointer::Pointer};
+use self::{attempts::Destination, company::Company, contents::Contents, pointer::Pointer};
 use crate::{
-    Answer, Created, Kind, Person, Problem, Service, Signed,
-    permissions::charters::weakness,
-    service::{Desk, random_bytes},
+    Answer, Created, Kind, Person, Problem, Service, Signed, permissions::charters::weakness,
+    service::Desk,
 };
 
 /// Moves the work to a new dossier. People are given by key, the start of one, or name.
@@ -112,6 +112,7 @@ pub(crate) async fn move_dossier(
     Query(agreement): Query<Agreement>,
     Json(request): Json<Move>,
 ) -> Answer<Created> {
+    let _one_at_a_time = service.planning.lock().await;
     let (old, company) = service.plan_move(&dossier, request).await?;
     if agreement.shown.is_some_and(|shown| shown != company.outline()) {
         return Err(Kind::Conflict.because(
@@ -119,17 +120,35 @@ pub(crate) async fn move_dossier(
             "nothing was made; ask again to see anew",
         ));
     }
-    let old_id = old.id().to_string();
-    let (contents, pointer) =
-        service.aside(move || (Contents::of(&old), Pointer::of(&old))).await?;
+    let (old_id, records) =
+        (old.id().to_string(), service.peer.home().dossier_records(&old.id().0));
+    let prepare = {
+        let records = records.clone();
+        move || {
+            let source = format!("{} {}", company.outline(), old.now().digest());
+            let destination = attempts::begin(&records, &company, source)?;
+            Ok::<_, Problem>((destination, company, Contents::of(&old), Pointer::of(&old)))
+        }
+    };
+    let (Destination { founding, id: new, outdated }, company, contents, pointer) =
+        service.aside(prepare).await??;
 
-    // The pointer comes last, so that a crash leaves at worst a dossier of which nobody has heard.
-    let new = service.peer.create(company.founding(random_bytes()?), Vec::new()).await?;
+    // Each step leaves alone what an interrupted attempt has done. The pointer comes last, so that
+    // nobody hears of a dossier that is unfinished.
+    service.peer.create(founding, Vec::new()).await?;
     let fill = move |desk: &mut Desk| {
+        if desk.dossier().graph().end() > Op(1) {
+            return Ok(());
+        }
         desk.sign(|author| company.admit(author).and_then(|()| contents.write(author)))
     };
     service.with(&new.to_string(), fill).await?;
+    for id in outdated.into_iter().filter(|id| service.peer.dossiers().contains(id)) {
+        let point = move |desk: &mut Desk| Pointer::of(desk.dossier()).sign(desk, new);
+        service.with(&id.to_string(), point).await?;
+    }
     service.with(&old_id, move |desk| pointer.sign(desk, new)).await?;
+    service.aside(move || attempts::finish(&records)).await??;
     Ok(Json(Created { dossier: new.to_string() }))
 }
 

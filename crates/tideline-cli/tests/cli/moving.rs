@@ -1,9 +1,13 @@
 //! Moving the work to a new dossier, and following it there.
 
-use anyhow::Result;
+use std::{fs, process::Stdio};
+
+use anyhow::{Result, bail};
 use serde_json::json;
 use tideline_core::{OpId, Setting};
+use tideline_disk_faults::copy_home;
 use tideline_harness::{Laptop, Sandbox};
+use tideline_store::Home;
 
 use crate::{colleague, founder, refusal, trustees::trustees, write_unchecked};
 
@@ -139,5 +143,59 @@ fn only_a_sitting_admin_points_the_members_anywhere() -> Result<()> {
     ann.run(&format!("revoke d Cat --since {} --yes", pointer["id"].as_str().unwrap_or_default()))?;
     assert!(!is_moved()?);
     assert!(refusal(&ann, "follow d --yes")?.contains("has not moved"));
+    Ok(())
+}
+
+/// A founder whose `move` was killed when the new dossier was on the disk, but before the old one
+/// pointed at it. Also gives the id of the old one.
+fn killed_in_mid_move(sandbox: &Sandbox) -> Result<(Laptop<'_>, String)> {
+    let ann = founder(sandbox)?;
+    colleague(sandbox, &ann, "Ben", "editor")?;
+    ann.run(&format!("edit d long --at 0 --insert {}", "ebb".repeat(40_000)))?;
+    let (old, home) = (id_of(&ann)?, Home::open(ann.home())?);
+    let backup = sandbox.path().join("backup");
+    copy_home(ann.home(), &backup)?;
+    for _ in 0..20 {
+        let mut moving = ann.command("move d --yes")?.stdout(Stdio::null()).spawn()?;
+        while home.dossiers()?.len() < 2 && moving.try_wait()?.is_none() {}
+        moving.kill()?;
+        moving.wait()?;
+        if ann.json(&format!("status {old}"))?["moved"].is_null() {
+            assert_eq!(home.dossiers()?.len(), 2);
+            return Ok((ann, old));
+        }
+        fs::remove_dir_all(ann.home())?;
+        copy_home(&backup, ann.home())?;
+    }
+    bail!("every move finished before it could be killed")
+}
+
+#[test]
+fn running_a_killed_move_again_finishes_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, old) = killed_in_mid_move(&sandbox)?;
+    let new = ann.field(&format!("move {old} --yes"), "dossier")?;
+    assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(2));
+    assert_eq!(id_of(&ann)?, new);
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    assert_eq!(ann.json("list d")?.as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[test]
+fn a_killed_move_is_not_finished_with_people_or_text_that_are_out_of_date() -> Result<()> {
+    for (text, options) in [("", "--without Ben"), (" turns", "")] {
+        let sandbox = Sandbox::new()?;
+        let (ann, old) = killed_in_mid_move(&sandbox)?;
+        if !text.is_empty() {
+            ann.run(&format!("edit {old} notes --at 8 --insert '{text}'"))?;
+        }
+        let new = ann.field(&format!("move {old} --yes {options}"), "dossier")?;
+        assert_eq!(ann.run("cat d notes")?, format!("The tide{text}"));
+        assert_eq!(ann.run("members d")?.contains("Ben"), options.is_empty());
+        for id in Home::open(ann.home())?.dossiers()?.into_iter().map(|id| OpId(id).to_string()) {
+            assert!(id == new || ann.json(&format!("status {id}"))?["moved"]["to"] == new);
+        }
+    }
     Ok(())
 }
