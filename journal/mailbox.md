@@ -26,6 +26,21 @@ left, and posts the rest. A first copy, a lapsed removal and a repair are then o
 That lets a member lie: "I have left Ann's work for Ben", over garbage, and each time before Ann looks. Ben's report therefore names whom he doubts.
 With that check taken out, the test of it fails.
 
+## Text that is written on notice
+
+An edit links the removals that its author has applied, but not those that are only notices. The first fix had a label name the removals that came
+*before* its pack, and excused first copies. That left two leaks, which `tests/mailbox/secrecy.rs` showed by playing every run of parcels that a hub could
+choose: a newcomer held the text without the removal, and a colleague who was shown one pack of two sealed it for the person removed. Sessions had the same hole.
+
+| Way | |
+|---|---|
+| Have the edit link the notice | Changes every id, and text would wait for content that may never come |
+| Name only the removals that a pack's edits are not in the past of | Exact, but a walk of the history for each removal |
+| Put the notices in every pack | About 90 kB again for each pack of a first copy |
+| **Name all the latest removals, and post their notices once** | One rule with no exceptions. A label says which, so those who know them do not fetch the body. |
+
+By itself the rule would wedge a first copy whose latest vote was by a demoted admin, since only live keys' notices are held. A member's label now has them held.
+
 ## Wrong turns
 
 - **A poster was not credited with what they posted.** Ben then thought that Ann lacked her own work, and left all of it again for her. Eight tests

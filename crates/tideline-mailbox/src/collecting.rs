@@ -1,13 +1,13 @@
 //! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
 
-use tideline_core::{Key, Permissions, graph::Name};
+use tideline_core::{Digest, Key, OpId, Permissions, graph::Name};
 use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
 
 use crate::{
     Mailbox, VisitError,
     coverage::Recipient,
     label::{Label, Report, Served},
-    limits,
+    limits, removals,
     sealer::{Body, BodyKey, Received, Unsealed},
 };
 
@@ -25,7 +25,7 @@ impl<D: Disk> Collector<'_, D> {
         let contents = contents.as_ref().filter(|_| !self.mailbox.shuns(self.replica, *poster))?;
         let Body::Absent(key) = contents.body else { return None };
         let is_wanted = match &contents.label {
-            Label::Notices { .. } => *poster != self.replica.owner(),
+            Label::Notices { removals } => !self.knows(removals),
             Label::Pack { served, ends, .. } => {
                 self.serves_user(*poster, served, contents) && !self.lacking(ends).is_empty()
             }
@@ -34,23 +34,34 @@ impl<D: Disk> Collector<'_, D> {
         is_wanted.then_some(key)
     }
 
-    /// Holds the notices in a parcel, if it has any whose past is here. It does no harm to repeat this.
-    pub fn take_notices(&mut self, Received { contents, .. }: &Received) {
-        if let Some(Unsealed { label: Label::Notices { .. }, body: Body::Checked(frame), .. }) =
-            contents
-        {
-            self.replica.take_posted_notices(frame, self.now);
+    /// Holds the notices in some parcels, as far as their past is here, and says whether any was new.
+    /// It does no harm to repeat this.
+    pub fn take_notices<'p>(&mut self, parcels: impl Iterator<Item = &'p Received>) -> bool {
+        let (mut frames, mut required) = (Vec::new(), Vec::new());
+        for Received { poster, contents } in parcels {
+            if let Some(Unsealed { label: Label::Notices { removals }, body, .. }) = contents
+                && let Body::Checked(frame) = body
+                && !self.knows(removals)
+            {
+                frames.push(frame);
+                if self.replica.access(*poster) == Access::Member {
+                    required.extend(removals);
+                }
+            }
         }
+        self.replica.take_posted_notices(frames, &required, self.now)
     }
 
-    /// Whether a parcel's poster knew of a removal that is not known here. Half a first copy cannot
-    /// be expected to know.
-    pub fn lacks_removals(&self, Received { contents, .. }: &Received) -> bool {
-        let Some(Unsealed { label: Label::Pack { removals, .. }, .. }) = contents else {
-            return false;
-        };
-        let ledger = self.replica.dossier().permissions().ledger;
-        self.replica.is_complete() && removals.iter().any(|&id| ledger.find(id).is_none())
+    /// Whether a parcel has notices, or names removals, that are not all held here.
+    pub fn lacks_removals(&self, parcel: &Received) -> bool {
+        !self.knows(named_removals(parcel))
+    }
+
+    /// Whether a parcel is a pack that may be taken only thanks to a notice.
+    pub fn rests_on_notices(&self, parcel: &Received) -> bool {
+        let applied = self.replica.dossier().graph().ledger();
+        !parcel.holds_notices()
+            && named_removals(parcel).iter().any(|&id| applied.find(id).is_none())
     }
 
     /// Takes a parcel, and says whether it shows the first copy to be whole.
@@ -70,9 +81,9 @@ impl<D: Disk> Collector<'_, D> {
                 self.note_failure(poster, None)
             }
             Label::Notices { .. } => {}
-            Label::Pack { served, ends, is_needed, .. } => {
+            Label::Pack { served, ends, removals, is_needed } => {
                 let is_served = self.serves_user(poster, served, contents);
-                let body = if self.lacks_removals(parcel) { &Body::Bad } else { &contents.body };
+                let body = if self.knows(removals) { &contents.body } else { &Body::Bad };
                 self.take_pack(poster, body, ends, (*is_needed, is_served))?;
             }
             Label::Copy { served, tips } if self.serves_user(poster, served, contents) => {
@@ -162,8 +173,8 @@ impl<D: Disk> Collector<'_, D> {
             if poster == me || !recipient.doubts.contains(&poster) {
                 recipient.covered.merge(&ends);
                 recipient.has_copy |= key == poster || matches!(label, Label::Copy { .. });
-                if let Label::Notices { digest } = label {
-                    recipient.told = *digest;
+                if let Label::Notices { removals } = label {
+                    recipient.told = Digest::of_set(removals.iter().copied()).0;
                 }
             }
         }
@@ -192,8 +203,19 @@ impl<D: Disk> Collector<'_, D> {
             && self.replica.access(key) == Access::Member
     }
 
+    fn knows(&self, removals: &[OpId]) -> bool {
+        removals::are_known(self.replica.dossier().permissions(), removals)
+    }
+
     fn lacking(&self, names: &[Name]) -> Vec<Name> {
         let graph = self.replica.dossier().graph();
         names.iter().copied().filter(|name| graph.locate(name).is_none()).collect()
+    }
+}
+
+fn named_removals(parcel: &Received) -> &[OpId] {
+    match parcel.contents.as_ref().map(|contents| &contents.label) {
+        Some(Label::Notices { removals } | Label::Pack { removals, .. }) => removals,
+        _ => &[],
     }
 }

@@ -25,7 +25,7 @@ pub(crate) struct Recipient {
     pub covered: Cut,
     /// Whether they have a complete copy, or have been left one and a parcel that says so.
     pub has_copy: bool,
-    /// The digest of the last notices that they were left.
+    /// The digest of the latest removals that they were last left notices of.
     pub told: [u8; 32],
     /// Whether they are finally removed, and have been left all that they are owed.
     pub is_finished: bool,

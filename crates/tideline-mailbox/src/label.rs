@@ -10,8 +10,9 @@ use crate::{limits, wire::Audience};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Label {
-    /// The body holds permission operations, ahead of their content. The digest names the set.
-    Notices { digest: [u8; 32] },
+    /// The body holds permission operations, ahead of their content. With the rest of its post, and
+    /// what the audience was left before, it makes these `removals` known.
+    Notices { removals: Vec<OpId> },
     /// The body is a pack, with these last operations. `is_needed` is false for excluded work.
     /// It may be taken only by someone who knows of the `removals`, which its poster has heeded.
     Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool },
@@ -67,9 +68,9 @@ impl Label {
         let mut bytes = Vec::new();
         let out = &mut bytes;
         match self {
-            Self::Notices { digest } => {
-                out.put_byte(0);
-                out.put(digest);
+            Self::Notices { removals } => {
+                out.put_byte(4);
+                out.put_list(removals, |id, out| out.put(&id.0));
             }
             Self::Pack { served, ends, removals, is_needed } => {
                 out.put_byte(1);
@@ -99,12 +100,12 @@ impl Label {
         let served = |from: &mut Reader| {
             from.bytes(limits::RECIPIENTS / 8, "a label").map(|bits| Served(bits.into()))
         };
+        let removals = |from: &mut Reader| from.list(limits::REMOVALS, "a label", OpId::decode);
         let label = match from.byte()? {
-            0 => Self::Notices { digest: from.array()? },
             1 => Self::Pack {
                 served: served(from)?,
                 ends: decode_names(from)?,
-                removals: from.list(limits::HEEDED_REMOVALS, "a label", OpId::decode)?,
+                removals: removals(from)?,
                 is_needed: from.flag()?,
             },
             2 => Self::Copy { served: served(from)?, tips: decode_names(from)? },
@@ -113,6 +114,7 @@ impl Label {
                 is_complete: from.flag()?,
                 doubts: from.list(limits::DOUBTS, "a report", Key::decode)?,
             }),
+            4 => Self::Notices { removals: removals(from)? },
             _ => return Err(Malformed::Unknown("kind of parcel")),
         };
         reader.finish().map(|()| label)

@@ -9,14 +9,15 @@ const MIB: usize = 1024 * KIB;
 pub const FRAME_BYTES: usize = 16 * MIB;
 /// The longest sealed body: a full pack, with its padding.
 pub const BODY_BYTES: usize = PACK_BYTES + PACK_BYTES / 8;
-/// The longest sealed label, which is room for `NAMES` names, and `DOUBTS` keys or as many removals.
+/// The longest sealed label, which is room for `NAMES` names, and `DOUBTS` keys or `REMOVALS` ids.
 pub const LABEL_BYTES: usize = 160 * KIB;
 /// The most recipients of one key.
 pub const RECIPIENTS: usize = 8192;
 /// The most operations that one label names.
 pub(crate) const NAMES: usize = 4096;
-/// The most removals that one label names, none of them in another's past.
-pub(crate) const HEEDED_REMOVALS: usize = 64;
+/// The most removals that one label names, none of them in another's past. A laptop that knows of
+/// more posts no work until an admin has signed something that follows them.
+pub(crate) const REMOVALS: usize = 512;
 /// The most posters whose parcels one laptop says that it could not use.
 pub(crate) const DOUBTS: usize = 64;
 /// The most posters whose parcels a page passes over and says so.
@@ -39,6 +40,8 @@ pub(crate) const POST_BYTES: usize = MIB;
 pub(crate) const STRETCH_SIZE: u64 = 4 * MIB as u64;
 /// A parcel of notices ends with the one that takes it past this many bytes.
 pub(crate) const NOTICES_BYTES: usize = 256 * KIB;
+/// The most parcels of notices for one audience in a post, which hold some 40,000 permission operations.
+pub(crate) const NOTICES_PARCELS: usize = 32;
 /// The most parcels in a post.
 pub const POST_PARCELS: usize = 64;
 /// What a hub holds for one poster in one mailbox.

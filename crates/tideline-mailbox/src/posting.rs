@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Notice, Op, Permissions, Role,
+    Digest, Key, Notice, Op, OpId, Permissions, Role,
     graph::{Cut, Graph, Piece},
 };
 use tideline_sync::{Access, Disk, Message, Replica};
@@ -33,6 +33,8 @@ pub(crate) struct Post<'a, D> {
     members: Audience,
     /// What each other member will have been left, once these parcels are.
     covered: BTreeMap<Key, Cut>,
+    /// The latest removals that are known here, without which no pack may be taken.
+    removals: Vec<OpId>,
     bytes: usize,
     /// Whether this is the time for work that can wait, or be left to someone else.
     is_volunteer: bool,
@@ -68,13 +70,14 @@ impl<'a, D: Disk> Post<'a, D> {
             replica,
             members,
             covered,
+            removals: replica.latest_removals(),
             bytes: 0,
             is_volunteer,
             has_deferred: false,
             parcels: Vec::new(),
         };
         // Half a first copy lists people whose removal is in the other half, so it posts no work.
-        if replica.is_complete() {
+        if replica.is_complete() && post.removals.len() <= limits::REMOVALS {
             post.add_work(mailbox, room_bytes > limits::RESERVED_BYTES);
         }
         if !post.is_full() && mailbox.report_due_at_s(replica) <= now_s {
@@ -92,32 +95,34 @@ impl<'a, D: Disk> Post<'a, D> {
         self.replica.dossier().graph()
     }
 
+    fn permissions(&self) -> Permissions<'a> {
+        self.replica.dossier().permissions()
+    }
+
     fn add_work(&mut self, mailbox: &mut Mailbox, may_repair: bool) {
-        if let Some(usual) = self.usual_coverage() {
-            let told = |key| mailbox.coverage.recipients.get(key).map(|it| it.told);
-            // Packs name the notices that are held here, so even the least covered needs their past.
-            let least = self.least_coverage().filter(|_| !self.replica.notices().is_empty());
-            let notices = self.replica.notices_for_members(least.as_ref().unwrap_or(&usual));
-            let digest = self.digest(&notices);
-            if self.covered.keys().any(|key| told(key) != Some(digest)) {
-                self.add_notices(self.members.clone(), notices);
-            }
-            // Today's edits must not wait behind one newcomer's first copy.
-            self.add_packs_beyond(usual);
-        }
+        self.add_members_notices(mailbox);
+        // Today's edits must not wait behind one newcomer's first copy.
+        self.usual_coverage().into_iter().for_each(|usual| self.add_packs_beyond(usual));
         if may_repair {
             self.add_outsiders(mailbox);
-            self.least_coverage().into_iter().for_each(|least| self.add_packs_beyond(least));
+            common(self.covered.values())
+                .into_iter()
+                .for_each(|least| self.add_packs_beyond(least));
         }
         self.add_copy(mailbox);
     }
 
-    /// What every member has been left.
-    fn least_coverage(&self) -> Option<Cut> {
-        self.covered.values().cloned().reduce(|mut least, one| {
-            least.intersect(&one);
-            least
-        })
+    /// Adds the latest removals for whoever has not been told of them, with as much of their past as
+    /// the least covered of those people lacks.
+    fn add_members_notices(&mut self, mailbox: &Mailbox) {
+        let digest = Digest::of_set(self.removals.iter().copied()).0;
+        let is_told =
+            |key| mailbox.coverage.recipients.get(key).is_some_and(|it| it.told == digest);
+        let untold = self.covered.iter().filter(|(key, _)| !is_told(key));
+        if let Some(least) = common(untold.map(|(_, covered)| covered)) {
+            let notices = self.replica.notices_for_members(&least);
+            self.add_notices(self.members.clone(), self.removals.clone(), notices);
+        }
     }
 
     /// What the median member has been left.
@@ -133,7 +138,7 @@ impl<'a, D: Disk> Post<'a, D> {
         let (graph, essentials) = (self.graph(), self.replica.essentials());
         let is_anothers =
             |piece: &Piece| graph.branch(piece.branch()).author != self.replica.owner();
-        let role = self.replica.dossier().permissions().roster.role(self.replica.owner());
+        let role = self.permissions().roster.role(self.replica.owner());
         let defers = !self.is_volunteer && role != Some(Role::Admin);
         if defers && !is_small(graph.pieces_between(&have, essentials).filter(is_anothers)) {
             self.has_deferred = true;
@@ -172,7 +177,7 @@ impl<'a, D: Disk> Post<'a, D> {
                 self.covered.entry(key).or_default().merge(have);
             }
             let ends = ends_beyond(self.graph(), have, &base);
-            let removals = removals::heeded(self.replica.dossier().permissions(), &base);
+            let removals = removals::not_brought(self.permissions(), &self.removals, (&base, have));
             let label = Label::Pack { served, ends, removals, is_needed };
             self.add_pack(self.members.clone(), label, pack);
         }
@@ -233,8 +238,10 @@ impl<'a, D: Disk> Post<'a, D> {
         let (graph, before) = (self.graph(), self.parcels.len());
         let mut owed = self.replica.owed_to_outsider(key);
         let audience = Audience::new([key, self.replica.owner()]);
-        if recipient.told != self.digest(&owed.notices) {
-            self.add_notices(audience.clone(), std::mem::take(&mut owed.notices));
+        let mut latest = removals::latest_among(self.permissions(), &owed.notices);
+        latest.truncate(limits::REMOVALS);
+        if recipient.told != Digest::of_set(latest.iter().copied()).0 {
+            self.add_notices(audience.clone(), latest.clone(), std::mem::take(&mut owed.notices));
         }
         let mut have = recipient.covered.clone();
         have.intersect(owed.operations());
@@ -246,7 +253,8 @@ impl<'a, D: Disk> Post<'a, D> {
             let Some(pack) = owed.next_pack(graph, &mut have) else { break };
             let (served, ends) =
                 (Served::new(&audience, |it| it == key), ends_beyond(graph, &have, &base));
-            let label = Label::Pack { served, ends, removals: Vec::new(), is_needed: true };
+            let removals = removals::not_brought(self.permissions(), &latest, (&base, &have));
+            let label = Label::Pack { served, ends, removals, is_needed: true };
             self.add_pack(audience.clone(), label, pack);
         }
         self.parcels.len() > before
@@ -268,18 +276,22 @@ impl<'a, D: Disk> Post<'a, D> {
         }
     }
 
-    /// Adds as many of `notices` as the post has room for, ancestors first.
-    fn add_notices(&mut self, audience: Audience, notices: Vec<Notice>) {
-        let digest = self.digest(&notices);
+    /// Adds `notices`, ancestors first. They are of use only together, so they may overfill the post.
+    fn add_notices(&mut self, audience: Audience, removals: Vec<OpId>, notices: Vec<Notice>) {
         let mut notices = notices.into_iter().peekable();
-        while notices.peek().is_some() && !self.is_full() {
+        let room = limits::NOTICES_PARCELS.min(limits::POST_PARCELS - self.parcels.len());
+        for _ in 0..room {
             let (mut frame, start) = (Vec::new(), self.bytes);
             while let Some(notice) = notices.next_if(|_| self.bytes - start < limits::NOTICES_BYTES)
             {
                 self.bytes += notice.size_bytes();
                 frame.push(notice);
             }
-            let (label, body) = (Label::Notices { digest }, Some(Message::Notices(frame)));
+            if frame.is_empty() {
+                return;
+            }
+            let label = Label::Notices { removals: removals.clone() };
+            let body = Some(Message::Notices(frame));
             self.parcels.push(Outgoing { audience: audience.clone(), label, body });
         }
     }
@@ -289,11 +301,14 @@ impl<'a, D: Disk> Post<'a, D> {
         let body = Some(Message::Pack { epoch: 0, spare: None, bytes });
         self.parcels.push(Outgoing { audience, label, body });
     }
+}
 
-    fn digest(&self, notices: &[Notice]) -> [u8; 32] {
-        let ids = notices.iter().map(|it| it.permission.id(self.replica.dossier().id()));
-        Digest::of_set(ids).0
-    }
+/// What all of some cuts hold, if there are any.
+fn common<'a>(cuts: impl Iterator<Item = &'a Cut>) -> Option<Cut> {
+    cuts.cloned().reduce(|mut least, one| {
+        least.intersect(&one);
+        least
+    })
 }
 
 /// The former members who have used this mailbox, and those who were removed last.

@@ -57,6 +57,12 @@ pub(crate) struct Received {
     pub contents: Option<Unsealed>,
 }
 
+impl Received {
+    pub fn holds_notices(&self) -> bool {
+        self.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Notices { .. }))
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Unsealed {
     pub key: KeyId,

@@ -8,7 +8,6 @@ use tideline_sync::{Access, Disk, Millis, Replica};
 use crate::{
     Draft, Mailbox, Opened,
     collecting::Collector,
-    label::Label,
     limits,
     mailbox::audience,
     posting::{Outgoing, Post},
@@ -38,6 +37,9 @@ pub enum VisitError {
 pub enum Step {
     /// Poll again, after doing anything more urgent.
     Again,
+    /// Make the replica's notices durable, and poll again. A pack is about to be stored that must
+    /// not outlast them in a crash.
+    SaveNotices,
     /// Seal and send this, and give the reply to [`Visit::handle`].
     Send(Draft),
     /// Save the mailbox. The visit is over.
@@ -79,8 +81,10 @@ pub struct Visit {
     awaits_receipt: bool,
     /// Whether everything that was waiting at the start has been taken.
     has_collected: bool,
-    /// Whether a reply has come since the waiting parcels were last searched for notices.
-    has_new_notices: bool,
+    /// The size of the ledger when the waiting notices were last tried, unless a reply has come since.
+    notices_tried_at: Option<usize>,
+    /// Whether notices have been held since the host was last told to save them.
+    has_unsaved_notices: bool,
     is_volunteer: bool,
     outcome: Outcome,
     room_bytes: u64,
@@ -123,7 +127,7 @@ impl Visit {
             }
             _ => return Err(VisitError::OutOfTurn),
         }
-        self.has_new_notices = true;
+        self.notices_tried_at = None;
         Ok(())
     }
 
@@ -138,22 +142,23 @@ impl Visit {
     ) -> Result<Step, VisitError> {
         mailbox.repair.note_time(now_s);
         mailbox.settled = None;
-        let draft = match self.phase {
-            Phase::Listing => Some(exchange(mailbox, replica, Vec::new())),
+        let parcels = match self.phase {
             Phase::Taking { .. } => {
-                match self.take_parcel(Collector { mailbox, replica, now, now_s })? {
-                    None => return Ok(Step::Again),
-                    fetch => fetch,
-                }
+                return self.take_parcel(Collector { mailbox, replica, now, now_s });
             }
-            Phase::Posting => {
-                self.next_post(mailbox, replica, now_s).map(|it| exchange(mailbox, replica, it))
-            }
+            Phase::Listing => Some(Vec::new()),
+            Phase::Posting => self.next_post(mailbox, replica, now_s),
         };
+        let draft = parcels.map(|parcels| exchange(mailbox, replica, parcels));
+        Ok(draft.map_or(Step::Over(self.outcome), |draft| self.send(draft)))
+    }
+
+    fn send(&mut self, draft: Drafted) -> Step {
         self.rounds += 1;
-        Ok(draft
-            .filter(|_| self.rounds <= limits::VISIT_ROUNDS)
-            .map_or(Step::Over(self.outcome), |it| Step::Send(Draft(it))))
+        match self.rounds <= limits::VISIT_ROUNDS {
+            true => Step::Send(Draft(draft)),
+            false => Step::Over(self.outcome),
+        }
     }
 
     fn next_post<D: Disk>(
@@ -173,44 +178,50 @@ impl Visit {
         (self.short_posts <= limits::VISIT_POSTS).then_some(post.parcels)
     }
 
-    /// Takes the notices that are at hand, and then the next parcel, unless bodies must be fetched first.
-    fn take_parcel<D: Disk>(
-        &mut self,
-        mut collector: Collector<D>,
-    ) -> Result<Option<Drafted>, VisitError> {
-        let Phase::Taking { parcels, end, has_more } = &mut self.phase else { return Ok(None) };
-        if std::mem::take(&mut self.has_new_notices) {
-            parcels.iter().for_each(|parcel| collector.take_notices(parcel));
+    /// Takes the notices that are at hand, and then the next parcel, unless something must come first.
+    fn take_parcel<D: Disk>(&mut self, mut collector: Collector<D>) -> Result<Step, VisitError> {
+        let Phase::Taking { parcels, end, has_more } = &mut self.phase else {
+            return Ok(Step::Again);
+        };
+        let is_blocked = parcels.front().is_none_or(|parcel| collector.lacks_removals(parcel));
+        let ledger_size = collector.replica.dossier().permissions().ledger.len();
+        if self.notices_tried_at.is_none_or(|size| is_blocked && size != ledger_size) {
+            self.notices_tried_at = Some(ledger_size);
+            self.has_unsaved_notices |=
+                collector.take_notices(self.notices.iter().chain(&*parcels));
         }
         if parcels.front().is_some_and(|parcel| collector.wanted_body(parcel).is_some()) {
             let (notices, packs): (Vec<_>, Vec<_>) =
-                parcels.iter().partition(|it| holds_notices(it));
+                parcels.iter().partition(|it| it.holds_notices());
             let bodies =
                 notices.into_iter().chain(packs).filter_map(|it| collector.wanted_body(it));
-            return Ok(Some(Drafted::Fetch(bodies.collect())));
+            let fetch = Drafted::Fetch(bodies.collect());
+            return Ok(self.send(fetch));
+        }
+        if parcels.front().is_some_and(|parcel| collector.rests_on_notices(parcel))
+            && std::mem::take(&mut self.has_unsaved_notices)
+        {
+            return Ok(Step::SaveNotices);
         }
         let Some(parcel) = parcels.pop_front() else {
             collector.mailbox.cursor = *end;
             let has_more = *has_more;
-            return self.end_page(collector, has_more).map(|()| None);
+            return self.end_page(collector, has_more).map(|()| Step::Again);
         };
-        if collector.lacks_removals(&parcel) {
-            self.notices.iter().for_each(|parcel| collector.take_notices(parcel));
-        }
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.contents.as_ref().is_some_and(|it| it.is_receipt);
-        if holds_notices(&parcel) && self.notices.len() < limits::RETRIED_NOTICES {
+        let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);
+        if is_pending && self.notices.len() < limits::RETRIED_NOTICES {
             self.notices.push(parcel);
         }
-        Ok(None)
+        Ok(Step::Again)
     }
 
     fn end_page<D: Disk>(
         &mut self,
-        mut collector: Collector<D>,
+        collector: Collector<D>,
         has_more: bool,
     ) -> Result<(), VisitError> {
-        self.notices.iter().for_each(|parcel| collector.take_notices(parcel));
         let Collector { mailbox, replica, .. } = collector;
         // Someone who is back with an empty disk must not sign before all their own work is here.
         if !has_more && self.has_whole_copy && replica.access(replica.owner()) == Access::Member {
@@ -234,10 +245,6 @@ fn exchange<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>, parcels: Vec<Outgo
         collect: mailbox.collect(replica),
         members: audience(replica),
     }
-}
-
-fn holds_notices(parcel: &Received) -> bool {
-    parcel.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Notices { .. }))
 }
 
 fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body) {

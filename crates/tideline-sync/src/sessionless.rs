@@ -2,14 +2,14 @@
 //! member is served, exactly as they would be on a stream.
 
 use tideline_core::{
-    Key, Notice, Op, Permissions, Role,
+    Key, Notice, Op, OpId, Permissions, Role,
     graph::{Cut, Graph},
 };
 
 use crate::{
     Decline, Disk, Event, Incoming, Message, Millis, Replica,
     incoming::Content,
-    notice::NoticeInbox,
+    notice::{NoticeInbox, NoticePacer},
     replica::{Delivery, NotTaken, Origin},
     session::{next_outsider_pack, outsider_entitlement, urgent_entries},
 };
@@ -62,6 +62,14 @@ impl<D: Disk> Replica<D> {
         entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect()
     }
 
+    /// The latest of the permission operations that go ahead of their content. Whoever holds these
+    /// knows of every removal that is known here.
+    pub fn latest_removals(&self) -> Vec<OpId> {
+        let permissions = self.dossier.permissions();
+        let heads = permissions.ledger.heads(urgent_entries(permissions));
+        heads.into_iter().map(|entry| permissions.ledger.id(entry)).collect()
+    }
+
     /// Whether it falls to the user to tell former members their standing. Not everyone need do it,
     /// so it falls to admins and to whoever has ever signed a permission operation.
     pub fn answers_to_outsiders(&self) -> bool {
@@ -99,15 +107,26 @@ impl<D: Disk> Replica<D> {
         Ok(())
     }
 
-    /// Holds and enforces those of a frame's notices that live keys signed, with their past.
-    pub fn take_posted_notices(&mut self, frame: &Incoming, now: Millis) {
-        let Content::Other(Message::Notices(notices)) = &frame.content else { return };
-        if self.dossier.graph().ledger().is_empty() {
-            return;
-        }
+    /// Holds and enforces those of the notices in some frames that live keys signed or that are
+    /// `required`, with their past. Says whether any was new.
+    pub fn take_posted_notices<'a>(
+        &mut self,
+        frames: impl IntoIterator<Item = &'a Incoming>,
+        required: &[OpId],
+        now: Millis,
+    ) -> bool {
         let (mut inbox, mut is_news) = (NoticeInbox::default(), false);
-        notices.iter().for_each(|it| inbox.insert(it.permission.id(self.dossier.id()), it.clone()));
+        inbox.require(required);
+        for frame in frames {
+            let Content::Other(Message::Notices(notices)) = &frame.content else { continue };
+            let id = |notice: &Notice| notice.permission.id(self.dossier.id());
+            notices.iter().for_each(|notice| inbox.insert(id(notice), notice.clone()));
+        }
         loop {
+            // A first copy has no quota, and its founder would be charged for everyone's notices.
+            if !self.is_complete {
+                self.notice_pacer = NoticePacer::default();
+            }
             let permissions = self.dossier.permissions();
             let is_held = |id| permissions.ledger.find(id).is_some();
             let ready = inbox.take_ready(permissions, is_held, &mut self.notice_pacer, now);
@@ -121,5 +140,6 @@ impl<D: Disk> Replica<D> {
             self.events.push_back(Event::NoticesChanged);
             self.review_access(now);
         }
+        is_news
     }
 }

@@ -3,4 +3,5 @@
 mod hostile;
 mod keeping;
 mod office;
+mod secrecy;
 mod stories;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_attacks::Loot;
-use tideline_core::{Founding, Key, OpId, Role, Signer};
+use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put};
 use tideline_hub::Store;
 use tideline_mailbox::{Mailbox, Reply, Request, Sealer, Step, Visit, VisitError, wire::Serial};
 use tideline_sim::laptop::{Home, Laptop};
@@ -142,6 +142,15 @@ impl Office {
         Ok(())
     }
 
+    /// Tells one laptop of another's removals by notice alone, as if they had met for a moment.
+    pub fn tell(&mut self, from: &str, to: &str) -> Result<()> {
+        let mut notices = Vec::new();
+        let known = self.people[from].laptop.replica.notices_for_members(&Default::default());
+        notices.put_list(&known, Notice::encode);
+        self.person(to)?.laptop.replica.recall_notices(&notices, 0);
+        Ok(())
+    }
+
     /// Loads a laptop afresh from what it would have saved.
     pub fn restart(&mut self, name: &str) -> Result<()> {
         let (dossier, Person { laptop, mailbox, .. }) = (self.dossier, self.person(name)?);
@@ -165,7 +174,7 @@ impl Office {
         let mut converse = || loop {
             let Person { laptop, mailbox, sabotage } = &mut person;
             match visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)? {
-                Step::Again => {}
+                Step::Again | Step::SaveNotices => {}
                 Step::Over(_) => return Ok(()),
                 Step::Send(draft) => {
                     let mut request = sealer.seal(draft, &self.random.random());

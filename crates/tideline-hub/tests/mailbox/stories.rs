@@ -14,7 +14,7 @@ const FOUNDED_WITH: [(&str, Role); 4] =
 
 struct Story {
     office: Office,
-    /// Each text, with someone whose removal by Ann its author had applied when writing it.
+    /// Each text, with someone whose removal by Ann its author knew of when writing it.
     secrets: Vec<(String, &'static str)>,
 }
 
@@ -60,7 +60,7 @@ impl Story {
     }
 
     fn write(&mut self, name: &str, text: String) {
-        let ledger = self.office.people[name].laptop.dossier().graph().ledger();
+        let ledger = self.office.people[name].laptop.dossier().permissions().ledger;
         let is_removed = |other: &&str| {
             ledger.revocations_of(key(other)).iter().any(|&it| ledger.get(it).author == key("ann"))
         };

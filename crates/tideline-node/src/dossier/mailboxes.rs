@@ -75,8 +75,10 @@ impl OpenDossier {
             let step = visit.poll(mailbox, &mut self.replica, self.peer.now(), unix_seconds());
             // A pack may make set-aside work count, and the next may build on that.
             self.publish();
-            if !matches!(step, Ok(Step::Again)) || !may_go_on() {
-                return step;
+            match step {
+                Ok(Step::SaveNotices) => self.keep_notices(),
+                Ok(Step::Again) if may_go_on() => {}
+                step => return step,
             }
         }
     }

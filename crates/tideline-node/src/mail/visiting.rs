@@ -140,7 +140,7 @@ impl Trip<'_> {
                 self.route.progress.send_modify(|progress| progress.collected = Some(self.began));
             }
             let draft = match step {
-                Step::Again => continue,
+                Step::Again | Step::SaveNotices => continue,
                 Step::Send(draft) => draft,
                 Step::Over(outcome) => return Ok(outcome),
             };

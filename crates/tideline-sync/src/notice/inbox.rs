@@ -13,6 +13,8 @@ use crate::{Millis, limits};
 #[derive(Debug, Default)]
 pub(crate) struct NoticeInbox {
     waiting: BTreeMap<OpId, Waiting>,
+    /// The notices that count as a live key's, because a member's work may not be taken without them.
+    required: BTreeSet<OpId>,
 }
 
 #[derive(Debug)]
@@ -29,6 +31,11 @@ impl NoticeInbox {
     /// Takes a notice whose signature is good.
     pub fn insert(&mut self, id: OpId, notice: Notice) {
         self.waiting.insert(id, Waiting { size_bytes: notice.size_bytes(), notice });
+    }
+
+    /// Has these notices held like a live key's, whoever signed them.
+    pub fn require(&mut self, ids: &[OpId]) {
+        self.required.extend(ids);
     }
 
     /// Takes out the notices of live keys whose past is complete and whose pace allows, with that past,
@@ -83,9 +90,10 @@ impl NoticeInbox {
     /// The create counts among them, since it is the root of every key's authority.
     fn signed_by_live_keys(&self, permissions: Permissions) -> BTreeSet<OpId> {
         let mut is_live = BTreeMap::<Key, bool>::new();
-        let live = self.waiting.iter().filter(|(_, Waiting { notice, .. })| {
+        let live = self.waiting.iter().filter(|(id, Waiting { notice, .. })| {
             let author = notice.permission.author;
             *is_live.entry(author).or_insert_with(|| permissions.is_live(author))
+                || self.required.contains(id)
                 || matches!(notice.permission.action, Action::Create(_))
                     && notice.permission.dossier_id() == permissions.ledger.dossier()
         });

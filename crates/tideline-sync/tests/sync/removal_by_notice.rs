@@ -65,6 +65,33 @@ fn so_is_a_first_copy() -> Result<()> {
 }
 
 #[test]
+fn no_pack_goes_ahead_of_a_removal_that_was_applied_after_its_text_was_written() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    office.write("ann", "secret")?;
+    office.type_keys("ann", 'a', 400_000)?;
+    office.remove("ann", "mal")?;
+    // Whoever carries their packets lets the main stream through up to its first pack, and no lane.
+    for (name, other, opening) in
+        [("ann", "bob", Opening::Accepted), ("bob", "ann", Opening::Requested)]
+    {
+        office.fleet.laptop(key(name))?.replica.attach(key(other), opening, 0, 0);
+    }
+    for (from, to) in [("bob", "ann"), ("ann", "bob")].repeat(4) {
+        while !office.text("bob").contains("secret")
+            && let Some(message) = office.fleet.laptop(key(from))?.replica.poll_message(key(to), 0)
+        {
+            let replica = &mut office.fleet.laptop(key(to))?.replica;
+            let frame = Incoming::check(replica.dossier().id(), &message.encode())?;
+            replica.handle_frame(key(from), frame, 0)?;
+        }
+    }
+    let has_applied = office.peer("bob").dossier().roster().role(key("mal")).is_none();
+    assert!(office.text("bob").contains("secret") && !has_applied);
+    assert!(!serves(&office, "bob", "mal"));
+    Ok(())
+}
+
+#[test]
 fn replaying_an_admins_notice_does_not_slow_her_next() -> Result<()> {
     let mut office =
         Office::with(&[("bob", Role::Editor), ("eve", Role::Editor), ("mal", Role::Editor)])?;

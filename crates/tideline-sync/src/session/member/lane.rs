@@ -3,7 +3,7 @@
 
 use tideline_core::{Action, Notice, Permissions, graph::Cut, rule::Entry};
 
-use crate::{Tips, notice::NoticeOutbox};
+use crate::{Message, notice::NoticeOutbox, session::holdings::Holdings};
 
 #[derive(Debug, Default)]
 pub(super) enum Lane {
@@ -45,34 +45,42 @@ impl Lane {
     }
 }
 
-/// The notices that go on the main stream, ahead of a session's first pack. The lane may open a round
-/// trip later, and meanwhile the peer would pass that pack on to someone whom we know to be removed.
+/// The notices that go on the main stream, ahead of a pack. The lane may open a round trip later, or
+/// lose a packet, and meanwhile the peer would pass that pack on to someone whom we know to be removed.
 ///
-/// An edit links the revocations that its author had applied, so it cannot arrive ahead of those. But
-/// it does not link a notice. A first copy is long, and is told of every removal.
-#[derive(Debug)]
+/// An edit that was written on notice of a removal does not link it. So a pack waits here until every
+/// removal that the peer lacks, and that the pack does not bring itself, has gone ahead.
+#[derive(Debug, Default)]
 pub(super) struct Preface {
-    is_for_first_copy: bool,
-    outbox: NoticeOutbox,
+    pub outbox: NoticeOutbox,
+    /// The pack that waits, with what it takes of the peer's budget.
+    pub pack: Option<(Message, usize)>,
 }
 
 impl Preface {
-    /// The preface for a peer that has sent these tips.
-    pub fn after(tips: &Tips) -> Self {
-        let names_none = tips.names.as_ref().is_some_and(|query| query.names.is_empty());
-        let shares_none = tips.same.iter().all(|&bits| bits == 0);
-        let is_for_first_copy = names_none && shares_none && tips.summary.is_empty();
-        Self { is_for_first_copy, outbox: NoticeOutbox::default() }
+    /// The next frame of notices for the waiting pack, or else that pack. `holdings` include it.
+    pub fn poll(
+        &mut self,
+        permissions: Permissions,
+        holdings: &Holdings,
+    ) -> Option<(Message, usize)> {
+        self.pack.as_ref()?;
+        let notices = self.outbox.is_due().then(|| {
+            let held = holdings.presumed(permissions.graph).held;
+            self.outbox.next(permissions, || urgent_entries(permissions), &held)
+        });
+        notices.flatten().map(|it| (Message::Notices(it), 0)).or_else(|| self.pack.take())
     }
+}
 
-    pub fn poll(&mut self, permissions: Permissions, confirmed: &Cut) -> Option<Vec<Notice>> {
-        let entries = || match self.is_for_first_copy {
-            true => urgent_entries(permissions),
-            false if permissions.notices.is_empty() => Vec::new(),
-            false => Vec::from_iter(permissions.needed_notices()),
-        };
-        self.outbox.next(permissions, entries, confirmed)
-    }
+/// Whether someone who holds `held` knows of every removal that is known here.
+pub(super) fn has_all_removals(permissions: Permissions, held: &Cut) -> bool {
+    // A notice that changes nobody's standing, as when it was lost and repeated, removes nobody.
+    let are_notices_moot = permissions.unsettled().next().is_none();
+    let is_held = |entry| {
+        permissions.op_of(entry).map_or(are_notices_moot, |op| held.contains(permissions.graph, op))
+    };
+    urgent_entries(permissions).into_iter().all(is_held)
 }
 
 /// The permission operations that go to members ahead of their content.

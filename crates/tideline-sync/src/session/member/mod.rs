@@ -83,8 +83,7 @@ struct Epoch {
     their_request: Option<Request>,
     /// If their tips showed that they take us for no member: the notices that say otherwise.
     standing_outbox: Option<NoticeOutbox>,
-    /// There is one if their tips came before the lane had opened.
-    preface: Option<Preface>,
+    preface: Preface,
 }
 
 /// What there is to send of the operations that a member has asked for.
@@ -137,17 +136,13 @@ impl Member {
         self.epoch.named_tips = all.listed;
     }
 
-    /// There is none while a notice changes who is served, since it would go before the [`Preface`].
+    /// There is none if it would need a [`Preface`].
     pub fn early_pack(&mut self, local: Local, preview: &Preview) -> Option<Message> {
-        if local.permissions.unsettled().next().is_some() {
-            return None;
-        }
         self.epoch.backlog.early_pack(local, preview)
     }
 
     /// Returns the answer to their query. `request` is what our own tips ask for.
     pub fn on_tips(&mut self, local: Local, tips: &Tips, request: Request) -> Option<Message> {
-        self.epoch.preface = matches!(self.lane, Lane::Closed).then(|| Preface::after(tips));
         let (graph, Epoch { holdings, backlog, upload, their_request, standing_outbox, .. }) =
             (local.graph, &mut self.epoch);
         if tips.pull {
@@ -296,6 +291,7 @@ impl Member {
             .outbox()
             .into_iter()
             .chain(&mut self.epoch.standing_outbox)
+            .chain([&mut self.epoch.preface.outbox])
             .for_each(NoticeOutbox::reconsider);
     }
 
@@ -373,9 +369,11 @@ impl Member {
         local: Local,
         serving: Serving,
     ) -> Option<(Message, usize)> {
-        let notices = self.preface(local).or_else(|| self.standing_notices(conversation, local));
-        if let Some(notices) = notices {
+        if let Some(notices) = self.standing_notices(conversation, local) {
             return Some((notices, 0));
+        } else if let Some(next) = self.epoch.preface.poll(local.permissions, &self.epoch.holdings)
+        {
+            return Some(next);
         }
         let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
         if let Some(last) = backlog.settle_guess(local.graph, holdings) {
@@ -389,7 +387,10 @@ impl Member {
             false => Next::Nothing,
         };
         let is_finished = match progress {
-            Next::Pack(message, cost) => return Some((message, cost)),
+            Next::Pack(message, cost) => {
+                self.epoch.preface.pack = Some((message, cost));
+                return self.epoch.preface.poll(local.permissions, &self.epoch.holdings);
+            }
             Next::Later => false,
             Next::Nothing => !self.epoch.holdings.is_waiting(),
         };
@@ -455,11 +456,6 @@ impl Member {
 
     pub fn status(&mut self, local: Local) -> Option<Status> {
         Some(self.agreement.status(local))
-    }
-
-    fn preface(&mut self, local: Local) -> Option<Message> {
-        let Epoch { holdings, preface, .. } = &mut self.epoch;
-        preface.as_mut()?.poll(local.permissions, &holdings.confirmed).map(Message::Notices)
     }
 
     /// The notices that decide our standing and theirs, if they take us for no member. The newest may

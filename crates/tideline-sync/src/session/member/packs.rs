@@ -13,7 +13,7 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
-use super::{closure::Closure, relaying::independent_of};
+use super::{closure::Closure, lane::has_all_removals, relaying::independent_of};
 use crate::{
     Message, Preview,
     fair_share::served_bytes,
@@ -140,7 +140,8 @@ impl Backlog {
         graph.add_provable_history(&mut want, tips);
         let options = PackOptions { signed: Some(&signed), ..PackOptions::default() };
         let bytes = graph.next_pack_with(&mut result, &want, options).ok()??;
-        (bytes.len() <= limits::SESSION_ORPHANS.bytes).then(|| {
+        let needs_preface = !has_all_removals(local.permissions, &result);
+        (bytes.len() <= limits::SESSION_ORPHANS.bytes && !needs_preface).then(|| {
             self.guess = Some(Guess { base, result });
             Message::Pack { epoch: Message::EARLY, spare: None, bytes }
         })
