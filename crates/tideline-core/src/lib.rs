@@ -90,6 +90,7 @@ pub use dossier::{
     Permissions, Preview, Proposal, Reason, Recorder, Remark, Restoration, Restore, Reversal,
     Ruling, Splice, Survey, Thread, Update, View, Voter, Wording,
 };
+pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
@@ -97,5 +98,6 @@ pub use operation::{
     Action, Anchor, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, NotHex, Op, OpId,
     Permission, Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
+pub use operation::{Attribute, Format, Growth};
 pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, VerifiedPack};
 pub use text::TextChange;

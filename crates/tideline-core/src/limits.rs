@@ -16,6 +16,10 @@ pub const NEIGHBOURING_SENTENCES: usize = 3;
 pub const NAME_BYTES: usize = 1024;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
+/// How many attributes a character can have.
+pub const ATTRIBUTES: u8 = 16;
+/// The longest value of an attribute, such as the address of a link.
+pub const FORMAT_BYTES: usize = 2048;
 /// The most operations in one `after`, `basis`, `keep`, `upholds`, `drops` or `waives`.
 pub const LINKS: usize = 8192;
 /// The most grants that one edit names.

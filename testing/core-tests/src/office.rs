@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Author, Block, Dossier, Edit, Founding, Op, Pack, Refusal, Role, Setting, Signer, graph::Cut,
+    Attribute, Author, Block, Dossier, Edit, Format, Founding, Growth, Op, Pack, Refusal, Role,
+    Setting, Signer, Span, Spans, graph::Cut,
 };
 
 use crate::{
@@ -25,6 +26,12 @@ const LETTERS: [char; 10] = ['a', 'b', 'c', 'd', 'e', ' ', 'é', '潮', '🌊', 
 /// Some random text of this many characters.
 pub fn prose(dice: &mut impl Rng, length: u32) -> String {
     (0..length).map(|_| LETTERS[dice.random_range(0..LETTERS.len())]).collect()
+}
+
+/// The attributes and values are few, so that they overlap.
+fn any_style(dice: &mut impl Rng) -> (Attribute, String) {
+    let attributes = [Attribute::PARAGRAPH, Attribute::BOLD, Attribute::LINK];
+    (attributes[dice.random_range(0..3)], ["", "a", "b"][dice.random_range(0..3)].into())
 }
 
 /// One person's replica, with what their editor shows and what their disk holds.
@@ -77,6 +84,20 @@ impl Office {
             office.step().with_context(|| format!("seed {seed}, step {step}"))?;
         }
         Ok(office)
+    }
+
+    /// Takes so many more random steps, with somebody formatting before each.
+    pub fn format_and_run(&mut self, steps: usize) -> Result<()> {
+        for step in 0..steps {
+            let laptop = &mut self.laptops[self.dice.random_range(0..PEOPLE.len())];
+            match self.dice.random_ratio(1, 4) {
+                true => laptop.format_wildly(&mut self.dice),
+                false => laptop.format(&mut self.dice),
+            }
+            .and_then(|()| self.step())
+            .with_context(|| format!("formatting step {step}"))?;
+        }
+        Ok(())
     }
 
     /// Has the last person make a document, so that the others certainly lack something.
@@ -194,6 +215,47 @@ impl Laptop {
         let expected = String::from_iter(expected);
         ensure!(found == expected, "editing at {at} gave {found:?}, and not {expected:?}");
         Ok(())
+    }
+
+    /// Formats by slot. For an editor, those slots must get that value, and no others change.
+    fn format(&mut self, dice: &mut impl Rng) -> Result<()> {
+        let documents = self.dossier.now().documents();
+        let Some(root) = documents.choose(dice).map(|it| it.root) else { return Ok(()) };
+        let (attribute, value) = any_style(dice);
+        let values = |dossier: &Dossier| {
+            let mut values = vec![String::new(); dossier.length(root) as usize + 1];
+            for (_, slots, value) in dossier.now().spans(root).iter().filter(|it| it.0 == attribute)
+            {
+                slots.for_each(|slot| values[slot as usize] = value.into());
+            }
+            values
+        };
+        let mut expected = values(&self.dossier);
+        let start = dice.random_range(0..expected.len());
+        let end = dice.random_range(start + 1..=expected.len());
+        if self.dossier.roster().role(self.signer.key()) >= Some(Role::Editor) {
+            expected[start..end].fill(value.clone());
+        }
+        let span = Span { attribute, slots: start as u32..end as u32, value: 0 };
+        let spans = Spans { values: vec![value], spans: vec![span] };
+        self.sign(0, |author| author.format(root, &[], &spans))?;
+        let found = values(&self.dossier);
+        ensure!(found == expected, "{spans:?} gave {found:?}, and not {expected:?}");
+        Ok(())
+    }
+
+    /// Formats between any characters at all: hidden, out of order, or in different documents.
+    fn format_wildly(&mut self, dice: &mut impl Rng) -> Result<()> {
+        let graph = self.dossier.graph();
+        let [first, last, next] = [(); 3].map(|()| dice.random_range(0..graph.char_count()));
+        let is_format = |&op: &Op| matches!(graph.piece(op).edit(), Some(Edit::Format(_)));
+        let replaces = Vec::from_iter((0..graph.end().0).map(Op).filter(is_format));
+        let replaces = replaces.choose(dice).copied();
+        let growth =
+            [Growth::None, Growth::Unbounded, Growth::Until(next)][dice.random_range(0..3)];
+        let (attribute, value) = any_style(dice);
+        let format = Edit::Format(Format { first, last, growth, attribute, value, replaces });
+        self.sign(0, |author| author.edit(&format))
     }
 
     /// Changes content that is not text. The names are few, so that they collide.

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use tideline_core::{
-    Action, Char, Edit, Key, Op, OpId, Setting, Side, TextChange, View,
+    Action, Char, Edit, Growth, Key, Op, OpId, Setting, Side, TextChange, View,
     graph::{Effect, Graph},
 };
 use tideline_model::{
     rule::Decision,
     scenario::{Act, Charter, Founding, History, Label, Operation},
-    text::{Anchor, CharacterId, Text},
+    text::{Anchor, CharacterId, Format, Text},
 };
 
 use crate::judge::{outcome, role};
@@ -60,7 +60,7 @@ fn check_names(view: &View, decision: &Decision) -> Result<()> {
     Ok(())
 }
 
-/// Fails unless a version shows the model's text, granted its own verdicts.
+/// Fails unless a version shows the model's text and formatting, granted its own verdicts.
 pub fn check_text(view: &View) -> Result<()> {
     let graph = view.graph();
     let counted = BTreeSet::from_iter(
@@ -70,6 +70,16 @@ pub fn check_text(view: &View) -> Result<()> {
         let found = view.text(root);
         let expected = text.render(|id| counted.contains(id));
         ensure!(found == expected, "the engine shows {found:?}, and the model {expected:?}");
+
+        let (spans, expected) = (view.spans(root), text.attributes(|id| counted.contains(id)));
+        let mut found = vec![BTreeMap::new(); expected.len()];
+        for (attribute, slots, value) in spans.iter() {
+            for slot in slots {
+                let values = found.get_mut(slot as usize).context("a span is beyond the text")?;
+                values.insert(attribute.number(), value);
+            }
+        }
+        ensure!(found == expected, "the engine formats {found:?}, and the model {expected:?}");
     }
     Ok(())
 }
@@ -157,6 +167,27 @@ fn texts(view: &View) -> Result<BTreeMap<Char, Text>> {
                         *roots.get(&char).context("a deleted character is not in the version")?;
                     texts.entry(root).or_default().delete(id, character(char));
                 }
+            }
+            Some(Edit::Format(format)) => {
+                let root = *roots.get(&format.first).context("a format is not in the version")?;
+                let replaced = |&op: &Op| match graph.piece(op).edit() {
+                    Some(Edit::Format(format)) => format.replaces,
+                    _ => None,
+                };
+                let below_root = |char| (char != root).then(|| character(char));
+                texts.entry(root).or_default().format(Format {
+                    operation: id,
+                    chain: std::iter::successors(Some(op), replaced).count(),
+                    attribute: format.attribute.number(),
+                    value: format.value,
+                    first: below_root(format.first),
+                    last: below_root(format.last),
+                    grows: format.growth != Growth::None,
+                    until: match format.growth {
+                        Growth::Until(next) => Some(character(next)),
+                        _ => None,
+                    },
+                });
             }
             _ => {}
         }

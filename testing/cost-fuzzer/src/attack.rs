@@ -6,7 +6,8 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    After, Anchor, Char, Deed, Dossier, Draft, Edit, Key, Links, Op, Role, Setting, Signer,
+    After, Anchor, Attribute, Char, Deed, Dossier, Draft, Edit, Format, Growth, Key, Links, Op,
+    Role, Setting, Signer,
     graph::{Effect, Graph},
     limits,
 };
@@ -46,6 +47,7 @@ pub struct Attack {
     comments: Vec<Op>,
     remarks: Vec<Op>,
     settings: Vec<Op>,
+    formats: Vec<Op>,
     permissions: Vec<Op>,
     charters: Vec<Op>,
     /// The permission operation that the next one has seen.
@@ -74,6 +76,7 @@ impl Attack {
             remarks: comments.clone(),
             comments,
             settings: Vec::new(),
+            formats: Vec::new(),
             basis: permissions[permissions.len() - 1],
             permissions,
             charters: vec![Op(0)],
@@ -177,6 +180,14 @@ impl Attack {
                 last: picker.char(last, graph)?,
                 text: self.letters(4),
             },
+            Step::Format(first, last, replaces) => Edit::Format(Format {
+                first: picker.char(first, graph)?,
+                last: picker.char(last, graph)?,
+                growth: Growth::Until(picker.char(Pick::Random, graph)?),
+                attribute: Attribute::LINK,
+                replaces: picker.among(replaces, &self.formats),
+                value: self.letters(4),
+            }),
             Step::Reply(to) => {
                 Edit::Reply { to: picker.among(to, &self.remarks)?, text: self.letters(4) }
             }
@@ -244,6 +255,7 @@ impl Attack {
             }
             Effect::Edit(Edit::Reply { .. }) => self.remarks.push(op),
             Effect::Edit(Edit::Set { .. }) => self.settings.push(op),
+            Effect::Edit(Edit::Format(_)) => self.formats.push(op),
             _ => {}
         }
         Some(())

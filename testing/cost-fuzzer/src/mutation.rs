@@ -89,6 +89,7 @@ fn step(dice: &mut impl Rng) -> Step {
         Step::Settle(one, amount),
         Step::Document(perhaps),
         Step::Comment(one, other),
+        Step::Format(one, other, one),
         Step::Reply(one),
         Step::Set(subject, perhaps),
         Step::Fork(one),

@@ -42,6 +42,8 @@ pub(crate) enum Step {
     Document(Option<Pick>),
     /// Comments from one character to another.
     Comment(Pick, Pick),
+    /// Formats from one character to another, in place of an earlier format.
+    Format(Pick, Pick, Pick),
     /// Replies to a comment or reply.
     Reply(Pick),
     /// Changes a setting, replacing an earlier one or none.

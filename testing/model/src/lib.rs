@@ -9,7 +9,7 @@
 //! - [`graph`] refuses what is malformed, and defines past, seat, rank, keep and height.
 //! - [`line`](mod@line) counts the votes: which charters are on the line, and what is carried.
 //! - [`rule`] is the two sweeps and the roster.
-//! - [`text`] is the tree of characters.
+//! - [`text`] is the tree of characters, and their formatting.
 //! - [`random`] and [`attack`] make histories from a seed.
 //!
 //! ```

@@ -22,12 +22,34 @@ pub enum Anchor {
     RightOf(CharacterId),
 }
 
-/// Every insertion and deletion ever made in one document, counted or not.
+/// A value for an attribute over a range. No character stands for the document's root.
+#[derive(Clone, Debug)]
+pub struct Format {
+    /// The operation.
+    pub operation: OperationId,
+    /// How many formats its chain of replacements has.
+    pub chain: usize,
+    /// The attribute's number.
+    pub attribute: u8,
+    /// The value, which is empty to remove the attribute.
+    pub value: String,
+    /// The first character.
+    pub first: Option<CharacterId>,
+    /// The last.
+    pub last: Option<CharacterId>,
+    /// Whether it also covers what hangs on the right of the last.
+    pub grows: bool,
+    /// A character at which that growth stops.
+    pub until: Option<CharacterId>,
+}
+
+/// Every insertion, deletion and format ever made in one document, counted or not.
 #[derive(Clone, Debug, Default)]
 pub struct Text {
     values: BTreeMap<CharacterId, char>,
     children: BTreeMap<Anchor, BTreeSet<CharacterId>>,
     deleters: BTreeMap<CharacterId, Vec<OperationId>>,
+    formats: Vec<Format>,
 }
 
 impl Text {
@@ -46,8 +68,18 @@ impl Text {
         self.deleters.entry(character).or_default().push(operation);
     }
 
+    /// Notes a format.
+    pub fn format(&mut self, format: Format) {
+        self.formats.push(format);
+    }
+
     /// Every character in order, shown or not.
     pub fn order(&self) -> Vec<CharacterId> {
+        self.below(Anchor::Root)
+    }
+
+    /// All that hangs from an anchor, in order.
+    fn below(&self, anchor: Anchor) -> Vec<CharacterId> {
         enum Step {
             Enter(CharacterId),
             Emit(CharacterId),
@@ -56,7 +88,7 @@ impl Text {
             self.children.get(&anchor).into_iter().flatten().rev().copied().map(Step::Enter)
         };
         let mut order = Vec::new();
-        let mut steps: Vec<Step> = last_first(Anchor::Root).collect();
+        let mut steps: Vec<Step> = last_first(anchor).collect();
         while let Some(step) = steps.pop() {
             match step {
                 Step::Emit(character) => order.push(character),
@@ -81,6 +113,37 @@ impl Text {
     /// What a reader sees.
     pub fn render(&self, counts: impl Fn(&OperationId) -> bool) -> String {
         self.shown(counts).iter().map(|character| self.values[character]).collect()
+    }
+
+    /// The attributes of the root, and then of each character that is shown.
+    pub fn attributes(&self, counts: impl Fn(&OperationId) -> bool) -> Vec<BTreeMap<u8, &str>> {
+        let mut formats = Vec::from_iter(self.formats.iter().filter(|it| counts(&it.operation)));
+        formats.sort_by_key(|format| (format.chain, format.operation));
+        let mut painted = BTreeMap::<Option<CharacterId>, BTreeMap<u8, &str>>::new();
+        for format in formats {
+            for character in self.covered_by(format) {
+                painted.entry(character).or_default().insert(format.attribute, &format.value);
+            }
+        }
+        painted.values_mut().for_each(|values| values.retain(|_, value| !value.is_empty()));
+        let shown = [None].into_iter().chain(self.shown(counts).into_iter().map(Some));
+        shown.map(|character| painted.remove(&character).unwrap_or_default()).collect()
+    }
+
+    fn covered_by(&self, format: &Format) -> Vec<Option<CharacterId>> {
+        let all = Vec::from_iter([None].into_iter().chain(self.order().into_iter().map(Some)));
+        let index = |character| all.iter().position(|&it| it == character);
+        let ends = index(format.first).zip(index(format.last));
+        let Some((first, last)) = ends.filter(|(first, last)| first <= last) else {
+            return Vec::new();
+        };
+        let hanging = self.below(format.last.map_or(Anchor::Root, Anchor::RightOf)).len();
+        let grown = match format.until.map(|until| index(Some(until))) {
+            _ if !format.grows => 0,
+            None => hanging,
+            Some(until) => hanging.min(until.unwrap_or(0).saturating_sub(last + 1)),
+        };
+        all[first..=last + grown].to_vec()
     }
 }
 

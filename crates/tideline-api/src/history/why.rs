@@ -138,6 +138,9 @@ fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(&Edit::Choose { at, .. }) => {
             format!("settled a collision in {}", document(at))
         }
+        Effect::Edit(Edit::Format(format)) => {
+            format!("formatted text in {}", document(format.first))
+        }
         Effect::Edit(Edit::Set { setting, .. }) => setting_summary(&view, setting),
         Effect::Edit(Edit::Insert { .. } | Edit::NewDocument { .. }) => "edited".into(),
         Effect::Permission { entry, .. } => action_summary(&view, &view.ledger().get(entry).action),

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use tideline_core::{
-    Anchor, Author, Char, Dossier, Edit, Op, Refusal, Remark, Setting, Thread, View, limits,
+    Anchor, Author, Char, Dossier, Edit, Op, Refusal, Remark, Setting, Spans, Thread, View, limits,
 };
 
 use crate::Person;
@@ -20,6 +20,7 @@ pub(super) struct Contents {
 struct Document {
     name: String,
     text: String,
+    spans: Spans,
     comments: Vec<Comment>,
 }
 
@@ -34,7 +35,8 @@ impl Contents {
     pub fn of(dossier: &Dossier) -> Self {
         let view = dossier.now();
         let copy = |it: tideline_core::Document| {
-            (it.op, Document { text: view.text(it.root), name: it.name, comments: Vec::new() })
+            let (text, spans) = (view.text(it.root), view.spans(it.root));
+            (it.op, Document { text, spans, name: it.name, comments: Vec::new() })
         };
         let mut documents = BTreeMap::from_iter(view.documents().into_iter().map(copy));
         for thread in view.threads() {
@@ -72,6 +74,7 @@ impl Document {
         if !text.is_empty() {
             author.insert(Anchor::after(root), &self.text)?;
         }
+        author.format_new(root, text.len() as u32, &self.spans)?;
         self.comments.iter().try_for_each(|comment| comment.write(author, root, &text))
     }
 }

@@ -1,12 +1,12 @@
 //! Signing operations with the links that an honest author supplies.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use super::{
     Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice, next_links::LastSigned,
 };
 use crate::{
-    After, Anchor, Edit, Key, Links, Log, Op, Refusal, Signer,
+    After, Anchor, Char, Edit, Key, Links, Log, Op, Refusal, Signer,
     graph::{Cut, Graph},
     limits,
     rule::Entry,
@@ -26,6 +26,8 @@ pub struct Author<'a> {
     /// What the replica will remember having signed, unless the links were chosen by the caller.
     signed: Option<LastSigned>,
     recorder: Recorder,
+    /// The characters that [`Author::insert`] has signed, in order.
+    inserted: Vec<Range<Char>>,
 }
 
 impl Dossier {
@@ -47,8 +49,16 @@ impl Dossier {
         let linked = Vec::from_iter(links.after.iter().copied().chain(links.last_edit));
         let recorder = Recorder::new(links.last_edit, links.seen.clone());
         let draft = self.draft();
-        let mut author =
-            Author { draft, signer, claimed_at_s, links, lapsed, signed: None, recorder };
+        let mut author = Author {
+            draft,
+            signer,
+            claimed_at_s,
+            links,
+            lapsed,
+            signed: None,
+            recorder,
+            inserted: Vec::new(),
+        };
         author.claim_lapsed(linked);
         author
     }
@@ -125,6 +135,7 @@ impl<'a> Author<'a> {
         loop {
             let (part, rest) = text.split_at(text.floor_char_boundary(limits::INSERT_BYTES));
             let op = self.edit(&Edit::Insert { anchor, text: part.into() })?;
+            self.inserted.push(self.graph().chars_of(op));
             if rest.is_empty() {
                 return Ok(op);
             }
@@ -133,6 +144,19 @@ impl<'a> Author<'a> {
             anchor = Anchor::after(self.graph().chars_of(op).end - 1);
             text = rest;
         }
+    }
+
+    /// The last so many characters that were [inserted](Author::insert).
+    pub(super) fn last_inserted(&self, count: u32) -> Vec<Char> {
+        let backward = self.inserted.iter().rev().flat_map(|chars| chars.clone().rev());
+        let mut chars = Vec::from_iter(backward.take(count as usize));
+        chars.reverse();
+        chars
+    }
+
+    /// Whether a character has its place in the text, as those of this draft do not.
+    pub(super) fn is_placed(&self, char: Char) -> bool {
+        !self.draft.added().contains(&self.graph().origin(char).0)
     }
 
     /// Signs a grant, revocation, charter or endorsement.

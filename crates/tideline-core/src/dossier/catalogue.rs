@@ -37,7 +37,7 @@ impl Subject {
     }
 }
 
-/// A setting or reply, ordered by how long a chain of its kind leads to it and then by id. That
+/// A setting, format or reply, ordered by how long a chain of its kind leads to it and then by id. That
 /// respects what each author had seen, and is the same on every replica.
 pub(super) type Succession = (u32, OpId, Op);
 
@@ -54,16 +54,17 @@ pub(super) struct Catalogue {
     pub settings: Paged<Op>,
     /// Those of the settings that [need an admin](Setting::needs_admin).
     pub admin_settings: Paged<Op>,
+    pub formats: Paged<Op>,
     /// The documents and comments.
     pub by_id: OrdMap<OpId, Op>,
     /// Each reply, after the comment that began its thread.
     replies: OrdSet<(Op, Succession)>,
-    /// For each setting and reply: the first operation of its chain, and its distance from that.
+    /// For each setting, format and reply: the first operation of its chain, and its distance from that.
     chains: OrdMap<Op, (Op, u32)>,
 }
 
 impl Catalogue {
-    /// Indexes an operation, and says whether it belongs here.
+    /// Indexes an operation, and says whether it can change the documents listed, a name or a comment.
     pub fn take_in(&mut self, graph: &Graph, op: Op, effect: &Effect) -> bool {
         match effect {
             Effect::NewDocument { .. } => {
@@ -91,6 +92,13 @@ impl Catalogue {
                     self.admin_settings.push(op);
                 }
                 self.settings.push(op);
+            }
+            Effect::Edit(Edit::Format(format)) => {
+                if let Some(earlier) = format.replaces {
+                    self.chain(op, earlier);
+                }
+                self.formats.push(op);
+                return false;
             }
             _ => return false,
         }

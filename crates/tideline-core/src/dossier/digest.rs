@@ -4,8 +4,8 @@ use super::View;
 use crate::{Digest, codec::Put, rule::Standing};
 
 impl View<'_> {
-    /// One digest of every document's bytes, the comments, the names who stands where, and the
-    /// charter in force.
+    /// One digest of every document's bytes and formatting, the comments, the names, who stands
+    /// where, and the charter in force.
     pub fn digest(&self) -> Digest {
         let graph = self.graph();
         let mut state = graph.ledger().dossier().0.to_vec();
@@ -23,7 +23,8 @@ impl View<'_> {
         });
         let charter = self.roster().charter().map(|charter| graph.ledger().id(charter));
         state.put_option(charter, |id, out| out.put(&id.0));
-        state.put_list(&self.documents(), |document, out| {
+        let documents = self.documents();
+        state.put_list(&documents, |document, out| {
             out.put(&document.id.0);
             out.put_bytes(document.name.as_bytes());
             out.put(blake3::hash(self.text(document.root).as_bytes()).as_bytes());
@@ -33,6 +34,14 @@ impl View<'_> {
             out.put_byte(thread.resolved.into());
             out.put_list(&thread.remarks, |remark, out| out.put(&graph.id(remark.op).0));
         });
+        // A document without formatting adds nothing here.
+        for document in documents.iter().filter(|document| self.has_formats(document.root)) {
+            let spans = self.spans(document.root);
+            if !spans.spans.is_empty() {
+                state.put(&document.id.0);
+                spans.encode(&mut state);
+            }
+        }
         Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
     }
 }

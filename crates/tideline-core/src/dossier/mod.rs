@@ -16,6 +16,7 @@ mod difference;
 mod digest;
 mod directory;
 mod draft;
+mod formatting;
 mod lapsed;
 mod names;
 mod next_links;
@@ -41,6 +42,7 @@ pub use content::{Document, Remark, Thread};
 pub use decide::Load;
 pub use difference::{Deleters, Difference};
 pub use draft::{Deed, Draft};
+pub use formatting::{Formatting, Replaced, Span, Spans};
 pub use names::NameChange;
 pub use next_links::NextLinks;
 pub use notices::{Notice, Permissions};
@@ -74,6 +76,7 @@ pub struct Dossier {
     catalogue: catalogue::Catalogue,
     collision_index: collision::Index,
     settings: settings::Settings,
+    formats: formatting::Formats,
     directory: directory::Directory,
     /// Operations whose signatures must outlive compaction: see [`crate::pack`].
     pinned: Bits,
@@ -95,6 +98,7 @@ impl Dossier {
             catalogue: catalogue::Catalogue::default(),
             collision_index: collision::Index::default(),
             settings: settings::Settings::default(),
+            formats: formatting::Formats::default(),
             directory: directory::Directory::default(),
             pinned: Bits::default(),
             signed_past: Cut::default(),

@@ -5,7 +5,9 @@ use std::{
     ops::Range,
 };
 
-use super::{Author, Dossier, View, collision::RestorationNotes};
+use super::{
+    Author, Dossier, Spans, View, collision::RestorationNotes, formatting::ExcludedFormatting,
+};
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, Refusal,
     bits::{masks, stretches},
@@ -191,10 +193,16 @@ impl Dossier {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
-        let plan = |Passage { inserted, deleted, parts, .. }: &Passage| {
+        let mut formatting = ExcludedFormatting::new(self);
+        let plan = |Passage { author, inserted, deleted, parts, .. }: &Passage| {
             let insertions = parts.iter().map(|(left, indexes)| {
                 let chars = &inserted[indexes.clone()];
-                (self.anchor_between(*left, Some(chars[0])), self.spell(chars))
+                RestoredText {
+                    left: *left,
+                    anchor: self.anchor_between(*left, Some(chars[0])),
+                    text: self.spell(chars),
+                    spans: formatting.of(*author, *left, chars),
+                }
             });
             let deleted = self.deletable(deleted.iter().chain(inserted).copied());
             RestoredPassage { deleted, insertions: insertions.collect() }
@@ -261,7 +269,16 @@ pub struct Restoration {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RestoredPassage {
     deleted: Vec<Range<Char>>,
-    insertions: Vec<(Anchor, String)>,
+    insertions: Vec<RestoredText>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct RestoredText {
+    /// The character before the original.
+    left: Char,
+    anchor: Anchor,
+    text: String,
+    spans: Spans,
 }
 
 impl Author<'_> {
@@ -272,9 +289,10 @@ impl Author<'_> {
             for ranges in deleted.chunks(limits::DELETE_RANGES) {
                 self.edit(&Edit::Delete { ranges: ranges.into() })?;
             }
-            insertions
-                .iter()
-                .try_for_each(|(anchor, text)| self.insert(*anchor, text).map(drop))?;
+            for RestoredText { left, anchor, text, spans } in insertions {
+                self.insert(*anchor, text)?;
+                self.format_copy(*left, text.chars().count() as u32, spans)?;
+            }
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Keeping the settings in force and the directory in step with the verdicts and the text.
+//! Keeping the settings in force, the formats and the directory in step with the verdicts and the text.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -19,6 +19,7 @@ impl Dossier {
         revised: Revised,
         mut documents: BTreeSet<Op>,
     ) {
+        let mut formats = std::mem::take(&mut self.formats);
         let (mut settings, view) = (std::mem::take(&mut self.settings), self.now());
         let revised = revised.into_iter().flat_map(|(id, seqs)| self.graph.pieces_on(id, seqs));
         for piece in self.graph.pieces(added).chain(revised) {
@@ -33,10 +34,11 @@ impl Dossier {
                         documents.insert(document);
                     }
                 }
+                Effect::Edit(Edit::Format(_)) => formats.revise(self, op, view.counts(op)),
                 _ => {}
             }
         }
-        self.settings = settings;
+        (self.settings, self.formats) = (settings, formats);
 
         let (mut directory, view) = (std::mem::take(&mut self.directory), self.now());
         for document in documents {

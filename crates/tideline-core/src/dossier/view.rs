@@ -11,6 +11,7 @@ use std::{
 use super::{
     Dossier,
     coverage::{Coverage, Pasts, Windows},
+    formatting::Formats,
     names::NameWarnings,
     reason::SeatsInOrder,
     settings::Settings,
@@ -35,6 +36,7 @@ pub struct View<'a> {
     pub(super) seats_in_order: RefCell<BTreeMap<Key, SeatsInOrder>>,
     shown_in_past: OnceCell<Bits>,
     settings_in_past: OnceCell<Settings>,
+    formats_in_past: OnceCell<Formats>,
     name_warnings_in_past: OnceLock<NameWarnings>,
 }
 
@@ -52,6 +54,7 @@ impl<'a> View<'a> {
             seats_in_order: RefCell::default(),
             shown_in_past: OnceCell::new(),
             settings_in_past: OnceCell::new(),
+            formats_in_past: OnceCell::new(),
             name_warnings_in_past: OnceLock::new(),
         }
     }
@@ -76,6 +79,7 @@ impl<'a> View<'a> {
             seats_in_order: RefCell::default(),
             shown_in_past: OnceCell::new(),
             settings_in_past: OnceCell::new(),
+            formats_in_past: OnceCell::new(),
             name_warnings_in_past: OnceLock::new(),
         }
     }
@@ -218,6 +222,20 @@ impl<'a> View<'a> {
                 settings.revise(self.graph(), catalogue, op, true);
             }
             settings
+        })
+    }
+
+    /// The formats that count.
+    pub(super) fn formats(&self) -> &Formats {
+        if self.is_present() {
+            return &self.dossier.formats;
+        }
+        self.formats_in_past.get_or_init(|| {
+            let mut formats = Formats::default();
+            for &op in self.dossier.catalogue.formats.iter().filter(|&&op| self.counts(op)) {
+                formats.revise(self.dossier, op, true);
+            }
+            formats
         })
     }
 

@@ -15,6 +15,8 @@ const KEYSTROKE: u64 = 48;
 const TEXT_EDIT: u64 = 128;
 /// A document, comment, reply or setting, before its text is counted. Each is also indexed.
 const CATALOGUE_EDIT: u64 = 256;
+/// A format with its four links, before its value is counted. It is indexed too.
+const FORMAT: u64 = 320;
 /// A permission operation with its signature, before its encoding and links are counted.
 const PERMISSION: u64 = 1024;
 /// One range of a deletion.
@@ -47,6 +49,7 @@ impl Piece<'_> {
             Effect::Edit(Edit::Mark { sides: ops, .. } | Edit::Choose { marks: ops, .. }) => {
                 CATALOGUE_EDIT + ops.len() as u64 * LINK
             }
+            Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {
                 return self.permission_size(entry, kept_edits);

@@ -143,6 +143,11 @@ impl Graph {
                 require(self.is_text(*at), "a mark or a choice must be anchored in text")?;
                 self.check_edits(edits)
             }
+            Edit::Format(format) => {
+                let is_format =
+                    |op| matches!(self.piece(op).effect(), Effect::Edit(Edit::Format(_)));
+                require(format.replaces.is_none_or(is_format), "a format can replace only a format")
+            }
             Edit::Set { setting, replaces } => {
                 let is_set = |op| matches!(self.piece(op).effect(), Effect::Edit(Edit::Set { .. }));
                 require(replaces.is_none_or(is_set), "a setting can replace only a setting")?;

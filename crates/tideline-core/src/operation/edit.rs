@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::{Key, OpId};
+use super::{Format, Key, OpId};
 use crate::{
     Malformed, Refusal,
     codec::{Put, Reader},
@@ -146,6 +146,8 @@ pub enum Edit {
         /// How the sentence was chosen to read.
         text: Fingerprint,
     },
+    /// Formats a range of text.
+    Format(Format),
 }
 
 /// The start of the hash of a sentence.
@@ -210,6 +212,10 @@ impl Edit {
                 let text = if let Self::Choose { text, .. } = self { Some(text) } else { None };
                 out.put_option(text, |text, out| out.put(text));
             }
+            Self::Format(format) => {
+                out.put_byte(9);
+                format.encode(links, out);
+            }
         }
     }
 
@@ -248,6 +254,7 @@ impl Edit {
                     None => Self::Mark { at, sides: ops },
                 }
             }
+            9 => Self::Format(Format::decode(links, from)?),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
     }
@@ -259,6 +266,7 @@ impl Edit {
             | Self::Comment { text, .. }
             | Self::Reply { text, .. }
             | Self::NewDocument { name: text }
+            | Self::Format(Format { value: text, .. })
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
             | Self::Set { setting: Setting::Hub(text, _), .. }
@@ -283,6 +291,7 @@ impl Edit {
             Self::NewDocument { .. } | Self::Set { .. } => {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
+            Self::Format(_) => (text_bytes, limits::FORMAT_BYTES, "a format"),
             Self::Seen { tips, forgotten } => {
                 (tips.len() + forgotten.len(), limits::SEEN_LINKS, "a record")
             }

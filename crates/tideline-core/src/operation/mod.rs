@@ -1,12 +1,14 @@
 //! What an operation says, and its one canonical encoding. `docs/FORMAT.md` gives the bytes.
 
 mod edit;
+mod format;
 mod id;
 mod permission;
 mod signature;
 
 pub use edit::{Anchor, Char, Edit, Fingerprint, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
+pub use format::{Attribute, Format, Growth};
 pub use id::{Digest, Key, NotHex, OpId};
 pub use permission::{Action, Charter, Founding, Permission, Role};
 pub use signature::{Proof, Signature, Signer, verify, verify_all};

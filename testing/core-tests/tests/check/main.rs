@@ -6,6 +6,7 @@ mod closure;
 mod collisions;
 mod content;
 mod council;
+mod formatting;
 mod ids;
 mod incremental;
 mod lapsed;

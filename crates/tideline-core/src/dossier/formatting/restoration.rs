@@ -1,0 +1,77 @@
+//! The formatting that excluded text would have if its author counted, for the copy that restores it.
+
+use std::collections::BTreeMap;
+
+use super::{Formats, Formatting, Spans, spans::Builder};
+use crate::{Attribute, Author, Char, Dossier, Key, Refusal};
+
+/// Works out the formatting of excluded passages, reading each author and document once.
+pub(in crate::dossier) struct ExcludedFormatting<'a> {
+    dossier: &'a Dossier,
+    /// The formats that would count if each author did.
+    formats: BTreeMap<Key, Formats>,
+    /// By root, and by the author whose excluded formats are included, if any.
+    formattings: BTreeMap<(Char, Option<Key>), Formatting>,
+}
+
+impl<'a> ExcludedFormatting<'a> {
+    pub fn new(dossier: &'a Dossier) -> Self {
+        Self { dossier, formats: BTreeMap::new(), formattings: BTreeMap::new() }
+    }
+
+    /// What to set on a copy of `chars` that is put after `left`. Slot 0 is `left`, which has the
+    /// style of the paragraph if the copy begins one.
+    pub fn of(&mut self, author: Key, left: Char, chars: &[Char]) -> Spans {
+        let (dossier, root) = (self.dossier, self.dossier.root_of(left));
+        let formats = self.formats.entry(author).or_insert_with(|| {
+            let mut formats = dossier.formats.clone();
+            for piece in dossier.now().excluded_edits(author) {
+                formats.revise(dossier, piece.first(), true);
+            }
+            formats
+        });
+        for (key, formats) in [(Some(author), &*formats), (None, &dossier.formats)] {
+            let work_out = || Formatting::from_formats(dossier, root, formats.of(root));
+            self.formattings.entry((root, key)).or_insert_with(work_out);
+        }
+        let [wanted, present] = [Some(author), None].map(|key| &self.formattings[&(root, key)]);
+
+        let mut spans = Builder::default();
+        for attribute in Attribute::all().filter(|it| wanted.is_set(*it) || present.is_set(*it)) {
+            let value = |formatting: &Formatting, char| {
+                formatting.in_force(dossier, attribute, char).map_or("", |op| dossier.value_of(op))
+            };
+            if attribute == Attribute::PARAGRAPH && value(wanted, left) != value(present, left) {
+                spans.push_value(attribute, 0..1, value(wanted, left));
+            }
+            let inherits = [left, chars[0]].iter().any(|&char| !value(present, char).is_empty());
+            for (slot, &char) in (1..).zip(chars) {
+                let value = value(wanted, char);
+                if inherits || !value.is_empty() {
+                    spans.push_value(attribute, slot..slot + 1, value);
+                }
+            }
+        }
+        spans.finish()
+    }
+}
+
+impl Formatting {
+    fn is_set(&self, attribute: Attribute) -> bool {
+        self.segments.get(&attribute).is_some_and(|segments| !segments.is_empty())
+    }
+}
+
+impl Author<'_> {
+    /// Formats the last `length` characters that were inserted, as [`ExcludedFormatting::of`] said.
+    pub(in crate::dossier) fn format_copy(
+        &mut self,
+        left: Char,
+        length: u32,
+        spans: &Spans,
+    ) -> Result<(), Refusal> {
+        let chars = [vec![left], self.last_inserted(length)].concat();
+        let root = self.dossier().root_of(left);
+        self.sign_spans(root, spans, |_, slot| chars.get(slot as usize).copied())
+    }
+}

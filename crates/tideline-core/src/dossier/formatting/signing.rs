@@ -1,0 +1,114 @@
+//! From slots to formats, for a document whose latest text may be only in the draft.
+
+use std::collections::BTreeMap;
+
+use super::Spans;
+use crate::{Author, Char, Edit, Format, Growth, Malformed, Refusal};
+
+/// A stretch of a document that has been replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replaced {
+    /// Its position before any of the replacements.
+    pub at: u32,
+    /// How many characters were deleted.
+    pub deleted: u32,
+    /// How many took their place.
+    pub inserted: u32,
+}
+
+/// A [`Replaced`] stretch, in the text that results.
+struct Insertion {
+    position: u32,
+    /// The characters that were inserted are so far into all that were.
+    offset: u32,
+    length: u32,
+    /// The old position of the text that follows.
+    resumes_at: u32,
+}
+
+impl Author<'_> {
+    /// Formats a document, in slots of the text as it is after `replaced`. Those replacements must
+    /// be in reading order, and must be the last text that this author signed.
+    ///
+    /// ```
+    /// # use tideline_core::{Anchor, Attribute, Dossier, Founding, Signer, Span, Spans};
+    /// # let ann = Signer::from_seed([1; 32]);
+    /// # let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0)?;
+    /// let mut author = dossier.author(&ann, 0);
+    /// let notes = author.new_document("notes")?;
+    /// author.insert(Anchor::after(notes), "High tide")?;
+    /// author.seal()?.commit();
+    ///
+    /// let first_word = Span { attribute: Attribute::BOLD, slots: 1..5, value: 0 };
+    /// let bold = Spans { values: vec!["1".into()], spans: vec![first_word] };
+    /// let mut author = dossier.author(&ann, 0);
+    /// author.format(notes, &[], &bold)?;
+    /// author.seal()?.commit();
+    /// assert_eq!(dossier.now().spans(notes), bold);
+    /// assert_eq!(dossier.now().text(notes), "High tide");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn format(
+        &mut self,
+        root: Char,
+        replaced: &[Replaced],
+        spans: &Spans,
+    ) -> Result<(), Refusal> {
+        if spans.spans.is_empty() {
+            return Ok(());
+        }
+        let (mut insertions, mut added, mut removed) = (Vec::new(), 0, 0);
+        for &Replaced { at, deleted, inserted } in replaced {
+            let position = (at + added).checked_sub(removed).ok_or(BEYOND_THE_TEXT)?;
+            let resumes_at = at + deleted;
+            insertions.push(Insertion { position, offset: added, length: inserted, resumes_at });
+            (added, removed) = (added + inserted, removed + deleted);
+        }
+        let inserted = self.last_inserted(added);
+        self.sign_spans(root, spans, |author, slot| {
+            let Some(position) = slot.checked_sub(1) else { return Some(root) };
+            let earlier = &insertions[..insertions.partition_point(|it| it.position <= position)];
+            let old_position = match earlier.last().map(|it| (it, position - it.position)) {
+                Some((it, into)) if into < it.length => {
+                    return inserted.get((it.offset + into) as usize).copied();
+                }
+                Some((it, into)) => it.resumes_at.checked_add(into - it.length)?,
+                None => position,
+            };
+            author.is_placed(root).then(|| author.dossier().char_at(root, old_position))?
+        })
+    }
+
+    /// Formats a document that this author has just made and given so many characters.
+    pub fn format_new(&mut self, root: Char, length: u32, spans: &Spans) -> Result<(), Refusal> {
+        self.format(root, &[Replaced { at: 0, deleted: 0, inserted: length }], spans)
+    }
+
+    /// Signs a format for each span. Each prevails over those before it, and over all that count.
+    pub(super) fn sign_spans(
+        &mut self,
+        root: Char,
+        spans: &Spans,
+        char_in: impl Fn(&Self, u32) -> Option<Char>,
+    ) -> Result<(), Refusal> {
+        let (counted, mut signed) = (self.dossier().formats.of(root), BTreeMap::new());
+        for (attribute, slots, value) in spans.iter().filter(|(_, slots, _)| !slots.is_empty()) {
+            let foremost = || counted.ascending(attribute).next_back();
+            let format = Format {
+                first: char_in(self, slots.start).ok_or(BEYOND_THE_TEXT)?,
+                last: char_in(self, slots.end - 1).ok_or(BEYOND_THE_TEXT)?,
+                growth: match attribute.grows_with(value) {
+                    true => char_in(self, slots.end).map_or(Growth::Unbounded, Growth::Until),
+                    false => Growth::None,
+                },
+                attribute,
+                value: value.into(),
+                replaces: signed.get(&attribute).copied().or_else(foremost),
+            };
+            signed.insert(attribute, self.edit(&Edit::Format(format))?);
+        }
+        Ok(())
+    }
+}
+
+const BEYOND_THE_TEXT: Malformed = Malformed::Invalid("a format must lie within its document");
