@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{Agent, Body, http::Response};
 
+use crate::fate::Fate;
+
 /// No script waits longer than this for anything.
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -25,11 +27,12 @@ pub struct Api {
     agent: Agent,
     base: String,
     authorization: String,
+    fate: Fate,
 }
 
 impl Api {
     /// A client of the API at `origin`, such as `http://127.0.0.1:7400`.
-    pub fn new(origin: &str, token: &str) -> Self {
+    pub(crate) fn new(origin: &str, token: &str, fate: Fate) -> Self {
         let config = Agent::config_builder()
             .proxy(None)
             .http_status_as_error(false)
@@ -38,6 +41,7 @@ impl Api {
             agent: config.build().into(),
             base: format!("{origin}/api"),
             authorization: format!("Bearer {token}"),
+            fate,
         }
     }
 
@@ -59,7 +63,7 @@ impl Api {
     /// Reads anything.
     pub fn get_bytes(&self, path: &str) -> Result<Vec<u8>> {
         let request = self.agent.get(format!("{}{path}", self.base));
-        read(request.header("Authorization", &self.authorization).call())
+        self.read(request.header("Authorization", &self.authorization).call())
             .with_context(|| format!("GET {path}"))
     }
 
@@ -71,19 +75,23 @@ impl Api {
     /// Sends anything, and reads anything.
     pub fn post_bytes(&self, path: &str, content_type: &str, body: &[u8]) -> Result<Vec<u8>> {
         let request = self.agent.post(format!("{}{path}", self.base)).content_type(content_type);
-        read(request.header("Authorization", &self.authorization).send(body))
+        self.read(request.header("Authorization", &self.authorization).send(body))
             .with_context(|| format!("POST {path}"))
     }
-}
 
-fn read(response: Result<Response<Body>, ureq::Error>) -> Result<Vec<u8>> {
-    let mut response = response?;
-    let bytes = response.body_mut().with_config().limit(u64::MAX).read_to_vec()?;
-    if response.status().is_success() {
-        return Ok(bytes);
+    /// If no whole answer came, the error says what has become of the peer.
+    fn read(&self, response: Result<Response<Body>, ureq::Error>) -> Result<Vec<u8>> {
+        let answer = response.and_then(|mut response| {
+            let bytes = response.body_mut().with_config().limit(u64::MAX).read_to_vec()?;
+            Ok((response.status(), bytes))
+        });
+        let (status, bytes) = answer.with_context(|| self.fate.to_string())?;
+        if status.is_success() {
+            return Ok(bytes);
+        }
+        let body = String::from_utf8_lossy(&bytes).into_owned();
+        Err(Refused { status: status.as_u16(), body }.into())
     }
-    let body = String::from_utf8_lossy(&bytes).into_owned();
-    Err(Refused { status: response.status().as_u16(), body }.into())
 }
 
 fn parse<T: DeserializeOwned>(path: &str, answer: &[u8]) -> Result<T> {

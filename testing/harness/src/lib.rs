@@ -9,6 +9,7 @@
 //! | [`Laptop`] | One person's home, driven through the command line alone |
 
 mod api;
+mod fate;
 mod hub;
 mod laptop;
 pub mod process;

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, de::DeserializeOwned};
 
-use crate::Api;
+use crate::{Api, fate::Fate};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(30);
@@ -65,7 +65,8 @@ impl Process {
     /// error is added to the file `log`.
     pub fn start(command: &mut Command, log: &Path) -> Result<Self> {
         let (child, Ready { listen, api, token }) = Reaped::start(command, log)?;
-        Ok(Self { child, listen, api: Api::new(&api, &token) })
+        let fate = Fate { child: Pid::from_child(&child.0), log: log.into() };
+        Ok(Self { child, listen, api: Api::new(&api, &token, fate) })
     }
 
     /// Its local API.

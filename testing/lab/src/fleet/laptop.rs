@@ -120,6 +120,7 @@ impl<'a> Laptop<'a> {
         machine.sandbox.enclose(&mut command).args(["--advertise", &address.to_string()]);
         let process = Process::start(&mut command, &home.with_extension("log"))?;
         process.api().post::<Value>("/network", colleagues)?;
+        machine.running().insert(person, process.id());
         Ok(Self { machine, person, process })
     }
 
@@ -133,13 +134,32 @@ impl<'a> Laptop<'a> {
                 let watcher = Watcher::new(machine, &api, person, replica, stay.clone());
                 scope.spawn(|| watcher.watch());
             }
-            for &(at, chore) in agenda.iter().filter(|(at, _)| stay.contains(at)) {
-                machine.sleep_until(at);
-                machine.expect(person, self.perform(chore));
-            }
+            self.follow(Vec::from_iter(agenda.iter().copied().filter(|(at, _)| stay.contains(at))));
             machine.sleep_until(stay.end);
             machine.expect(person, self.check_alive());
+            machine.running().remove(&person);
             drop(self);
+        });
+    }
+
+    /// Does each chore at its time. An editor sends a keystroke without waiting for the last to be
+    /// saved, so each has a thread of its own, and waits for no other chore either.
+    fn follow(&self, agenda: Vec<(Time, Chore)>) {
+        let machine = self.machine;
+        let (keystrokes, others): (Vec<_>, Vec<_>) =
+            agenda.into_iter().partition(|(_, chore)| matches!(chore, Chore::Type(..)));
+        let perform = |chore| machine.expect(self.person, self.perform(chore));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                for (at, chore) in others {
+                    machine.sleep_until(at);
+                    perform(chore);
+                }
+            });
+            for (at, keystroke) in keystrokes {
+                machine.sleep_until(at);
+                scope.spawn(move || perform(keystroke));
+            }
         });
     }
 

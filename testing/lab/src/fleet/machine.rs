@@ -29,6 +29,8 @@ pub(super) struct Machine {
     pub sandbox: Sandbox,
     /// The delays that have not been recorded yet, by the second in which their edits were typed.
     pub arrivals: Mutex<BTreeMap<Time, Histogram>>,
+    /// The process ids of the honest peers that are running.
+    pub running: Mutex<BTreeMap<Person, u32>>,
 }
 
 /// What a thread does all morning.
@@ -99,6 +101,10 @@ impl Machine {
         for (second, delays) in arrivals {
             self.recorder.write(&Record::Arrivals { second, delays });
         }
+    }
+
+    pub fn running(&self) -> MutexGuard<'_, BTreeMap<Person, u32>> {
+        self.running.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn arrivals(&self) -> MutexGuard<'_, BTreeMap<Time, Histogram>> {

@@ -92,6 +92,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         start: start.map_or_else(SystemTime::now, |start| UNIX_EPOCH + Duration::from_secs(start)),
         recorder: Recorder::open(records, *index)?,
         arrivals: Default::default(),
+        running: Default::default(),
         plan,
         homes,
         sandbox,

@@ -193,18 +193,18 @@ impl Plan {
             self.stays[person].push(at..Time::MAX);
         }
         let gap = (f64::from(SECOND) / (TURNOVER * people as f64)).ceil() as usize;
-        let turns = self.timetable.bustle().step_by(gap);
-        for (at, (leaver, comer)) in turns.zip(open.iter_mut().zip(&mut closed)) {
-            self.stays[*leaver][0].end = at;
-            self.stays[*comer].push(at..Time::MAX);
-            std::mem::swap(leaver, comer);
+        let places = (0..open.len()).cycle().zip((0..closed.len()).cycle());
+        for (at, (leaver, comer)) in self.timetable.bustle().step_by(gap).zip(places) {
+            self.close_laptop(open[leaver], at);
+            self.stays[closed[comer]].push(at..Time::MAX);
+            std::mem::swap(&mut open[leaver], &mut closed[comer]);
         }
         let withholders = open.choose_multiple(random, (people - closed.len()) / 3);
         self.withholders = withholders.copied().collect();
         let blackout = self.timetable.blackout();
         for &person in steady.iter().chain(&open) {
             if self.is_struck(person) {
-                self.stays[person][0].end = blackout.start;
+                self.close_laptop(person, blackout.start);
                 self.stays[person].push(blackout.end..Time::MAX);
             }
         }
@@ -212,6 +212,12 @@ impl Plan {
             self.stays[person].push(self.timetable.span(Phase::Rush).start..Time::MAX);
         }
         self.cast.adversaries.iter().for_each(|&adversary| self.stays[adversary].clear());
+    }
+
+    fn close_laptop(&mut self, person: Person, at: Time) {
+        if let Some(stay) = self.stays[person].last_mut() {
+            stay.end = at;
+        }
     }
 
     fn plan_keystrokes(&mut self, random: &mut impl Rng) -> Result<()> {

@@ -49,12 +49,30 @@ pub enum Record {
     Attacked { delivered_items: u64, sent_bytes: u64 },
     /// The shares of a machine's processors and memory that are in use.
     Gauge { at: Time, processors: f64, memory: f64 },
+    /// The processor time that all of a machine's honest peers have used so far, how many of them are
+    /// running, and how many datagrams the machine has sent.
+    Usage { machine: usize, at: Time, peers: usize, processor_ms: u64, datagrams: u64 },
+    /// What each laptop that stays open through the bustle takes of its machine.
+    Footprints { at: Time, peers: Vec<Footprint> },
     /// Round trips to the other machines in a phase, and the median of how far their clocks differ.
     Echoes { phase: Phase, sent: u64, round_trips: Histogram, clock_gap: Time },
     /// When a machine last found the split healed.
     Rejoined { at: Time },
     /// A machine finished.
     Ended { machine: usize },
+}
+
+/// What one peer takes of its machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Its memory.
+    pub resident_bytes: u64,
+    /// The files in its home.
+    pub disk_bytes: u64,
+    /// Its threads.
+    pub threads: u64,
+    /// Its open sockets.
+    pub sockets: u64,
 }
 
 /// What a text shows of the work of those who are removed at some time.

@@ -62,9 +62,10 @@ pub struct Timetable {
 
 impl Timetable {
     /// Lays the phases end to end.
-    pub fn new(&Workload { waking_s, pace, ref ramp, .. }: &Workload) -> Self {
+    pub fn new(&Workload { waking_s, morning_s, pace, ref ramp, .. }: &Workload) -> Self {
         use Phase::*;
-        let before = [(Waking, waking_s), (Morning, 30), (Peak, 30), (Withheld, 10), (Outage, 30)];
+        let before =
+            [(Waking, waking_s), (Morning, morning_s), (Peak, 30), (Withheld, 10), (Outage, 30)];
         let after = [(Split, 20), (Healing, 20), (Rush, 30)];
         let steps = ramp.iter().map(|&times| (Ramp(times), 10));
         let (mut phases, mut end) = (Vec::new(), 0);

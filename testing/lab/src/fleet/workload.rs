@@ -60,6 +60,9 @@ pub struct Workload {
     /// The seconds that the laptops have to start, before the morning. Crowded machines need more
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=3600))]
     pub waking_s: u32,
+    /// The seconds of the morning phase, in which laptops come and go. An hour of it shows slow leaks
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub morning_s: u32,
     /// Multiplies the length of every phase
     #[arg(long, default_value_t = 1.0)]
     pub pace: f64,

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::fleet::{
     Histogram, Person, Phase, Plan, Record, SECOND, Time,
-    record::{self, Settled},
+    record::{self, Footprint, Settled},
 };
 
 /// The records that match a pattern, each turned into a value.
@@ -43,6 +43,15 @@ impl Delays {
     }
 }
 
+/// What some peers used in some time.
+#[derive(Default)]
+pub struct Usage {
+    /// The time for which they ran, summed.
+    pub peer_seconds: f64,
+    pub processor_ms: f64,
+    pub datagrams: f64,
+}
+
 pub struct Evidence {
     pub plan: Plan,
     /// Without the arrivals.
@@ -55,6 +64,8 @@ pub struct Evidence {
     pub saves: Delays,
     /// Until a traced edit had reached every collaborator who was online.
     pub spreads: Delays,
+    /// The same, counted from when it was saved and not from when it was due to be typed.
+    pub spreads_since_saved: Delays,
     /// Until they all enforced a revocation.
     pub removals: Delays,
     /// Until a laptop had caught up in all its dossiers.
@@ -106,7 +117,12 @@ impl Evidence {
                 other => others.push(other),
             }
         }
+        let saved_after = BTreeMap::from_iter(saves.iter().copied());
+        let since_saved = spreads.iter().filter_map(|&(edit, delay)| {
+            Some((edit, delay.saturating_sub(*saved_after.get(&edit)?)))
+        });
         Ok(Self {
+            spreads_since_saved: Delays::slowest(since_saved),
             plan,
             records: others,
             arrivals,
@@ -163,6 +179,32 @@ impl Evidence {
             if *phase == during && is_counted(*person) => (new, duplicates));
         let (new, duplicates) = counts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         (new > 0).then(|| (new + duplicates) as f64 / new as f64)
+    }
+
+    /// What the honest peers of all machines used during a span.
+    pub fn usage(&self, span: &Range<Time>) -> Usage {
+        let (mut total, mut last) = (Usage::default(), BTreeMap::new());
+        for record in &self.records {
+            let &Record::Usage { machine, at, peers, processor_ms, datagrams } = record else {
+                continue;
+            };
+            let earlier = last.insert(machine, (at, processor_ms, datagrams));
+            // After a power cut the count of processor time begins again.
+            if let Some((was_at, was_ms, were_sent)) = earlier
+                && (span.start <= was_at && at <= span.end)
+            {
+                total.peer_seconds += peers as f64 * f64::from(at - was_at) / f64::from(SECOND);
+                total.processor_ms += processor_ms.saturating_sub(was_ms) as f64;
+                total.datagrams += datagrams.saturating_sub(were_sent) as f64;
+            }
+        }
+        total
+    }
+
+    /// The footprints that were taken during a span.
+    pub fn footprints(&self, span: &Range<Time>) -> Vec<Footprint> {
+        let taken = matching!(self, Record::Footprints { at, peers } if span.contains(at) => peers);
+        taken.flatten().copied().collect()
     }
 
     /// The percentages of processors and of memory that machines were using during a span.

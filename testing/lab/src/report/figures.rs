@@ -36,16 +36,21 @@ pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
     let span = evidence.plan.timetable.span(phase);
     let saves = evidence.saves.during(&span);
     let (processors, memory) = evidence.load(&span);
+    let (usage, arrivals) = (evidence.usage(&span), evidence.arrivals(&span));
     json!({
         "phase": phase.to_string(),
         "edits_a_minute": saves.total() * u64::from(60 * SECOND) / span.len() as u64,
         "saved": spread(&saves),
-        "reached_one": spread(&evidence.arrivals(&span)),
+        "reached_one": spread(&arrivals),
         "reached_all": spread(&evidence.spreads.during(&span)),
+        "reached_all_since_saved": spread(&evidence.spreads_since_saved.during(&span)),
         "enforced_by_all": spread(&evidence.removals.during(&span)),
         "caught_up": spread(&evidence.catch_ups.during(&span)),
         "copies": evidence.copies(phase),
         "copies_in_step": evidence.copies_in_step(phase),
+        "processor_ms_a_delivery": usage.processor_ms / arrivals.total() as f64,
+        "percent_of_a_core_a_peer": usage.processor_ms / usage.peer_seconds / 10.0,
+        "datagrams_a_second_a_peer": usage.datagrams / usage.peer_seconds,
         "processors": spread(&processors),
         "memory": spread(&memory),
         "network": network(evidence, phase),

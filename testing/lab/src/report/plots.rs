@@ -6,10 +6,12 @@ use anyhow::Result;
 use plotters::prelude::*;
 
 use super::{evidence::Evidence, targets::seconds};
-use crate::fleet::{Histogram, SECOND, Time};
+use crate::fleet::{Histogram, SECOND, Time, record::Footprint};
 
 const SIZE: (u32, u32) = (960, 340);
-const WINDOW: Time = 2 * SECOND;
+/// A point stands for a multiple of this time, so that no line has more than about `POINTS`.
+const LEAST_WINDOW: Time = 2 * SECOND;
+const POINTS: Time = 120;
 pub(crate) const FONT: (&str, u32) = ("sans-serif", 13);
 /// Small enough for the name of the shortest phase to fit above it.
 const PHASE_FONT: (&str, u32) = ("sans-serif", 10);
@@ -21,12 +23,15 @@ const SHADE: RGBColor = RGBColor(240, 240, 240);
 /// A name, and the value in each window of time that has one.
 type Line<'a> = (&'a str, &'a dyn Fn(&Range<Time>) -> Option<f64>);
 
+/// A file's name, its unit, and the part of a footprint that it shows.
+type Part<'a> = (&'a str, &'a str, fn(&Footprint) -> f64);
+
 pub fn draw(evidence: &Evidence, directory: &Path) -> Result<()> {
     fs::create_dir_all(directory)?;
     let plot =
         |name: &str, unit, lines: &[Line]| plot(evidence, &directory.join(name), unit, lines);
     let at = |share, values: Histogram| values.quantile(share).map(f64::from);
-    let rate = |values: Histogram| Some(values.total() as f64 / seconds(WINDOW));
+    let rate = |values: Histogram| Some(values.total() as f64 / seconds(window(evidence)));
     let Evidence { saves, spreads, catch_ups, .. } = evidence;
     let traffic: [Line; 2] = [
         ("edits saved", &|span| rate(saves.during(span))),
@@ -44,13 +49,33 @@ pub fn draw(evidence: &Evidence, directory: &Path) -> Result<()> {
     ];
     plot("traffic.svg", "a second", &traffic)?;
     plot("delays.svg", "milliseconds", &delays)?;
-    plot("load.svg", "percent", &load)
+    plot("load.svg", "percent", &load)?;
+    let parts: [Part; 4] = [
+        ("memory.svg", "megabytes of memory", |it| it.resident_bytes as f64 / 1e6),
+        ("disk.svg", "megabytes of disk", |it| it.disk_bytes as f64 / 1e6),
+        ("threads.svg", "threads", |it| it.threads as f64),
+        ("sockets.svg", "sockets", |it| it.sockets as f64),
+    ];
+    parts.into_iter().try_for_each(|(name, unit, part)| {
+        let values = |span: &_| Vec::from_iter(evidence.footprints(span).iter().map(part));
+        let mean = |all: Vec<f64>| Some(all.iter().sum::<f64>() / all.len() as f64);
+        let lines: [Line; 2] = [
+            ("peers that stay open, mean", &|span| mean(values(span))),
+            ("the largest of them", &|span| values(span).into_iter().reduce(f64::max)),
+        ];
+        plot(name, unit, &lines)
+    })
+}
+
+fn window(evidence: &Evidence) -> Time {
+    (evidence.plan.timetable.audit() / POINTS).next_multiple_of(LEAST_WINDOW)
 }
 
 /// Draws lines on a logarithmic scale, over the phases. A line breaks where it has no value.
 fn plot(evidence: &Evidence, path: &Path, unit: &str, lines: &[Line]) -> Result<()> {
     let timetable = &evidence.plan.timetable;
-    let windows = || (0..timetable.audit()).step_by(WINDOW as usize).map(|at| at..at + WINDOW);
+    let window = window(evidence);
+    let windows = || (0..timetable.audit()).step_by(window as usize).map(|at| at..at + window);
     let points = Vec::from_iter(lines.iter().map(|(_, value)| {
         let point = |span| Some((value(&span).filter(|&it| it > 0.0)?, span));
         Vec::from_iter(windows().map(|span| point(span).map(|(y, x)| (seconds(x.start), y))))
