@@ -95,8 +95,8 @@ pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, NotHex, Op, OpId,
-    Permission, Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
+    Action, Anchor, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, Move, NotHex, Op,
+    OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, VerifiedPack};

@@ -12,6 +12,18 @@ pub const RECORDS_IN_FORCE: u32 = 4096;
 pub const SIDES: usize = 64;
 /// How many sentences on either side of one are read, to find where it ended as someone else saw it.
 pub const NEIGHBOURING_SENTENCES: usize = 3;
+/// If more doubts than this in one sentence need its wordings compared, it is marked without that.
+pub const DOUBTS_COMPARED: usize = 8;
+/// The most moves that are followed back from one sentence.
+pub const MOVES_FOLLOWED: usize = 8;
+/// How much hidden text the source of a move may hold, beyond four times the sentence's length.
+pub const SOURCE_CHARS: usize = 4096;
+/// The fewest characters that are taken for a move when they are cut and pasted.
+pub const MOVED_CHARS: usize = 8;
+/// The most edits that an author may sign between the cut and the paste of one move.
+pub const MOVE_EDITS: u32 = 1024;
+/// The most cut text that one save searches for moves, and the most pasted text.
+pub const MOVE_SEARCH_CHARS: usize = 256 << 10;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;
 /// The longest comment or reply.

@@ -67,7 +67,9 @@ impl Author<'_> {
     pub fn revise(&mut self, revisions: &[Revision]) -> Result<(), Refusal> {
         let is_atomic = revisions.iter().map(Revision::bytes).sum::<usize>() <= ATOMIC_BYTES
             && revisions.iter().map(Revision::edits).sum::<usize>() <= ATOMIC_EDITS;
-        if is_atomic { self.revise_at_once(revisions) } else { self.revise_in_parts(revisions) }
+        let first = self.graph().end();
+        if is_atomic { self.revise_at_once(revisions) } else { self.revise_in_parts(revisions) }?;
+        self.note_moves(first)
     }
 
     fn revise_at_once(&mut self, revisions: &[Revision]) -> Result<(), Refusal> {
@@ -79,7 +81,7 @@ impl Author<'_> {
                 }
                 Revision::Replace { replacements, .. } => {
                     for (splice, text) in replacements {
-                        self.replace(splice, text)?;
+                        self.overwrite(splice, text)?;
                     }
                 }
             }

@@ -95,8 +95,16 @@ impl Dossier {
 
 impl Author<'_> {
     /// Replaces a stretch of text, and returns the last operation, if there was anything to do. One
-    /// keystroke is one operation, but a [record](super::Recorder) of what was seen may come first.
+    /// keystroke is one operation, but a [record](super::Recorder) of what was seen may come first,
+    /// and the note of a [move](crate::Move) may follow a paste or a cut.
     pub fn replace(&mut self, splice: &Splice, text: &str) -> Result<Option<Op>, Refusal> {
+        let first = self.graph().end();
+        let last = self.overwrite(splice, text)?;
+        self.note_moves(first).map(|()| last)
+    }
+
+    /// As [`Author::replace`], but with no search for moves.
+    pub(super) fn overwrite(&mut self, splice: &Splice, text: &str) -> Result<Option<Op>, Refusal> {
         self.announce(splice, text)?;
         let mut last = None;
         for ranges in splice.deleted.chunks(limits::DELETE_RANGES) {

@@ -157,10 +157,10 @@ impl<'a> Piece<'a> {
     }
 
     /// Whether it is something that a peer signs unasked, and that changes no text: a record, a
-    /// mark, or a choice that settles no mark.
+    /// mark, the note of a move, or a choice that settles no mark.
     pub fn is_note(&self) -> bool {
         match self.effect() {
-            Effect::Edit(Edit::Seen { .. } | Edit::Mark { .. }) => true,
+            Effect::Edit(Edit::Seen { .. } | Edit::Mark { .. } | Edit::Moved(_)) => true,
             Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
             _ => false,
         }

@@ -50,6 +50,7 @@ impl Piece<'_> {
                 CATALOGUE_EDIT + ops.len() as u64 * LINK
             }
             Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
+            Effect::Edit(Edit::Moved(_)) => CATALOGUE_EDIT + 4 * LINK,
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {
                 return self.permission_size(entry, kept_edits);

@@ -119,11 +119,7 @@ impl Graph {
                 require(inside, "nothing comes before the start of a document")
             }
             Edit::Delete { ranges } => {
-                let whole = ranges.iter().all(|range| {
-                    !range.is_empty()
-                        && self.is_text(range.start)
-                        && range.end <= self.origin(range.start).1.end
-                });
+                let whole = ranges.iter().all(|range| self.is_within_one_insertion(range));
                 require(
                     whole && !ranges.is_empty(),
                     "a deleted range must lie within one insertion",
@@ -138,6 +134,13 @@ impl Graph {
                 Effect::Edit(Edit::Reply { .. }) => Ok(()),
                 _ => self.check_comment(*to),
             },
+            Edit::Moved(moved) => {
+                let is_placed = self.is_text(moved.first)
+                    && self.is_text(moved.last)
+                    && self.is_within_one_insertion(&moved.copy);
+                require(is_placed, "a move must be from text, and to text of one insertion")?;
+                self.check_edits(&[moved.cut])
+            }
             Edit::Seen { tips, .. } => self.check_edits(tips),
             Edit::Mark { at, sides: edits } | Edit::Choose { at, marks: edits, .. } => {
                 require(self.is_text(*at), "a mark or a choice must be anchored in text")?;
@@ -182,6 +185,12 @@ impl Graph {
     fn check_comment(&self, op: Op) -> Result<(), Malformed> {
         let is_comment = matches!(self.piece(op).effect(), Effect::Edit(Edit::Comment { .. }));
         require(is_comment, "expected a link to a comment")
+    }
+
+    fn is_within_one_insertion(&self, chars: &std::ops::Range<Char>) -> bool {
+        !chars.is_empty()
+            && self.is_text(chars.start)
+            && chars.end <= self.origin(chars.start).1.end
     }
 
     fn is_text(&self, char: Char) -> bool {

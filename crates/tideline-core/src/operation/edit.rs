@@ -134,7 +134,8 @@ pub enum Edit {
     Mark {
         /// A character of the sentence.
         at: Char,
-        /// The edits whose authors' wordings are offered.
+        /// The edits whose authors' wordings are offered. With none, the mark is a doubt: it holds
+        /// only if the sentence was a collision as its author saw it.
         sides: Vec<Op>,
     },
     /// Settles a collision. It changes no text: the edits that carry it out come just before it.
@@ -148,6 +149,21 @@ pub enum Edit {
     },
     /// Formats a range of text.
     Format(Format),
+    /// Says that some text which its author pasted is text which they cut. It changes no text.
+    Moved(Move),
+}
+
+/// Where a sentence, or part of one, was moved from and to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Move {
+    /// The first character of the source.
+    pub first: Char,
+    /// The last character of the source.
+    pub last: Char,
+    /// The edit that deleted the source.
+    pub cut: Op,
+    /// The characters of the copy, which lie within one insertion.
+    pub copy: Range<Char>,
 }
 
 /// The start of the hash of a sentence.
@@ -175,10 +191,7 @@ impl Edit {
             }
             Self::Delete { ranges } => {
                 out.put_byte(1);
-                out.put_list(ranges, |range, out| {
-                    links.char(range.start, out);
-                    out.put_count(range.len());
-                });
+                out.put_list(ranges, |range, out| encode_range(range, links, out));
             }
             Self::NewDocument { name } => {
                 out.put_byte(2);
@@ -212,6 +225,13 @@ impl Edit {
                 let text = if let Self::Choose { text, .. } = self { Some(text) } else { None };
                 out.put_option(text, |text, out| out.put(text));
             }
+            Self::Moved(Move { first, last, cut, copy }) => {
+                out.put_byte(8);
+                links.char(*first, out);
+                links.char(*last, out);
+                links.op(*cut, out);
+                encode_range(copy, links, out);
+            }
             Self::Format(format) => {
                 out.put_byte(9);
                 format.encode(links, out);
@@ -226,10 +246,8 @@ impl Edit {
                 text: from.text(limits::INSERT_BYTES, "an insertion")?.into(),
             },
             1 => Self::Delete {
-                ranges: from.list(limits::DELETE_RANGES, "a deletion", |from| {
-                    let start = links.char(from)?;
-                    Ok::<_, Refusal>(start..start.saturating_add(from.number()?))
-                })?,
+                ranges: from
+                    .list(limits::DELETE_RANGES, "a deletion", |from| range(links, from))?,
             },
             2 => Self::NewDocument { name: name(from)? },
             3 => Self::Comment {
@@ -254,6 +272,12 @@ impl Edit {
                     None => Self::Mark { at, sides: ops },
                 }
             }
+            8 => Self::Moved(Move {
+                first: links.char(from)?,
+                last: links.char(from)?,
+                cut: links.op(from)?,
+                copy: range(links, from)?,
+            }),
             9 => Self::Format(Format::decode(links, from)?),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
@@ -274,6 +298,7 @@ impl Edit {
             Self::Delete { .. }
             | Self::Set { .. }
             | Self::Seen { .. }
+            | Self::Moved(_)
             | Self::Mark { .. }
             | Self::Choose { .. } => None,
         }
@@ -292,6 +317,7 @@ impl Edit {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
             Self::Format(_) => (text_bytes, limits::FORMAT_BYTES, "a format"),
+            Self::Moved(moved) => (moved.copy.len(), limits::INSERT_BYTES, "a move"),
             Self::Seen { tips, forgotten } => {
                 (tips.len() + forgotten.len(), limits::SEEN_LINKS, "a record")
             }
@@ -365,6 +391,16 @@ impl Setting {
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }
+}
+
+fn encode_range(range: &Range<Char>, links: &mut impl LinkWriter, out: &mut Vec<u8>) {
+    links.char(range.start, out);
+    out.put_count(range.len());
+}
+
+fn range(links: &mut impl LinkReader, from: &mut Reader) -> Result<Range<Char>, Refusal> {
+    let start = links.char(from)?;
+    Ok(start..start.saturating_add(from.number()?))
 }
 
 fn name(from: &mut Reader) -> Result<String, Malformed> {

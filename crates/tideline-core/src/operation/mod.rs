@@ -6,7 +6,7 @@ mod id;
 mod permission;
 mod signature;
 
-pub use edit::{Anchor, Char, Edit, Fingerprint, Op, Setting, Side};
+pub use edit::{Anchor, Char, Edit, Fingerprint, Move, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};
 pub use id::{Digest, Key, NotHex, OpId};

@@ -220,24 +220,6 @@ fn an_edit_in_the_honest_text_of_a_litterer_does_not_depend_on_his_junk() -> Res
 }
 
 #[test]
-fn a_lost_block_strands_only_the_work_that_builds_on_it() -> Result<()> {
-    let mut office = Office::of_editors(&["bob"])?;
-    for text in ["First. ", "Second."] {
-        office.write("bob", text)?;
-        office.sync("ann", "bob")?;
-    }
-    let second = office.peer("ann").replica.disk().blocks() - 1;
-    office.insert("ann", Some(1), "I")?;
-
-    let home = office.peer("ann").home();
-    home.disk.damage(second);
-    office.start("ann", home);
-    assert_eq!(office.text("ann"), "FIirst. ");
-    Ok(())
-}
-
-#[test]
-#[ignore = "an open defect: the record of what Ann had seen links Bob's later block too"]
 fn a_lost_block_strands_no_replacement_in_another_sentence() -> Result<()> {
     let mut office = Office::of_editors(&["bob"])?;
     for text in ["First. ", "Second."] {

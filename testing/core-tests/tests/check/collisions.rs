@@ -13,9 +13,9 @@ use crate::{seeds, writer::Writer};
 
 const PRICE: &str = "It cost 400 pounds.";
 const PRICES: [&str; 2] = ["It cost 500 pounds.", "It cost 900 pounds."];
-const LEASE: &str =
+pub const LEASE: &str =
     "The tenant shall repair the roof. Rent is due monthly. The rent is 400 pounds.";
-const NONE: [[&str; 0]; 0] = [];
+pub const NONE: [[&str; 0]; 0] = [];
 
 /// Ann, Bob and Cy, who all read `text`. Each seed orders concurrent text in its own way.
 pub fn team(seed: u64, text: &str) -> Result<[Writer; 3]> {
@@ -58,7 +58,7 @@ fn after_two_prices(seed: u64) -> Result<[Writer; 3]> {
 }
 
 /// The text after each choice in the only collision, sorted. Each must leave no collision.
-fn outcomes(writer: &Writer) -> Result<Vec<String>> {
+pub fn outcomes(writer: &Writer) -> Result<Vec<String>> {
     let [wordings] = writer.wordings().try_into().ok().context("expected one collision")?;
     let mut texts = Vec::new();
     for wording in wordings {
@@ -116,19 +116,6 @@ fn the_same_word_added_twice_collides() -> Result<()> {
     meet([&mut ann, &mut bob])?;
     assert_eq!(ann.text(), "They shall not not enter.");
     assert_eq!(outcomes(&ann)?, ["They shall not enter."]);
-    Ok(())
-}
-
-#[test]
-fn a_word_that_is_left_behind_by_a_moved_sentence_collides() -> Result<()> {
-    let [mut ann, mut bob, _] = team(0, LEASE)?;
-    ann.splice(0, 34, "")?;
-    ann.splice(44, 0, " The tenant shall repair the roof.")?;
-    bob.splice(17, 0, "not ")?;
-    meet([&mut ann, &mut bob])?;
-    assert!(ann.text().starts_with("not Rent is due monthly."));
-    let bobs = "The tenant shall not repair the roof. Rent is due monthly.";
-    assert_eq!(ann.wordings(), [["Rent is due monthly.", bobs]]);
     Ok(())
 }
 
@@ -224,6 +211,37 @@ fn no_edit_clears_a_mark_beside_a_long_deletion_or_after_one_in_the_same_save() 
     meet([&mut ann, &mut bob])?;
     ann.splice(11, 0, " ")?;
     assert_eq!(ann.wordings(), [PRICES]);
+    Ok(())
+}
+
+#[test]
+fn no_edit_clears_the_mark_of_a_sentence_that_is_too_long_to_read_in_a_save() -> Result<()> {
+    for words in [500, 2_000, 40_000] {
+        let price = |price| format!("It cost {price} pounds {}in all.", "and more ".repeat(words));
+        let [mut ann, mut bob, mut cy] = team(0, &format!("{} Pay now.", price(400)))?;
+        cy.type_over("It", "That")?;
+        ann.hear(&cy)?;
+        ann.type_over("That", "It")?;
+        meet([&mut ann, &mut bob, &mut cy])?;
+        assert_eq!(ann.wordings(), NONE);
+
+        ann.type_over("400", "500")?;
+        bob.type_over("400", "900")?;
+        meet([&mut ann, &mut bob, &mut cy])?;
+        let before = cy.dossier.graph().end().0;
+        cy.type_word(2, " really", false)?;
+        assert!(cy.dossier.graph().end().0 - before <= 7 + 2, "typing on needs no more notes");
+        cy.backspace(" really")?;
+        meet([&mut ann, &mut bob, &mut cy])?;
+        assert!(ann.wordings() == [[price(500), price(900)]], "{words} words");
+
+        let choice = ann.choose(None)?;
+        meet([&mut ann, &mut bob])?;
+        bob.type_over("It", "That")?;
+        assert_eq!(bob.wordings().len(), 0, "{words} words");
+        ann.unchoose(choice)?;
+        assert_eq!(ann.wordings().len(), 1, "{words} words");
+    }
     Ok(())
 }
 
@@ -468,6 +486,14 @@ fn copy_in_random_order(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier
 fn replace_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<()> {
     let length = writer.text().len() as u32;
     let at = dice.random_range(0..=length);
+    if dice.random_bool(0.2) {
+        let moved = writer.text()[at as usize..length.min(at + 30) as usize].to_owned();
+        let (count, rest) = (moved.len() as u32, length - moved.len() as u32);
+        if count > 0 {
+            writer.splice(at, count, "")?;
+            return writer.splice(dice.random_range(0..=rest), 0, &moved);
+        }
+    }
     let delete = dice.random_range(0..=(length - at).min(6));
     match dice.random_range(0..3) {
         0 if delete > 0 => writer.splice(at, delete, "")?,

@@ -13,6 +13,7 @@ mod lapsed;
 mod limits;
 mod links;
 mod lost_notices;
+mod moves;
 mod names;
 mod office;
 mod people;

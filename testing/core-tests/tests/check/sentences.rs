@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, ops::Range};
 use anyhow::Result;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use tideline_core::Key;
 
 use crate::{
     collisions::{meet, team},
@@ -39,14 +40,48 @@ fn sentences(text: &str) -> Vec<Range<usize>> {
     parts.filter(|part| !part.is_empty()).collect()
 }
 
-/// Every sentence that anyone has had on their screen just after an edit of their own.
+/// What has been on people's screens.
 #[derive(Default)]
-struct Seen(BTreeSet<String>);
+struct Seen {
+    /// Every sentence that anyone has had before them just after an edit of their own.
+    written: BTreeSet<String>,
+    /// Those that came of editing a sentence that nobody wrote, and so must stay marked.
+    unsettled: BTreeSet<String>,
+    /// Each sentence that has been edited or moved away, and by whom.
+    replaced: BTreeSet<(String, Key)>,
+    /// Each that has been moved, and by whom.
+    moved: BTreeSet<(String, Key)>,
+}
+
+fn screen(writer: &Writer) -> BTreeSet<String> {
+    let text = writer.text();
+    sentences(&text).into_iter().map(|it| text[it].to_owned()).collect()
+}
 
 impl Seen {
-    fn note(&mut self, writer: &Writer) {
-        let text = writer.text();
-        self.0.extend(sentences(&text).into_iter().map(|it| text[it].to_owned()));
+    fn splice(
+        &mut self,
+        writer: &mut Writer,
+        at: usize,
+        delete: usize,
+        insert: &str,
+    ) -> Result<()> {
+        let before = screen(writer);
+        writer.splice(at as u32, delete as u32, insert)?;
+        let after = screen(writer);
+        if before.difference(&after).any(|it| self.deserves_mark(it)) {
+            self.unsettled.extend(after.difference(&before).cloned());
+        }
+        self.unsettled.extend(before.difference(&self.written).cloned());
+        self.replaced.extend(before.difference(&after).map(|it| (it.clone(), writer.signer.key())));
+        self.written.extend(after);
+        Ok(())
+    }
+
+    fn deserves_mark(&self, sentence: &str) -> bool {
+        let by = |set: &BTreeSet<(String, Key)>| set.iter().filter(|it| it.0 == sentence).count();
+        let was_overtaken = by(&self.moved) > 0 && by(&self.replaced) > 1;
+        !self.written.contains(sentence) || self.unsettled.contains(sentence) || was_overtaken
     }
 
     /// The sentences that are not marked though nobody saw them, and the reverse.
@@ -56,10 +91,11 @@ impl Seen {
         for sentence in sentences(&text) {
             let is_marked =
                 collisions.iter().any(|it| it.positions.contains(&(sentence.start as u32)));
-            match (self.0.contains(&text[sentence.clone()]), is_marked) {
-                (false, false) => missed.push(text[sentence].to_owned()),
-                (true, true) => needless.push(text[sentence].to_owned()),
-                _ => {}
+            let sentence = &text[sentence];
+            if is_marked && !self.deserves_mark(sentence) {
+                needless.push(sentence.to_owned());
+            } else if !is_marked && !self.written.contains(sentence) {
+                missed.push(sentence.to_owned());
             }
         }
         (missed, needless)
@@ -76,9 +112,8 @@ fn edit_at_random(writer: &mut Writer, seen: &mut Seen, dice: &mut impl Rng) -> 
     let word = text[at..].find([' ', '\n']).unwrap_or(text.len() - at);
     let fresh = format!("word{}", dice.random::<u32>());
     let with_space = (sentence.len() + 1).min(text.len() - sentence.start);
-    let mut splice = |writer: &mut Writer, at: usize, delete: usize, insert: &str| {
-        writer.splice(at as u32, delete as u32, insert).map(|()| seen.note(writer))
-    };
+    let mut splice =
+        |writer: &mut Writer, at, delete, text: &str| seen.splice(writer, at, delete, text);
     match dice.random_range(0..9) {
         0 => splice(writer, at, 0, &format!("{fresh} ")),
         1 => splice(writer, at, word, ""),
@@ -92,7 +127,9 @@ fn edit_at_random(writer: &mut Writer, seen: &mut Seen, dice: &mut impl Rng) -> 
         _ => {
             splice(writer, sentence.start, with_space, "")?;
             let to = sentences(&writer.text()).choose(dice).map_or(0, |it| it.start);
-            splice(writer, to, 0, &format!("{} ", &text[sentence]))
+            splice(writer, to, 0, &format!("{} ", &text[sentence.clone()]))?;
+            seen.moved.insert((text[sentence].to_owned(), writer.signer.key()));
+            Ok(())
         }
     }
 }
@@ -103,7 +140,7 @@ fn every_sentence_was_seen_by_someone_or_is_marked() -> Result<()> {
     for seed in seeds(300) {
         let (dice, mut seen) = (&mut ChaCha8Rng::seed_from_u64(seed), Seen::default());
         let mut writers = team(seed, &prose())?;
-        seen.note(&writers[0]);
+        seen.written = screen(&writers[0]);
         let (people, is_one_removed) = (2 + seed as usize % 2, seed % 4 >= 2);
         for step in 0..dice.random_range(2..12) {
             // Ann hears nobody before she removes Bob, so that his work is excluded.
@@ -125,9 +162,9 @@ fn every_sentence_was_seen_by_someone_or_is_marked() -> Result<()> {
         marks += ann.dossier.collisions().len();
         needless_marks += needless.len();
     }
-    // A sentence that someone typed in while it was marked has been seen, and rightly stays marked.
-    println!("{marks} marks, of which {needless_marks} are on sentences that someone saw");
-    assert!(marks > 3 * needless_marks);
+    // Most of those that remain are where the oracle cuts sentences, or follows moves, too simply.
+    println!("{marks} marks, of which {needless_marks} are needless");
+    assert!(marks > 8 * needless_marks);
     Ok(())
 }
 

@@ -30,6 +30,12 @@ impl Change {
         self.seq..self.seq + count
     }
 
+    /// The seq of its last operation, and that operation.
+    pub fn last(&self) -> (u32, Op) {
+        let later = self.seqs().len() as u32 - 1;
+        (self.seq + later, Op(self.op.0 + later))
+    }
+
     /// The part of it that the operations at some seqs made.
     pub fn during(&self, seqs: Range<u32>) -> Option<Self> {
         let (start, end) = (seqs.start.max(self.seq), seqs.end.min(self.seqs().end));

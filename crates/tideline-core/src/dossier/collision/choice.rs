@@ -2,7 +2,8 @@
 //!
 //! A choice is signed as a mark, then the edits that change the sentence, then an [`Edit::Choose`]
 //! that settles that mark and any earlier ones. Its own mark says where it began and what the sides
-//! were, which is all that undoing it needs.
+//! were, which is all that undoing it needs. A mark at each moved copy in the sentence comes first, to
+//! say whose [changes to its source](super::relocation) were offered.
 
 use super::{Collision, Wording, inquiry::fingerprint_of};
 use crate::{
@@ -108,7 +109,7 @@ impl Dossier {
 }
 
 /// For each letter of `new`, its offset in `old` if it is in the start or the end that they share.
-fn common_ends(old: &str, new: &str) -> Vec<Option<u32>> {
+pub(super) fn common_ends(old: &str, new: &str) -> Vec<Option<u32>> {
     let shared = |(one, other): &(char, char)| one == other;
     let [old_length, length] = [old, new].map(|text| text.chars().count());
     let start = old.chars().zip(new.chars()).take_while(shared).count();
@@ -125,13 +126,21 @@ fn common_ends(old: &str, new: &str) -> Vec<Option<u32>> {
 impl Author<'_> {
     /// Signs a choice, and returns the operation by which it can be [undone](Dossier::plan_reversal).
     pub fn choose(&mut self, choice: &Choice) -> Result<Op, Refusal> {
-        let Collision { landmark: at, ref sides, ref open_marks, .. } = choice.collision;
-        let mut last = self.edit(&Edit::Mark { at, sides: sides.clone() })?;
-        self.recorder().marked.extend(choice.first);
-        let marks = [open_marks.as_slice(), &[last]].concat();
-        for (splice, text) in &choice.replacements {
-            self.replace(splice, text)?;
+        let Collision { landmark: at, ref sides, ref open_marks, ref copies, .. } =
+            choice.collision;
+        let mut marks = open_marks.clone();
+        for &copy in copies.iter().filter(|&&it| it != at) {
+            marks.push(self.edit(&self.dossier().firm_mark(copy, sides.clone()))?);
         }
+        let mut last = self.edit(&self.dossier().firm_mark(at, sides.clone()))?;
+        self.recorder().marked.extend(choice.first);
+        for (splice, text) in &choice.replacements {
+            self.overwrite(splice, text)?;
+        }
+        // Its own edits may have signed doubts, which it answers too.
+        let is_doubt = |&op: &Op| self.dossier().sides_of(op).is_some_and(<[Op]>::is_empty);
+        let signed = self.graph().pieces(last..self.graph().end()).map(|it| it.first());
+        marks.extend(signed.filter(is_doubt).chain([last]));
         for marks in marks.chunks(limits::SIDES) {
             last = self.edit(&Edit::Choose { at, marks: marks.into(), text: choice.text })?;
         }
@@ -142,7 +151,7 @@ impl Author<'_> {
     pub fn reverse(&mut self, reversal: &Reversal) -> Result<Op, Refusal> {
         let mark = self.edit(&reversal.mark)?;
         for (splice, text) in &reversal.replacements {
-            self.replace(splice, text)?;
+            self.overwrite(splice, text)?;
         }
         Ok(mark)
     }

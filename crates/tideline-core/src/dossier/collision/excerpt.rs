@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     reader::Reader,
-    sentence::{CONTEXT_CHARS, sentences},
+    sentence::{CONTEXT_CHARS, ends_before_anything, sentences},
 };
 use crate::{Char, Dossier, bits::stretches};
 
@@ -28,6 +28,11 @@ impl Excerpt {
     /// So many characters at the end of the sentence before decide whether a sentence begins where it
     /// does: a full stop, and two closing quotes.
     pub const MARGIN_CHARS: usize = 3;
+
+    /// Where those characters of a sentence begin.
+    pub fn margin(sentence: &Range<usize>) -> usize {
+        sentence.end.saturating_sub(Self::MARGIN_CHARS).max(sentence.start)
+    }
 
     pub fn whole(dossier: &Dossier, root: Char) -> Option<Self> {
         Self::around(dossier, root, &(0..dossier.length(root)), 0, &mut Reader::unlimited())
@@ -107,16 +112,25 @@ impl Excerpt {
     pub fn at(&self, positions: &Range<u32>) -> Range<usize> {
         let [start, end] = [positions.start, positions.end].map(|it| (it - self.start) as usize);
         let begun_before = self.sentences.partition_point(|it| it.start < start);
-        let ending_by = self.sentences.partition_point(|it| margin(it) < end);
+        let ending_by = self.sentences.partition_point(|it| Self::margin(it) < end);
         begun_before.saturating_sub(1)..(ending_by + 1).min(self.sentences.len())
     }
 
     /// The first and last character on which it depends how some sentences read: from the end of the
     /// sentence before to the start of the next. There is none at either end of the document.
     pub fn surroundings(&self, sentences: &Range<usize>) -> [Option<Char>; 2] {
-        let before = sentences.start.checked_sub(1).map(|index| margin(&self.sentences[index]));
+        let before =
+            sentences.start.checked_sub(1).map(|index| Self::margin(&self.sentences[index]));
         let after = self.sentences.get(sentences.end).map(|next| next.start);
         [before, after].map(|index| Some(self.chars[index?]))
+    }
+
+    /// Whether a sentence would end where it does whatever letter the next began with.
+    pub fn ends_firmly(&self, sentence: usize) -> bool {
+        let (end, next) = (self.sentences[sentence].end, self.sentences.get(sentence + 1));
+        next.is_some_and(|it| {
+            ends_before_anything(&self.letters[..end], &self.letters[end..it.start])
+        })
     }
 
     /// The positions of a sentence in its document.
@@ -160,8 +174,4 @@ fn shown(
         }
     }
     Some((chars, letters))
-}
-
-fn margin(sentence: &Range<usize>) -> usize {
-    sentence.end.saturating_sub(Excerpt::MARGIN_CHARS).max(sentence.start)
 }

@@ -1,6 +1,6 @@
 //! Whether anyone who changed a sentence saw it as it reads now.
 
-use std::{cmp::Reverse, ops::Range};
+use std::ops::Range;
 
 use super::{
     change::{Cells, overlap},
@@ -8,7 +8,7 @@ use super::{
     reader::Reader,
     stretch::{Contribution, Sight, Stretch},
 };
-use crate::{Char, Dossier, Edit, Fingerprint, Key, Op, graph::Effect, limits};
+use crate::{Char, Dossier, Edit, Fingerprint, Op, graph::Effect, limits};
 
 /// One sentence within a stretch that holds at least its surroundings.
 pub(super) struct Inquiry<'a> {
@@ -18,20 +18,12 @@ pub(super) struct Inquiry<'a> {
     pub cells: Cells,
     /// Those and the gaps on either side, in which whole sentences may have been deleted.
     pub with_gaps: Cells,
-    /// See [`Excerpt::surroundings`]. Whoever changes these has recorded what they saw of them.
+    /// See [`Stretch::surroundings_of`]. Whoever changes these has recorded what they saw of them.
     pub surroundings: Cells,
     /// What each branch has done to its surroundings.
     pub contributions: Vec<Contribution>,
     /// The cells whose marks are this sentence's, and not a neighbour's.
-    own: Cells,
-}
-
-/// The last change to a sentence on one path of one author's log.
-struct Tip<'a> {
-    author: Key,
-    slot: usize,
-    seq: u32,
-    sight: Sight<'a>,
+    pub own: Cells,
 }
 
 impl Excerpt {
@@ -78,6 +70,15 @@ pub(super) fn reads_as_someone_left_it(
     Some(inquiry.reads_as_someone_left_it())
 }
 
+impl Stretch<'_> {
+    /// The cells on which it depends how a sentence of an excerpt reads. The first letter of the next
+    /// is among them only if it decides where this one ends, so that a record names no more than it must.
+    pub fn surroundings_of(&self, excerpt: &Excerpt, sentence: usize) -> Cells {
+        let cells = self.cells_between(excerpt.surroundings(&(sentence..sentence + 1)));
+        cells.start..cells.end - usize::from(excerpt.ends_firmly(sentence))
+    }
+}
+
 impl<'a> Inquiry<'a> {
     /// Begins an inquiry into a sentence of an excerpt, which is not empty.
     pub fn new(stretch: &'a Stretch<'a>, excerpt: &'a Excerpt, sentence: usize) -> Self {
@@ -86,7 +87,7 @@ impl<'a> Inquiry<'a> {
         let before = sentence.checked_sub(1).map(|index| &excerpt.sentences[index]);
         let after = excerpt.sentences.get(sentence + 1);
         let all = stretch.chars.len();
-        let surroundings = stretch.cells_between(excerpt.surroundings(&(sentence..sentence + 1)));
+        let surroundings = stretch.surroundings_of(excerpt, sentence);
         Self {
             stretch,
             text: excerpt.text(sentence),
@@ -99,30 +100,42 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    /// The marks here that no choice has settled.
+    /// The marks here that no choice has settled, but for doubts, and for marks that have left with a
+    /// sentence that was moved.
     pub fn open_marks(&self) -> Vec<Op> {
-        let Dossier { graph, verdicts, collision_index, .. } = self.stretch.dossier;
-        let notes = self.stretch.notes.iter().filter(|(cell, _)| self.own.contains(cell));
-        let is_open = |&op: &Op| {
-            matches!(graph.piece(op).effect(), Effect::Edit(Edit::Mark { .. }))
-                && !collision_index.marks.choices_of(op).any(|it| verdicts.counts(graph, it))
-        };
-        notes.map(|&(_, op)| op).filter(is_open).collect()
+        let dossier = self.stretch.dossier;
+        let mut marks = Vec::from_iter(self.stretch.notes.iter().filter(|&&(cell, op)| {
+            self.own.contains(&cell)
+                && dossier.sides_of(op).is_some_and(|sides| !sides.is_empty())
+                && !dossier.is_settled(op)
+        }));
+        if !marks.is_empty() {
+            for (source, cut) in self.departures() {
+                marks.retain(|(cell, op)| !source.contains(cell) || !dossier.had_seen(cut, *op));
+            }
+        }
+        marks.into_iter().map(|&(_, op)| op).collect()
+    }
+
+    pub fn first(&self) -> Char {
+        self.stretch.chars[self.cells.start]
+    }
+
+    /// The cells of its letters.
+    pub fn shown_cells(&self) -> impl Iterator<Item = usize> {
+        self.cells.clone().filter(|&cell| self.stretch.is_shown(cell))
     }
 
     /// Whether someone chose this very text, or changed it knowing of exactly the changes that count.
     /// That is so of nearly every sentence, and is quick to tell.
     pub fn is_plain(&self) -> bool {
-        // Whoever has seen an operation links it, so only the last to arrive can have seen them all.
-        let last = self.contributions.iter().filter_map(|it| Some(it.last_counted?.1)).max();
-        let is_current = |last| self.stretch.sight(last).is_current(&self.contributions);
-        !self.stretch.is_crowded && last.is_some_and(is_current) || self.is_chosen()
+        self.stretch.was_seen_whole(&self.contributions) || self.is_chosen()
     }
 
     /// Whether it reads as one of those who changed it left it. This needs a wide stretch.
     pub fn reads_as_someone_left_it(&self) -> bool {
-        self.tips().iter().any(|tip| {
-            let reading = tip.sight.reading();
+        self.stretch.last_sights(&self.contributions).any(|sight| {
+            let reading = sight.reading();
             reading.sentences.iter().any(|sentence| {
                 overlap(&reading.extent(sentence), &self.cells)
                     && reading.letters[sentence.clone()] == *self.text
@@ -130,14 +143,9 @@ impl<'a> Inquiry<'a> {
         })
     }
 
-    /// The last changes that nobody built on, and the last that owe nothing to excluded work.
+    /// The [sides](Stretch::sides) of what has been done to its surroundings.
     pub fn sides(&self) -> Vec<Op> {
-        let tips = self.tips();
-        let untainted = tips.iter().filter(|tip| !tip.sight.sees_excluded(&self.contributions));
-        let mut sides = [heads(tips.iter()), heads(untainted)].concat();
-        sides.sort_by_cached_key(|&side| self.stretch.dossier.graph.id(side));
-        sides.dedup();
-        sides
+        self.stretch.sides(&self.contributions)
     }
 
     /// The character at which to sign a mark, so that the mark stays with the disputed words if the
@@ -160,41 +168,6 @@ impl<'a> Inquiry<'a> {
                 if text == fingerprint.get_or_init(|| fingerprint_of(self.text)))
         })
     }
-
-    /// The latest arrivals first. There are none if there are too many to compare.
-    fn tips(&self) -> Vec<Tip<'a>> {
-        let Stretch { dossier, branches, is_crowded, .. } = self.stretch;
-        let slots = self.contributions.iter().enumerate();
-        let mut lasts =
-            Vec::from_iter(slots.filter_map(|(slot, it)| Some((slot, it.last_counted?))));
-        lasts.sort_unstable_by_key(|&(_, (_, op))| Reverse(op));
-        let mut tips = Vec::<Tip>::new();
-        for (slot, (seq, op)) in lasts {
-            let (graph, branch) = (&dossier.graph, branches[slot]);
-            let author = graph.branch(branch).author;
-            let mut own = tips.iter().filter(|it| it.author == author);
-            if own.any(|it| seq < graph.end_reached(it.sight.edit, branch)) {
-                continue;
-            }
-            if *is_crowded || tips.len() == limits::SIDES {
-                return Vec::new();
-            }
-            tips.push(Tip { author, slot, seq, sight: self.stretch.sight(op) });
-        }
-        tips
-    }
-}
-
-/// The tips that no other of the result had seen. A tip arrives after all that it had seen, so the
-/// result is the same for every order of arrival.
-fn heads<'a>(latest_first: impl Iterator<Item = &'a Tip<'a>>) -> Vec<Op> {
-    let mut heads = Vec::<&Tip>::new();
-    for tip in latest_first {
-        if !heads.iter().any(|head| head.sight.sees(tip.slot, tip.seq)) {
-            heads.push(tip);
-        }
-    }
-    heads.iter().map(|head| head.sight.edit).collect()
 }
 
 pub(super) fn fingerprint_of(text: &[char]) -> Fingerprint {

@@ -1,41 +1,91 @@
-//! Where marks and choices are, and which marks each choice settles.
+//! Where marks, choices and the two ends of each move are, and which marks each choice settles.
 
 use std::ops::Range;
 
 use imbl::OrdSet;
 
-use crate::{Char, Edit, Op, bits::Bits, graph::Effect};
+use crate::{
+    Char, Dossier, Edit, Move, Op, OpId,
+    bits::Bits,
+    graph::{Effect, Graph},
+    limits,
+};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Marks {
-    /// Each mark and choice, after the character that it is at.
+    /// Each of those notes, after each character that it is at.
     placed: OrdSet<(Char, Op)>,
     /// The characters that have any, which few do.
     places: Bits,
     /// Each choice, after each mark that it settles.
     settled: OrdSet<(Op, Op)>,
+    /// Each note of a move, after the first character of its copy and its own id.
+    copies: OrdSet<(Char, OpId, Op)>,
 }
 
 impl Marks {
-    pub fn take_in(&mut self, op: Op, effect: &Effect) {
-        if let Effect::Edit(Edit::Mark { at, .. } | Edit::Choose { at, .. }) = effect {
-            self.placed.insert((*at, op));
-            self.places.insert(*at);
+    pub fn take_in(&mut self, graph: &Graph, op: Op, effect: &Effect) {
+        for at in places_of(effect) {
+            self.placed.insert((at, op));
+            self.places.insert(at);
+        }
+        if let Effect::Edit(Edit::Moved(moved)) = effect {
+            self.copies.insert((moved.copy.start, graph.id(op), op));
         }
         if let Effect::Edit(Edit::Choose { marks, .. }) = effect {
             self.settled.extend(marks.iter().map(|&mark| (mark, op)));
         }
     }
 
-    /// The marks and choices at up to 64 characters.
+    /// The notes at up to 64 characters.
     pub fn at(&self, chars: Range<Char>) -> impl Iterator<Item = (Char, Op)> {
         let has_any = self.places.window(chars.start, chars.len() as u32) != 0;
         let placed = has_any.then(|| self.placed.range((chars.start, Op(0))..(chars.end, Op(0))));
         placed.into_iter().flatten().copied()
     }
+}
 
-    /// The choices that settle a mark.
-    pub fn choices_of(&self, mark: Op) -> impl Iterator<Item = Op> {
-        self.settled.range((mark, Op(0))..=(mark, Op(u32::MAX))).map(|&(_, choice)| choice)
+/// The characters at which a note is.
+pub(super) fn places_of(effect: &Effect) -> impl Iterator<Item = Char> + use<> {
+    let places = match effect {
+        Effect::Edit(Edit::Mark { at, .. } | Edit::Choose { at, .. }) => [Some(*at), None],
+        Effect::Edit(Edit::Moved(moved)) => [Some(moved.first), Some(moved.copy.start)],
+        _ => [None; 2],
+    };
+    places.into_iter().flatten()
+}
+
+impl Dossier {
+    /// The sides of an operation, if it is a mark.
+    pub(super) fn sides_of(&self, mark: Op) -> Option<&[Op]> {
+        match self.graph.piece(mark).effect() {
+            Effect::Edit(Edit::Mark { sides, .. }) => Some(sides),
+            _ => None,
+        }
+    }
+
+    /// The counted moves whose copies hold any of some characters of one insertion, with their ids.
+    pub(super) fn moves_into(&self, chars: Range<Char>) -> impl Iterator<Item = (OpId, &Move)> {
+        let key = |char| (char, OpId([0; 32]), Op(0));
+        let insertion = self.graph.origin(chars.start).1;
+        let earlier = self.collision_index.marks.copies.range(key(insertion.start)..key(chars.end));
+        earlier.rev().take(limits::MOVES_FOLLOWED).filter_map(move |&(_, id, op)| {
+            let moved = self.move_of(op).filter(|it| it.copy.end > chars.start)?;
+            self.verdicts.counts(&self.graph, op).then_some((id, moved))
+        })
+    }
+
+    /// Whether a choice that counts names a mark.
+    pub(super) fn is_settled(&self, mark: Op) -> bool {
+        let settled = &self.collision_index.marks.settled;
+        let mut choices = settled.range((mark, Op(0))..=(mark, Op(u32::MAX)));
+        choices.any(|&(_, choice)| self.verdicts.counts(&self.graph, choice))
+    }
+
+    /// A mark that holds whatever its author saw. Where there are too many sides to name, it names
+    /// the insertion of its character, since a mark with none is only a [doubt](super::doubt).
+    pub(super) fn firm_mark(&self, at: Char, mut sides: Vec<Op>) -> Edit {
+        sides.extend(sides.is_empty().then(|| self.graph.origin(at).0));
+        Edit::Mark { at, sides }
     }
 }

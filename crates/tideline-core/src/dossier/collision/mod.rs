@@ -14,20 +14,26 @@
 //!    [`Collision`], and each [`wording`] is the sentence as one of them left it.
 //! 4. Whoever types in a collision has then seen it, so they first sign a [mark](marks), which
 //!    keeps it open until someone signs a [`choice`]. The exception is a [`crossing`] of keystrokes.
-//! 5. A [`Survey`] remembers the answers, and asks again only where the text has changed.
+//!    An author who cannot tell in time signs a [`doubt`].
+//! 5. An author who [`moves`] a sentence signs a note of that. Whatever a colleague did to it
+//!    meanwhile then follows it to its new place: see [`relocation`].
+//! 6. A [`Survey`] remembers the answers, and asks again only where the text has changed.
 
 mod change;
 mod choice;
 mod crossing;
 mod deletions;
+mod doubt;
 mod excerpt;
 mod inquiry;
-mod log_sizes;
 mod marks;
+mod moves;
 mod reader;
 mod recorder;
+mod relocation;
 mod restoration;
 mod sentence;
+mod sides;
 mod sightings;
 mod stretch;
 mod survey;
@@ -47,7 +53,6 @@ pub(super) struct Index {
     deletions: deletions::Deletions,
     sightings: sightings::Sightings,
     marks: marks::Marks,
-    log_sizes: log_sizes::LogSizes,
 }
 
 impl Index {
@@ -55,7 +60,6 @@ impl Index {
     pub fn take_in(&mut self, graph: &Graph, piece: &Piece, effect: &Effect) {
         self.deletions.take_in(piece.first(), effect);
         self.sightings.take_in(graph, piece, effect);
-        self.marks.take_in(piece.first(), effect);
-        self.log_sizes.take_in(piece);
+        self.marks.take_in(graph, piece.first(), effect);
     }
 }

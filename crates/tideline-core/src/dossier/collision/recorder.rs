@@ -19,14 +19,11 @@ use crate::{
 };
 
 /// The [steps](Reader) that each change may spend on reading sentences, since the user waits for
-/// that. Where they run out, the author records what they have seen of everyone.
+/// that. Where they run out, the author records what they have seen of everyone, and signs a
+/// [doubt](super::doubt).
 pub(super) const BUDGET_STEPS: usize = 18_000;
 /// What each character that a change deletes adds.
 const STEPS_PER_CHAR: usize = 16;
-/// A record names an edit up to this [size](crate::graph::Piece::size) later than it must, which
-/// spares records in other sentences. To name a colleague's very last edit would oblige every peer to
-/// fetch whatever flood that colleague has added since.
-const LOOKAHEAD_BYTES: u64 = 128 << 10;
 /// A record is made again once so many later ones follow it, well before it would lapse.
 const RENEWED_AFTER: u32 = limits::RECORDS_IN_FORCE / 2;
 
@@ -87,10 +84,12 @@ impl Recorder {
         let reader = &mut Reader::within(steps);
         let examined =
             is_one_document.then(|| self.examine(dossier, root, &positions, reader, &mut edits));
+        let Some(contributions) = examined.flatten() else {
+            edits.extend(self.doubts(dossier, [first, last], &positions));
+            return edits;
+        };
         if !self.has_recorded_all {
-            let examined = examined.flatten();
-            self.has_recorded_all = examined.is_none();
-            edits.extend(self.records(dossier, examined.unwrap_or_else(|| everyone(dossier))));
+            edits.extend(self.records(dossier, contributions));
         }
         edits
     }
@@ -105,13 +104,11 @@ impl Recorder {
         reader: &mut Reader,
         marks: &mut Vec<Edit>,
     ) -> Option<Vec<(BranchId, Contribution)>> {
-        let (mut contributions, mut is_complete) = (Vec::new(), true);
+        let mut contributions = Vec::new();
         let excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
-        // These are all read first, since comparing wordings may use up the budget.
-        let read = |sentence| Some((sentence, excerpt.narrow(dossier, sentence, reader)?));
-        for (sentence, stretch) in excerpt.at(positions).map(read).collect::<Option<Vec<_>>>()? {
-            is_complete &= !stretch.is_crowded && !stretch.is_abridged;
-            let changed = stretch.contributions(&(0..stretch.chars.len()));
+        for sentence in excerpt.at(positions) {
+            let stretch = excerpt.narrow(dossier, sentence, reader).filter(|it| !it.is_crowded)?;
+            let changed = stretch.contributions(&stretch.surroundings_of(&excerpt, sentence));
             let changed = Vec::from_iter(stretch.branches.iter().copied().zip(changed));
             let is_aware = changed.iter().all(|&(branch, Contribution { last_counted, .. })| {
                 last_counted.is_none_or(|(seq, _)| self.has_shown(dossier, branch, seq))
@@ -121,39 +118,63 @@ impl Recorder {
             // An edit that is made unaware of some change cannot hide a collision with it.
             if is_aware && !excerpt.text(sentence).is_empty() {
                 let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
-                if inquiry.open_marks().is_empty() && !inquiry.is_plain() {
-                    marks.extend(self.mark(&inquiry, root, &excerpt.positions(sentence), reader));
+                let (first, positions) = (inquiry.first(), excerpt.positions(sentence));
+                if !self.marked.contains(&first)
+                    && inquiry.open_marks().is_empty()
+                    && !inquiry.is_plain()
+                    && let Some(mark) = self.mark_unless_crossing(&inquiry)
+                    && !reads_as_someone_left_it(dossier, root, &positions, reader)?
+                {
+                    self.marked.insert(first);
+                    marks.push(mark);
                 }
             }
         }
-        is_complete.then_some(contributions)
+        Some(contributions)
     }
 
-    /// The mark for the sentence at these positions, if it is a collision that an edit would hide, or
-    /// if that would take too long to tell.
-    fn mark(
-        &mut self,
-        inquiry: &Inquiry,
-        root: Char,
-        positions: &Range<u32>,
-        reader: &mut Reader,
-    ) -> Option<Edit> {
+    /// The mark for a sentence, unless the author has just watched keystrokes cross in it.
+    fn mark_unless_crossing(&self, inquiry: &Inquiry) -> Option<Edit> {
         let (stretch, dossier) = (inquiry.stretch, inquiry.stretch.dossier);
-        let first = stretch.chars[inquiry.cells.start];
-        if self.marked.contains(&first) {
-            return None;
-        }
         let sides = inquiry.sides();
         let sights = Vec::from_iter(sides.iter().map(|&side| stretch.sight(side)));
         let crossing = self.watched_since.and_then(|since| inquiry.crossing(&sights, since));
         let me = self.prev.map(|prev| dossier.graph.author(prev));
-        if crossing.is_some_and(|it| it.is_mutual || me.is_some_and(|me| it.typists.contains(&me)))
-            || reads_as_someone_left_it(dossier, root, positions, reader) == Some(true)
-        {
-            return None;
+        let is_watched = crossing
+            .is_some_and(|it| it.is_mutual || me.is_some_and(|me| it.typists.contains(&me)));
+        (!is_watched).then(|| dossier.firm_mark(inquiry.landmark(&sights), sides))
+    }
+
+    /// The records of all that the author has seen, and a doubt at each end of their change. Only
+    /// the sentences at its ends outlast it.
+    fn doubts(&mut self, dossier: &Dossier, ends: [Char; 2], positions: &Range<u32>) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        if !std::mem::replace(&mut self.has_recorded_all, true) {
+            edits = self.records(dossier, everyone(dossier));
         }
-        self.marked.insert(first);
-        Some(Edit::Mark { at: inquiry.landmark(&sights), sides })
+        let mut logs = dossier.graph.branches().filter(|it| it.1.log == Log::Edits);
+        let has_colleagues = logs.nth(1).is_some();
+        // Whoever types on, having seen nothing new, can hide nothing that their last keystroke did not.
+        let is_typing_on = self.recorded.is_empty() && self.continues(dossier, ends[0], positions);
+        if has_colleagues && !is_typing_on {
+            let in_text = |&it: &Char| match dossier.root_of(it) == it {
+                true => dossier.char_at(it, 0),
+                false => Some(it),
+            };
+            let ends = ends.iter().take(positions.len().max(1)).filter_map(in_text);
+            edits.extend(ends.map(|at| Edit::Mark { at, sides: Vec::new() }));
+        }
+        edits
+    }
+
+    /// Whether a change at a character types or erases just where the author's last edit did.
+    fn continues(&self, dossier: &Dossier, char: Char, positions: &Range<u32>) -> bool {
+        let last = self.prev.and_then(|prev| dossier.graph.piece(prev).chars().last());
+        let is_beside = |last: Char| {
+            dossier.root_of(last) == dossier.root_of(char)
+                && dossier.position_of(last).abs_diff(positions.start) <= 1
+        };
+        positions.len() <= 1 && last.is_some_and(|chars| is_beside(chars.end - 1))
     }
 
     /// The records that make the author's log say that they see these contributions as they are.
@@ -187,8 +208,7 @@ impl Recorder {
         for colleague in due {
             let theirs = needed[needed.partition_point(|it| it.0 < colleague)..].iter();
             let theirs = theirs.take_while(|it| it.0 == colleague).take(limits::SEEN_LINKS);
-            let tips =
-                Vec::from_iter(theirs.map(|&(_, id, end)| self.look_ahead(dossier, id, end)));
+            let tips = Vec::from_iter(theirs.map(|&(_, id, end)| graph.branch(id).op_at(end - 1)));
             if BTreeSet::from_iter(self.tips(dossier, colleague)) == tips.iter().copied().collect()
             {
                 continue;
@@ -223,15 +243,6 @@ impl Recorder {
         let graph = &dossier.graph;
         let tips = self.tips(dossier, graph.branch(branch).author).chain(self.prev);
         tips.map(|tip| graph.end_reached(tip, branch)).max().unwrap_or(0)
-    }
-
-    /// The edit to name for the seqs of a branch up to `end`.
-    fn look_ahead(&self, dossier: &Dossier, branch: BranchId, end: u32) -> Op {
-        let near = dossier.collision_index.log_sizes.end_within(branch, end, LOOKAHEAD_BYTES);
-        let later = end..near.min(self.version.end(branch)).max(end);
-        let counted = dossier.verdicts.windows[branch.index()].within(later).next();
-        let end = counted.filter(|it| it.start == end).map_or(end, |it| it.end);
-        dossier.graph.branch(branch).op_at(end - 1)
     }
 }
 

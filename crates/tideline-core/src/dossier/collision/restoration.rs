@@ -46,8 +46,8 @@ impl Dossier {
                 if done.insert((root, excerpt.positions(sentence).start))
                     && let Some(stretch) = excerpt.wide(self, sentence, reader)
                 {
-                    let ends = excerpt.surroundings(&(sentence..sentence + 1));
-                    let changed = stretch.contributions(&stretch.cells_between(ends));
+                    let changed =
+                        stretch.contributions(&stretch.surroundings_of(excerpt, sentence));
                     notes.contributions.extend(stretch.branches.iter().copied().zip(changed));
                     if !excerpt.text(sentence).is_empty() {
                         let inquiry = Inquiry::new(&stretch, excerpt, sentence);
@@ -109,6 +109,6 @@ impl Inquiry<'_> {
         let mut sides = self.sides();
         sides.truncate(limits::SIDES - restored.len());
         sides.extend(restored.iter().map(|sight| sight.edit));
-        Some(Edit::Mark { at: stretch.chars[landmark.unwrap_or(self.cells.start)], sides })
+        Some(stretch.dossier.firm_mark(stretch.chars[landmark.unwrap_or(self.cells.start)], sides))
     }
 }

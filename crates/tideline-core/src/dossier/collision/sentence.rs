@@ -51,6 +51,12 @@ pub(super) fn is_space(letter: char) -> bool {
     matches!(letter, ' ' | '\t' | '\n' | '\r' | '\u{3000}')
 }
 
+/// Whether a sentence ends after some text and then some space, whatever comes next.
+pub(super) fn ends_before_anything(text: &[char], space: &[char]) -> bool {
+    let text = &text[text.len().saturating_sub(CONTEXT_CHARS)..];
+    ['a', 'A', '0', '"'].into_iter().all(|next| ends_between(text, space, next))
+}
+
 /// Whether the `next` letter begins another sentence, after some text and then some space.
 fn ends_between(text: &[char], space: &[char], next: char) -> bool {
     if space.is_empty() {

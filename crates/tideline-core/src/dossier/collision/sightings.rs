@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    Edit, Key, Log, Op,
+    Dossier, Edit, Key, Log, Op,
     graph::{BranchId, Effect, Graph, Piece},
     limits,
 };
@@ -135,5 +135,13 @@ impl Sightings {
             limits::RECORDS_IN_FORCE,
         );
         tips.chain([edit]).map(|tip| graph.end_reached(tip, branch)).max().unwrap_or(0)
+    }
+}
+
+impl Dossier {
+    /// Whether the author of `edit` had seen `other` on making it.
+    pub(super) fn had_seen(&self, edit: Op, other: Op) -> bool {
+        let (branch, seq) = self.graph.position(other);
+        seq < self.collision_index.sightings.horizon(&self.graph, edit, branch)
     }
 }

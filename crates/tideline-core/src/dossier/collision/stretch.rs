@@ -10,8 +10,6 @@ use super::{
 };
 use crate::{Char, Dossier, Op, bits::masks, graph::BranchId, limits};
 
-/// A reader with a budget skips the rest of some hidden text after so many spans of it.
-const HIDDEN_SPANS: usize = 96;
 /// About the steps that it will take to tell who had seen the changes in one log.
 const LOG_STEPS: usize = 48;
 /// The same for a fork, which must also be compared with the other branches of its log.
@@ -24,13 +22,11 @@ pub(super) struct Stretch<'a> {
     changes: Vec<Change>,
     /// The branches that the changes are on.
     pub branches: Vec<BranchId>,
-    /// The marks and choices that count, each after the index of its character.
+    /// The marks, choices and notes of moves that count, each after the index of its character.
     pub notes: Vec<(usize, Op)>,
     /// Whether more counted edits deleted one character than [`limits::SIDES`]. Many of the changes
     /// are then left out, so that deleting a long text again and again costs a reader little.
     pub is_crowded: bool,
-    /// Whether hidden text was left out, to keep within a budget.
-    pub is_abridged: bool,
     slots: BTreeMap<BranchId, usize>,
     letters: OnceCell<Vec<char>>,
 }
@@ -58,10 +54,12 @@ pub(super) struct Reading {
     pub letters: Vec<char>,
     /// By index into those.
     pub sentences: Vec<Range<usize>>,
+    /// How many cells the stretch has.
+    end: usize,
 }
 
 impl<'a> Stretch<'a> {
-    /// Reads from one shown character of a document to another, or with none from its start or to
+    /// Reads from one character of a document to another, or with none from its start or to
     /// its end; unless that takes more steps than the reader has left.
     pub fn read(
         dossier: &'a Dossier,
@@ -69,7 +67,7 @@ impl<'a> Stretch<'a> {
         ends: [Option<Char>; 2],
         reader: &mut Reader,
     ) -> Option<Self> {
-        let (spans, is_abridged) = spans(dossier, root, ends, reader)?;
+        let spans = spans(dossier, root, ends, reader)?;
         let mut stretch = Self {
             dossier,
             chars: Vec::with_capacity(spans.iter().map(Range::len).sum()),
@@ -77,7 +75,6 @@ impl<'a> Stretch<'a> {
             branches: Vec::new(),
             notes: Vec::new(),
             is_crowded: false,
-            is_abridged,
             slots: BTreeMap::new(),
             letters: OnceCell::new(),
         };
@@ -183,25 +180,20 @@ impl<'a> Stretch<'a> {
             ..last.map_or(self.chars.len(), |it| self.cell_of(it) + 1)
     }
 
+    /// The changes to some cells, with a row of keystrokes as one.
+    pub fn rows_in(&self, cells: &Cells) -> impl Iterator<Item = Change> {
+        self.changes.iter().filter_map(move |change| change.at(cells))
+    }
+
     /// The changes to some cells, one for each operation.
     pub fn changes_in(&self, cells: &Cells) -> impl Iterator<Item = Change> {
-        let rows = self.changes.iter().filter_map(move |change| change.at(cells));
+        let rows = self.rows_in(cells);
         rows.flat_map(|row| row.seqs().filter_map(move |seq| row.during(seq..seq + 1)))
     }
 
     /// What each of its branches has done to some cells.
     pub fn contributions(&self, cells: &Cells) -> Vec<Contribution> {
-        let mut contributions = vec![Contribution::default(); self.branches.len()];
-        for change in self.changes.iter().filter_map(|change| change.at(cells)) {
-            let Change { op, slot, seq, counts, .. } = change;
-            let later = change.seqs().len() as u32 - 1;
-            let Contribution { last_counted, first_excluded } = &mut contributions[slot];
-            match counts {
-                true => *last_counted = Some((seq + later, Op(op.0 + later))).max(*last_counted),
-                false => *first_excluded = Some(first_excluded.map_or(seq, |it| it.min(seq))),
-            }
-        }
-        contributions
+        summarize(self.rows_in(cells), self.branches.len())
     }
 
     pub fn sight(&self, edit: Op) -> Sight<'_> {
@@ -224,7 +216,8 @@ impl Sight<'_> {
         seq < self.horizon(slot)
     }
 
-    fn horizon(&self, slot: usize) -> u32 {
+    /// The end of the seqs that it takes in, on one of the stretch's branches.
+    pub fn horizon(&self, slot: usize) -> u32 {
         let Stretch { dossier, branches, .. } = self.stretch;
         let sightings = &dossier.collision_index.sightings;
         let horizon = || sightings.horizon(&dossier.graph, self.edit, branches[slot]);
@@ -254,7 +247,7 @@ impl Sight<'_> {
         let mut cells = Vec::with_capacity(is_shown.iter().filter(|&&it| it).count());
         cells.extend((0..chars.len()).filter(|&cell| is_shown[cell]));
         let letters = Vec::from_iter(cells.iter().map(|&cell| self.stretch.letter(cell)));
-        Reading { sentences: sentences(&letters), cells, letters }
+        Reading { sentences: sentences(&letters), cells, letters, end: chars.len() }
     }
 }
 
@@ -263,32 +256,43 @@ impl Reading {
     pub fn extent(&self, sentence: &Range<usize>) -> Cells {
         self.cells[sentence.start]..self.cells[sentence.end - 1] + 1
     }
+
+    /// The cells from the end of the sentence before the one at an index, to the start of the next.
+    pub fn with_gaps(&self, index: usize) -> Cells {
+        let extent = |index| self.sentences.get(index).map(|it| self.extent(it));
+        index.checked_sub(1).and_then(extent).map_or(0, |before| before.end)
+            ..extent(index + 1).map_or(self.end, |next| next.start)
+    }
 }
 
-/// The characters from one to another as ranges of handles, and whether any were skipped.
+/// What each of so many branches has done, by these changes.
+pub(super) fn summarize(
+    changes: impl Iterator<Item = Change>,
+    branches: usize,
+) -> Vec<Contribution> {
+    let mut contributions = vec![Contribution::default(); branches];
+    for change in changes {
+        let Contribution { last_counted, first_excluded } = &mut contributions[change.slot];
+        match change.counts {
+            true => *last_counted = Some(change.last()).max(*last_counted),
+            false => *first_excluded = Some(first_excluded.unwrap_or(u32::MAX).min(change.seq)),
+        }
+    }
+    contributions
+}
+
+/// The characters from one to another as ranges of handles.
 fn spans(
     dossier: &Dossier,
     root: Char,
     [first, last]: [Option<Char>; 2],
     reader: &mut Reader,
-) -> Option<(Vec<Range<Char>>, bool)> {
-    let text = &dossier.text;
-    let from = |first: Option<Char>| {
-        first.map(|it| it..it + 1).into_iter().chain(text.following(first.unwrap_or(root)))
-    };
-    let (mut spans, mut is_abridged) = (Vec::<Range<Char>>::new(), false);
-    let (mut rest, mut hidden) = (from(first), 0);
-    while let Some(mut chars) = rest.next() {
+) -> Option<Vec<Range<Char>>> {
+    let following = dossier.text.following(first.unwrap_or(root));
+    let mut spans = Vec::<Range<Char>>::new();
+    for mut chars in first.map(|it| it..it + 1).into_iter().chain(following) {
         let last = last.filter(|last| chars.contains(last));
         chars.end = last.map_or(chars.end, |last| last + 1);
-        let is_hidden = text.shown().window(chars.start, chars.len() as u32) == 0;
-        hidden = if is_hidden { hidden + 1 } else { 0 };
-        if hidden > HIDDEN_SPANS && reader.steps_left.is_some() {
-            is_abridged = true;
-            let Some(next) = text.char_at(root, text.position_of(chars.start)) else { break };
-            rest = from(Some(next));
-            continue;
-        }
         reader.spend(4 + chars.len() / 4)?;
         match spans.last_mut() {
             Some(span) if span.end == chars.start => span.end = chars.end,
@@ -298,7 +302,7 @@ fn spans(
             break;
         }
     }
-    Some((spans, is_abridged))
+    Some(spans)
 }
 
 /// Whether more than [`limits::SIDES`] of these changes count and are at one cell.

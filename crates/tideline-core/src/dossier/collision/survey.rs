@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use super::{Wording, excerpt::Excerpt, inquiry::Inquiry, reader::Reader};
+use super::{
+    Wording, excerpt::Excerpt, inquiry::Inquiry, marks::places_of, reader::Reader,
+    relocation::Origins, stretch::Stretch,
+};
 use crate::{
-    Char, Dossier, Edit, Op, OpId,
+    Char, Dossier, Edit, Move, Op, OpId,
     graph::{Effect, Piece},
     limits,
     ranges::union,
@@ -26,10 +29,14 @@ pub struct Collision {
     pub wordings: Vec<Wording>,
     /// Whether one of those people had seen an edit to it that no longer counts.
     pub follows_exclusion: bool,
+    /// Whether someone moved it here while another changed it where it was.
+    pub follows_move: bool,
     /// The edits that the wordings are read from.
     pub(super) sides: Vec<Op>,
     pub(super) open_marks: Vec<Op>,
     pub(super) landmark: Char,
+    /// The first character of each copy in it whose source a side changed.
+    pub(super) copies: BTreeSet<Char>,
 }
 
 /// Where the collisions are, in one version of a dossier.
@@ -84,11 +91,37 @@ impl Survey {
         Some(survey)
     }
 
-    fn examine_near(&mut self, dossier: &Dossier, changed: Vec<Range<Char>>) {
-        let places = dossier.text.sort(changed).into_iter().map(|chars| {
+    /// Examines the sentences near some characters, and those that they have been moved to.
+    fn examine_near(&mut self, dossier: &Dossier, mut changed: Vec<Range<Char>>) {
+        let mut followed = BTreeSet::new();
+        while !changed.is_empty() {
+            let sorted = dossier.text.sort(changed);
+            let moves = self.examine_at(dossier, &sorted);
+            let is_changed = |first, last| {
+                let [first, last] = [first, last].map(|it| dossier.text.address(it));
+                let next = sorted.partition_point(|it| dossier.text.address(it.end - 1) < first);
+                sorted.get(next).is_some_and(|it| dossier.text.address(it.start) <= last)
+            };
+            let other_end = |op| {
+                let Move { first, last, ref copy, .. } = *dossier.move_of(op)?;
+                if is_changed(first, last) && followed.insert((op, copy.start)) {
+                    return Some(copy.clone());
+                }
+                // Deleting one of two copies of a sentence settles the other.
+                let is_withdrawn = is_changed(copy.start, copy.end - 1) && !dossier.shows_any(copy);
+                (is_withdrawn && followed.insert((op, first))).then_some(first..first + 1)
+            };
+            changed = union(moves.into_iter().filter_map(other_end));
+        }
+    }
+
+    /// Examines the sentences near some characters that are in reading order. Returns their notes.
+    fn examine_at(&mut self, dossier: &Dossier, sorted: &[Range<Char>]) -> BTreeSet<Op> {
+        let places = sorted.iter().map(|chars| {
             let [start, last] = [chars.start, chars.end - 1].map(|it| dossier.position_of(it));
             (dossier.root_of(chars.start), start..last + u32::from(dossier.shows(chars.end - 1)))
         });
+        let mut notes = BTreeSet::new();
         let reader = &mut Reader::unlimited();
         // How far the last place has taken the survey, so that a long sentence is read only once.
         let mut done = None::<(Char, u32)>;
@@ -103,16 +136,13 @@ impl Survey {
             };
             let at = excerpt.at(&positions);
             let all = excerpt.sentences.len();
-            self.examine(
-                dossier,
-                &excerpt,
-                at.start.saturating_sub(reach)..all.min(at.end + reach),
-                reader,
-            );
+            let near = at.start.saturating_sub(reach)..all.min(at.end + reach);
+            notes.extend(self.examine(dossier, &excerpt, near, reader));
             let end = excerpt.positions(at.end - 1).end;
             let margin = end.saturating_sub(Excerpt::MARGIN_CHARS as u32);
             done = Some((root, margin.max(positions.end + 1)));
         }
+        notes
     }
 
     /// The first character of each collision. [`Dossier::collision_at`] describes one.
@@ -129,16 +159,13 @@ impl Survey {
     fn changed_chars(&self, dossier: &Dossier) -> Option<Vec<Range<Char>>> {
         let graph = &dossier.graph;
         let (last, _) = self.last.filter(|&(op, id)| op < graph.end() && graph.id(op) == id)?;
-        let place = |op| match graph.piece(op).effect() {
-            Effect::Edit(&(Edit::Mark { at, .. } | Edit::Choose { at, .. })) => Some(at..at + 1),
-            _ => None,
-        };
+        let place = |op| places_of(&graph.piece(op).effect()).map(|at| at..at + 1);
         let mut changed = Vec::new();
         for piece in graph.pieces(Op(last.0 + 1)..graph.end()) {
             match piece.effect() {
                 Effect::Permission { .. } => return None,
                 Effect::Edit(Edit::Choose { marks, .. }) => {
-                    changed.extend(marks.iter().copied().filter_map(place));
+                    changed.extend(marks.iter().copied().flat_map(place));
                 }
                 _ => changed.extend(piece.chars()),
             }
@@ -147,22 +174,27 @@ impl Survey {
         few(changed)
     }
 
+    /// Finds which of some sentences are collisions, and returns the notes in their surroundings.
     fn examine(
         &mut self,
         dossier: &Dossier,
         excerpt: &Excerpt,
         sentences: Range<usize>,
         reader: &mut Reader,
-    ) {
-        for sentence in sentences.filter(|&it| !excerpt.text(it).is_empty()) {
+    ) -> Vec<Op> {
+        let mut notes = Vec::new();
+        for sentence in sentences {
+            let Some(narrow) = excerpt.narrow(dossier, sentence, reader) else { continue };
+            notes.extend(narrow.notes.iter().map(|&(_, op)| op));
             let chars = &excerpt.chars[excerpt.sentences[sentence].clone()];
             if !self.found.is_empty() {
                 chars.iter().for_each(|char| _ = self.found.remove(char));
             }
-            if is_collision(dossier, excerpt, sentence, reader) == Some(true) {
+            if !chars.is_empty() && is_collision(&narrow, excerpt, sentence, reader) {
                 self.found.insert(chars[0]);
             }
         }
+        notes
     }
 }
 
@@ -172,22 +204,19 @@ fn few(chars: Vec<Range<Char>>) -> Option<Vec<Range<Char>>> {
     (chars.iter().map(Range::len).sum::<usize>() <= REVISED_CHARS).then_some(chars)
 }
 
-fn is_collision(
-    dossier: &Dossier,
-    excerpt: &Excerpt,
-    sentence: usize,
-    reader: &mut Reader,
-) -> Option<bool> {
-    let narrow = excerpt.narrow(dossier, sentence, reader)?;
-    let inquiry = Inquiry::new(&narrow, excerpt, sentence);
-    if !inquiry.open_marks().is_empty() {
-        return Some(true);
+fn is_collision(narrow: &Stretch, excerpt: &Excerpt, sentence: usize, reader: &mut Reader) -> bool {
+    let inquiry = Inquiry::new(narrow, excerpt, sentence);
+    if !inquiry.open_marks().is_empty() || inquiry.origins(reader).are_disputed() {
+        return true;
     }
-    if inquiry.is_plain() {
-        return Some(false);
+    let is_plain = inquiry.is_plain();
+    if is_plain && inquiry.doubts().next().is_none() {
+        return false;
     }
-    let wide = excerpt.wide(dossier, sentence, reader)?;
-    Some(!Inquiry::new(&wide, excerpt, sentence).reads_as_someone_left_it())
+    excerpt.wide(narrow.dossier, sentence, reader).is_some_and(|wide| {
+        let inquiry = Inquiry::new(&wide, excerpt, sentence);
+        !is_plain && !inquiry.reads_as_someone_left_it() || inquiry.doubted_sides().is_some()
+    })
 }
 
 impl Dossier {
@@ -211,24 +240,34 @@ impl Dossier {
         let stretch = excerpt.wide(self, sentence, reader)?;
         let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
 
-        let open_marks = inquiry.open_marks();
-        let mut sides = inquiry.sides();
-        for &mark in &open_marks {
-            if let Effect::Edit(Edit::Mark { sides: marked, .. }) = self.graph.piece(mark).effect()
-            {
-                sides.extend(marked);
-            }
+        let Origins { mut rivals, open_marks: carried } = inquiry.origins(reader);
+        let mut open_marks = [inquiry.open_marks(), carried].concat();
+        let marked = open_marks.iter().filter_map(|&mark| self.sides_of(mark)).flatten();
+        let mut sides =
+            Vec::from_iter(marked.copied().chain(inquiry.doubted_sides().into_iter().flatten()));
+        rivals.retain(|rival| rival.is_unheard || sides.contains(&rival.edit));
+        if rivals.is_empty() || !inquiry.is_plain() && !inquiry.reads_as_someone_left_it() {
+            sides.extend(inquiry.sides());
         }
+        sides.extend(rivals.iter().map(|it| it.edit));
         sides.sort_by_cached_key(|&side| self.graph.id(side));
         sides.dedup();
         sides.truncate(if stretch.is_crowded { 0 } else { limits::SIDES });
-        let sights = Vec::from_iter(sides.iter().map(|&side| stretch.sight(side)));
+        open_marks.extend(inquiry.doubts().map(|(_, doubt)| doubt));
+
+        let copies = rivals.iter().map(|it| it.copy.start).collect();
+        // A rival saw nothing of this place, unless the sentence was put back where it had been.
+        rivals.retain(|it| sides.contains(&it.edit) && !inquiry.holds_remains_of(it));
+        let is_local = |side: &&Op| rivals.iter().all(|it| it.edit != **side);
+        let sights = Vec::from_iter(sides.iter().filter(is_local).map(|&it| stretch.sight(it)));
         Some(Collision {
             root,
             positions: excerpt.positions(sentence),
-            wordings: inquiry.wordings(&sides),
+            wordings: inquiry.wordings(&sights, &rivals),
             follows_exclusion: sights.iter().any(|it| it.sees_excluded(&inquiry.contributions)),
+            follows_move: !rivals.is_empty(),
             landmark: inquiry.landmark(&sights),
+            copies,
             sides,
             open_marks,
         })

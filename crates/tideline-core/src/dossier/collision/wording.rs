@@ -3,10 +3,11 @@
 use super::{
     change::{Cells, overlap},
     inquiry::Inquiry,
+    relocation::Rival,
     sentence::is_space,
     stretch::{Reading, Sight},
 };
-use crate::{Key, Op};
+use crate::Key;
 
 /// What can be chosen in place of a [collision](crate::Collision).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,12 +21,15 @@ pub struct Wording {
 }
 
 impl Inquiry<'_> {
-    /// The different wordings of these sides, leaving out any that reads as the sentence does now.
-    pub fn wordings(&self, sides: &[Op]) -> Vec<Wording> {
-        let sights = Vec::from_iter(sides.iter().map(|&side| self.stretch.sight(side)));
+    /// The different wordings of these sides and rivals, leaving out any that reads as the sentence
+    /// does now.
+    pub fn wordings(&self, sides: &[Sight], rivals: &[Rival]) -> Vec<Wording> {
+        // Text that has been moved is offered where it went. To offer it here too would repeat it.
+        let mut has_left = vec![false; self.stretch.chars.len()];
+        self.departures().for_each(|(source, _)| has_left[source].fill(true));
+        let here = sides.iter().map(|side| self.wording(side, sides, &has_left));
         let mut wordings = Vec::<Wording>::new();
-        for sight in &sights {
-            let wording = self.wording(sight, &sights);
+        for wording in here.chain(rivals.iter().filter_map(|it| self.wording_of(it))) {
             match wordings.iter_mut().find(|it| it.text == wording.text) {
                 Some(same) if same.authors.contains(&wording.authors[0]) => {}
                 Some(same) => same.authors.extend(wording.authors),
@@ -38,9 +42,9 @@ impl Inquiry<'_> {
 
     /// An author records what they saw only of the sentences that they change. So those are read as
     /// the author saw them, and whatever else the merge has joined to them is read as it is now.
-    fn wording(&self, side: &Sight, all: &[Sight]) -> Wording {
+    fn wording(&self, side: &Sight, all: &[Sight], has_left: &[bool]) -> Wording {
         let (stretch, reading) = (self.stretch, side.reading());
-        let shown = Vec::from_iter(self.cells.clone().filter(|&cell| stretch.is_shown(cell)));
+        let shown = Vec::from_iter(self.shown_cells());
         let mut theirs = self.sentences_at(&reading, &self.disputed_by(side, all));
         // Whatever a rival did to join the two parts lies next to the seam, and is left out too.
         let common = || shown.iter().filter(|cell| reading.cells.binary_search(cell).is_ok());
@@ -48,7 +52,9 @@ impl Inquiry<'_> {
         theirs.end = common().find(|&&it| it >= theirs.end).map_or(theirs.end, |&it| it);
 
         let mut cells = Vec::from_iter(shown.iter().filter(|cell| !theirs.contains(cell)));
-        cells.extend(reading.cells.iter().filter(|cell| theirs.contains(cell)));
+        cells.extend(
+            reading.cells.iter().filter(|&&cell| theirs.contains(&cell) && !has_left[cell]),
+        );
         cells.sort_unstable();
         let is_letter = |cell: &&usize| !is_space(stretch.letter(**cell));
         let end = cells.iter().rposition(is_letter).map_or(0, |last| last + 1);
@@ -80,13 +86,9 @@ impl Inquiry<'_> {
     /// The disputed cells, widened to the sentences of a reading that they are in or beside, and to
     /// the gaps around those. A sentence that is now a neighbour of this one stays out.
     fn sentences_at(&self, reading: &Reading, disputed: &Cells) -> Cells {
-        let extents = Vec::from_iter(reading.sentences.iter().map(|it| reading.extent(it)));
-        let with_gaps = |index: usize| {
-            index.checked_sub(1).map_or(0, |before| extents[before].end)
-                ..extents.get(index + 1).map_or(self.stretch.chars.len(), |next| next.start)
-        };
-        let here = (0..extents.len()).filter(|&index| overlap(&extents[index], &self.with_gaps));
-        let touched = here.map(with_gaps).filter(|cells| overlap(cells, disputed));
+        let sentences = reading.sentences.iter().enumerate();
+        let here = sentences.filter(|it| overlap(&reading.extent(it.1), &self.with_gaps));
+        let touched = here.map(|it| reading.with_gaps(it.0)).filter(|it| overlap(it, disputed));
         touched.fold(disputed.clone(), |cells, next| hull(&cells, &next))
     }
 }

@@ -1,0 +1,97 @@
+//! Marks whose authors could not tell, within a save's budget, whether the sentence was a collision.
+//!
+//! Such an author records all that they have seen, and then signs a doubt: a mark with no sides.
+//! The survey, which has no budget, reads the sentence as it was for them. The doubt keeps the
+//! sentence marked if it was a collision then, and means nothing if it was not.
+
+use super::{
+    change::{Cells, Change, overlap},
+    excerpt::Excerpt,
+    inquiry::Inquiry,
+    stretch::{Contribution, Sight, Stretch},
+};
+use crate::{Op, limits};
+
+/// The changes to some cells, arranged so that what any one person had seen of them is quick to tell.
+struct Timeline {
+    /// For each branch of the stretch, its counted changes in order.
+    counted: Vec<Vec<Change>>,
+    all: Vec<Contribution>,
+}
+
+impl Inquiry<'_> {
+    /// The doubts here that no choice has settled, each after its cell.
+    pub fn doubts(&self) -> impl Iterator<Item = (usize, Op)> {
+        let dossier = self.stretch.dossier;
+        self.stretch.notes.iter().copied().filter(move |&(cell, op)| {
+            self.surroundings.contains(&cell)
+                && dossier.sides_of(op).is_some_and(<[Op]>::is_empty)
+                && !dossier.is_settled(op)
+        })
+    }
+
+    /// The sides of the collisions that doubters typed in, if any did. This needs a wide stretch.
+    pub fn doubted_sides(&self) -> Option<Vec<Op>> {
+        self.doubts().next()?;
+        let timeline = Timeline::of(self.stretch, &self.surroundings);
+        let unclear = self.doubts().filter_map(|(cell, doubt)| {
+            let sight = self.stretch.sight(doubt);
+            (!self.stretch.was_seen_whole(&timeline.seen_by(&sight))).then_some((cell, sight))
+        });
+        let unclear = Vec::from_iter(unclear.take(limits::DOUBTS_COMPARED + 1));
+        if unclear.len() > limits::DOUBTS_COMPARED {
+            return Some(Vec::new());
+        }
+        let sides = unclear.iter().flat_map(|(cell, sight)| self.collisions_for(sight, *cell));
+        sides.reduce(|all, more| [all, more].concat())
+    }
+
+    /// The sides of each collision that someone had before them at a cell.
+    fn collisions_for(&self, sight: &Sight, cell: usize) -> Vec<Vec<Op>> {
+        let reading = sight.reading();
+        let collision = |index: usize| {
+            let (sentence, with_gaps) = (&reading.sentences[index], reading.with_gaps(index));
+            let cells = reading.extent(sentence);
+            let margin = index
+                .checked_sub(1)
+                .map_or(0, |before| reading.cells[Excerpt::margin(&reading.sentences[before])]);
+            let surroundings = margin..with_gaps.end;
+            if !overlap(&cells, &self.with_gaps) || !(margin..=with_gaps.end).contains(&cell) {
+                return None;
+            }
+            let then = Inquiry {
+                stretch: self.stretch,
+                text: &reading.letters[sentence.clone()],
+                contributions: Timeline::of(self.stretch, &surroundings).seen_by(sight),
+                own: with_gaps.clone(),
+                cells,
+                with_gaps,
+                surroundings,
+            };
+            (!then.is_plain() && !then.reads_as_someone_left_it()).then(|| then.sides())
+        };
+        (0..reading.sentences.len()).filter_map(collision).collect()
+    }
+}
+
+impl Timeline {
+    fn of(stretch: &Stretch, cells: &Cells) -> Self {
+        let mut counted = vec![Vec::new(); stretch.branches.len()];
+        for row in stretch.rows_in(cells).filter(|it| it.counts) {
+            counted[row.slot].push(row);
+        }
+        counted.iter_mut().for_each(|rows| rows.sort_unstable_by_key(|it| it.seqs().end));
+        Self { counted, all: stretch.contributions(cells) }
+    }
+
+    /// What each branch had done, as far as one person could see.
+    fn seen_by(&self, sight: &Sight) -> Vec<Contribution> {
+        let seen = |(slot, rows): (usize, &Vec<Change>)| {
+            let horizon = sight.horizon(slot);
+            let whole = rows.partition_point(|it| it.seqs().end <= horizon);
+            let last = rows.iter().take(whole + 1).rev().find_map(|it| it.during(0..horizon));
+            Contribution { last_counted: last.map(|it| it.last()), ..self.all[slot] }
+        };
+        self.counted.iter().enumerate().map(seen).collect()
+    }
+}

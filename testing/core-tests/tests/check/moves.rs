@@ -1,0 +1,154 @@
+//! What a colleague does to a sentence follows it when it is moved.
+
+use anyhow::{Context, Result};
+use tideline_core::{Revision, Ruling, Survey};
+
+use crate::{
+    collisions::{LEASE, NONE, meet, outcomes, team},
+    writer::Writer,
+};
+
+const ROOF: &str = "The tenant shall repair the roof.";
+const REST: &str = "Rent is due monthly. The rent is 400 pounds.";
+const SHORTER: &str = "The tenant shall repair.";
+
+impl Writer {
+    /// Cuts a sentence, and pastes it before some text, or else at the end.
+    fn move_before(&mut self, sentence: &str, next: Option<&str>) -> Result<()> {
+        self.type_over(sentence, "")?;
+        let text = self.text();
+        match next {
+            Some(next) => {
+                let at = text.find(next).context("no such text")?;
+                self.splice(at as u32, 0, &format!("{sentence} "))
+            }
+            None => self.splice(text.len() as u32, 0, &format!(" {sentence}")),
+        }
+    }
+
+    /// The text with single spaces between its words.
+    fn words(&self) -> String {
+        Vec::from_iter(self.text().split_whitespace()).join(" ")
+    }
+}
+
+#[test]
+fn a_word_that_is_deleted_from_a_moved_sentence_marks_the_copy_however_it_was_moved() -> Result<()>
+{
+    let ways: [fn(&mut Writer) -> Result<()>; 4] = [
+        |ann| ann.move_before(ROOF, None),
+        |ann| {
+            ann.splice(LEASE.len() as u32, 0, &format!(" {ROOF}"))?;
+            ann.splice(0, 34, "")
+        },
+        |ann| {
+            ann.move_before(ROOF, Some("The rent"))?;
+            ann.move_before(ROOF, None)
+        },
+        |ann| {
+            let root = ann.dossier.now().documents()[0].root;
+            let replacements = vec![
+                (ann.dossier.splice(root, 0, 34)?, String::new()),
+                (ann.dossier.splice(root, LEASE.len() as u32, 0)?, format!(" {ROOF}")),
+            ];
+            let mut author = ann.dossier.author(&ann.signer, 0);
+            author.revise(&[Revision::Replace { root, replacements }])?;
+            author.seal()?.commit();
+            Ok(())
+        },
+    ];
+    for (index, way) in ways.into_iter().enumerate() {
+        let [mut ann, mut bob, _] = team(0, LEASE)?;
+        way(&mut ann)?;
+        let mut survey = Survey::of(&ann.dossier);
+        assert_eq!(survey.places().count(), 0);
+        bob.type_over(" the roof", "")?;
+        meet([&mut ann, &mut bob])?;
+        survey.update(&ann.dossier);
+        assert_eq!(survey.places().count(), 1, "way {index}");
+        assert!(ann.dossier.collisions()[0].follows_move);
+        ann.choose(Some(SHORTER))?;
+        assert_eq!((ann.words(), ann.wordings().len()), (format!("{REST} {SHORTER}"), 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_choice_clears_the_mark_of_a_moved_sentence_and_undo_brings_it_back() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    ann.move_before(ROOF, None)?;
+    bob.type_over(" the roof", "")?;
+    meet([&mut ann, &mut bob])?;
+    bob.type_over("The tenant", "She")?;
+    assert_eq!(bob.wordings().len(), 1);
+
+    let choice = ann.choose(None)?;
+    let mut undone = ann.clone();
+    undone.unchoose(choice)?;
+    assert_eq!(undone.wordings(), [[SHORTER]]);
+    ann.type_over("shall", "must")?;
+    assert_eq!(ann.wordings(), NONE);
+    ann.move_before("The tenant must repair the roof.", Some("Rent"))?;
+    assert_eq!(ann.wordings(), NONE);
+    Ok(())
+}
+
+#[test]
+fn a_word_that_a_moved_sentence_leaves_behind_is_offered_where_it_went() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    ann.move_before(&format!("{ROOF} "), None)?;
+    bob.splice(17, 0, "not ")?;
+    meet([&mut ann, &mut bob])?;
+    assert!(ann.text().starts_with("not Rent is due monthly."));
+    let bobs = "The tenant shall not repair the roof.";
+    assert_eq!(ann.wordings(), [["Rent is due monthly."], [bobs]]);
+    ann.choose(Some("Rent is due monthly."))?;
+    ann.choose(Some(bobs))?;
+    assert_eq!((ann.words(), ann.wordings().len()), (format!("{REST} {bobs}"), 0));
+    Ok(())
+}
+
+#[test]
+fn a_sentence_that_two_people_move_is_marked_until_it_is_there_once() -> Result<()> {
+    for kept in 0..2 {
+        let [mut ann, mut bob, _] = team(0, &format!("{LEASE} {}", "And so on. ".repeat(9)))?;
+        ann.move_before(ROOF, None)?;
+        bob.move_before(ROOF, Some("The rent"))?;
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(ann.wordings(), [[""], [""]]);
+        let mut survey = Survey::of(&ann.dossier);
+        let collision = ann.dossier.collisions().remove(1 - kept);
+        ann.rule(&collision, Ruling::Wording(&collision.wordings[0]))?;
+        survey.update(&ann.dossier);
+        assert_eq!((ann.text().matches(ROOF).count(), survey.places().count()), (1, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_marked_sentence_takes_its_mark_along() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    ann.type_over("shall", "must")?;
+    bob.type_over("shall", "may")?;
+    meet([&mut ann, &mut bob])?;
+    let merged = ann.text().split_inclusive('.').next().context("no sentence")?.to_owned();
+    ann.move_before(&merged, None)?;
+    meet([&mut ann, &mut bob])?;
+    let meant = ["may", "must"].map(|verb| format!(" {REST} {}", ROOF.replace("shall", verb)));
+    assert_eq!(outcomes(&bob)?, meant);
+    Ok(())
+}
+
+#[test]
+fn a_move_marks_only_the_sentences_that_a_colleague_changed() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, &format!("{LEASE}\nSigned today."))?;
+    bob.type_over("monthly", "weekly")?;
+    ann.hear(&bob)?;
+    ann.move_before(&LEASE.replace("monthly", "weekly"), None)?;
+    bob.type_over(" pounds", "")?;
+    bob.type_over("today", "now")?;
+    meet([&mut ann, &mut bob])?;
+    let moved = ann.dossier.collisions().into_iter().filter(|it| it.follows_move);
+    assert_eq!(Vec::from_iter(moved.map(|it| it.wordings[0].text.clone())), ["The rent is 400."]);
+    Ok(())
+}
