@@ -86,17 +86,18 @@ mod text;
 
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
-    Document, Dossier, Draft, Load, NameChange, NextLinks, Notice, Obstacle, Overtaken, Passage,
-    Permissions, Preview, Proposal, Reason, Recorder, Remark, Restoration, Restore, Reversal,
-    Ruling, Splice, Survey, Thread, Update, View, Voter, Wording,
+    Document, Dossier, Draft, Exhibit, Load, NameChange, NextLinks, Notice, Obstacle, Overtaken,
+    Passage, Permissions, Preview, Proposal, Reason, Recorder, Remark, Restoration, Restore,
+    Reversal, Ruling, Splice, Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, UnfinishedChange};
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, Move, NotHex, Op,
-    OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, verify, verify_all,
+    Action, Anchor, Attachment, Char, Charter, Digest, Edit, Fingerprint, Founding, Key, Log, Move,
+    NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer, verify,
+    verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, VerifiedPack};

@@ -26,6 +26,8 @@ pub const MOVE_EDITS: u32 = 1024;
 pub const MOVE_SEARCH_CHARS: usize = 256 << 10;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;
+/// The largest attached file.
+pub const ATTACHMENT_BYTES: u64 = 16 << 30;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
 /// How many attributes a character can have.

@@ -162,6 +162,10 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::Unfinished(_, None) => "marked a large change as finished".into(),
         Setting::Hub(address, true) => format!("listed the hub at {}", hubs::place_of(address)),
         Setting::Hub(address, false) => format!("removed the hub at {}", hubs::place_of(address)),
+        Setting::Exhibit { name, is_deleted, .. } => {
+            let verb = if *is_deleted { "deleted" } else { "listed" };
+            format!("{verb} the exhibit {}", excerpt(name.chars()))
+        }
         Setting::Resolved(_, true) => "resolved a comment".into(),
         Setting::Resolved(_, false) => "reopened a comment".into(),
     }

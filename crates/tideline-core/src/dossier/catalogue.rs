@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 
 use crate::{
-    Edit, Key, Op, OpId, Role, Setting,
+    Digest, Edit, Key, Op, OpId, Role, Setting,
     graph::{Effect, Graph},
     paged::Paged,
 };
@@ -20,6 +20,8 @@ pub(super) enum Subject {
     /// A digest of the hub's address.
     Hub([u8; 32]),
     MovedTo,
+    /// The id of the attachment.
+    Exhibit(Digest),
 }
 
 impl Subject {
@@ -33,6 +35,7 @@ impl Subject {
             Setting::Resolved(comment, _) => Self::Resolved(comment),
             Setting::Hub(ref address, _) => Self::Hub(blake3::hash(address.as_bytes()).into()),
             Setting::MovedTo(_) => Self::MovedTo,
+            Setting::Exhibit { ref attachment, .. } => Self::Exhibit(attachment.id()),
         }
     }
 }

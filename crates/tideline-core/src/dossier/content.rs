@@ -1,11 +1,8 @@
 //! What a version shows: documents, comments and names.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::ops::Range;
 
-use super::{View, catalogue::Subject, directory};
+use super::{View, catalogue::Subject, directory::number_namesakes};
 use crate::{Char, Edit, Key, Op, OpId, Setting, bits::stretches, graph::Effect};
 
 /// A document that is shown.
@@ -65,7 +62,7 @@ impl<'a> View<'a> {
         let wanted = all.filter(|&op| self.document_exists(op) && self.is_deleted(op) == deleted);
         let mut documents = Vec::from_iter(wanted.map(|op| self.describe(op)));
         documents.sort_unstable_by(|one, other| (&one.name, one.id).cmp(&(&other.name, other.id)));
-        number_namesakes(&mut documents);
+        number_namesakes(documents.iter_mut().map(|document| &mut document.name).collect());
         documents
     }
 
@@ -206,7 +203,7 @@ impl<'a> View<'a> {
         Edit::Set { replaces: self.in_force(Subject::of(&setting)).map(|(op, _)| op), setting }
     }
 
-    fn in_force(&self, subject: Subject) -> Option<(Op, &'a Edit)> {
+    pub(super) fn in_force(&self, subject: Subject) -> Option<(Op, &'a Edit)> {
         let op = self.settings().in_force(subject)?;
         let Effect::Edit(edit) = self.graph().piece(op).effect() else { return None };
         Some((op, edit))
@@ -220,23 +217,5 @@ impl<'a> View<'a> {
     fn flag(&self, subject: Subject) -> bool {
         let Some((_, Edit::Set { setting, .. })) = self.in_force(subject) else { return false };
         matches!(setting, Setting::DocumentDeleted(_, true) | Setting::Resolved(_, true))
-    }
-}
-
-/// Renames the second `notes` to `notes (2)`, and so on, passing over names that are taken.
-fn number_namesakes(documents: &mut [Document]) {
-    let mut taken = BTreeSet::from_iter(documents.iter().map(|document| document.name.clone()));
-    let mut last_numbers = BTreeMap::<String, usize>::new();
-    for document in documents {
-        let number = last_numbers.entry(document.name.clone()).or_insert(0);
-        *number += 1;
-        while *number > 1 {
-            let numbered = directory::numbered(&document.name, *number);
-            if taken.insert(numbered.clone()) {
-                document.name = numbered;
-                break;
-            }
-            *number += 1;
-        }
     }
 }

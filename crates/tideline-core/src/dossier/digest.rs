@@ -4,8 +4,8 @@ use super::View;
 use crate::{Digest, codec::Put, rule::Standing};
 
 impl View<'_> {
-    /// One digest of every document's bytes and formatting, the comments, the names, who stands
-    /// where, and the charter in force.
+    /// One digest of every document's bytes and formatting, the comments, the exhibits, the names,
+    /// who stands where, and the charter in force.
     pub fn digest(&self) -> Digest {
         let graph = self.graph();
         let mut state = graph.ledger().dossier().0.to_vec();
@@ -41,6 +41,16 @@ impl View<'_> {
                 state.put(&document.id.0);
                 spans.encode(&mut state);
             }
+        }
+        let exhibits = self.exhibits();
+        // A dossier that has none keeps the digest that it had before there were exhibits.
+        if !exhibits.is_empty() {
+            state.put_byte(b'x');
+            state.put_list(&exhibits, |exhibit, out| {
+                out.put(&exhibit.id.0);
+                out.put_bytes(exhibit.name.as_bytes());
+                out.put_byte(exhibit.is_deleted.into());
+            });
         }
         Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
     }

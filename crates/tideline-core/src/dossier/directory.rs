@@ -1,7 +1,10 @@
 //! The documents that are listed now, by name. A save names its document, and must not have to list
 //! a hundred thousand others to find it.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use imbl::{OrdMap, OrdSet};
 
@@ -63,4 +66,22 @@ fn split_number(name: &str) -> Option<(&str, usize)> {
     let (stem, digits) = name.strip_suffix(')')?.rsplit_once(" (")?;
     let number = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
     (number >= 2).then_some((stem, number))
+}
+
+/// Renames the second `notes` to `notes (2)`, and so on, passing over names that are taken.
+pub(super) fn number_namesakes(names: Vec<&mut String>) {
+    let mut taken = BTreeSet::from_iter(names.iter().map(|name| String::clone(name)));
+    let mut last_numbers = BTreeMap::<String, usize>::new();
+    for name in names {
+        let number = last_numbers.entry(name.clone()).or_insert(0);
+        *number += 1;
+        while *number > 1 {
+            let candidate = numbered(name, *number);
+            if taken.insert(candidate.clone()) {
+                *name = candidate;
+                break;
+            }
+            *number += 1;
+        }
+    }
 }

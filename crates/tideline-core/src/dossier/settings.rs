@@ -5,7 +5,7 @@ use imbl::OrdSet;
 
 use super::catalogue::{Catalogue, EARLIEST, LATEST, Subject, Succession};
 use crate::{
-    Edit, Op,
+    Digest, Edit, Op,
     graph::{Effect, Graph},
 };
 
@@ -30,11 +30,30 @@ impl Settings {
         (found == subject).then_some(op)
     }
 
+    /// The first setting of a subject that takes effect.
+    pub fn earliest(&self, subject: Subject) -> Option<Op> {
+        let &(found, (.., op)) = self.0.get_next(&(subject, EARLIEST))?;
+        (found == subject).then_some(op)
+    }
+
     /// The setting in force for each hub that has ever been listed.
     pub fn of_hubs(&self) -> impl Iterator<Item = Op> {
-        let last = self.0.get_prev(&(Subject::Hub([u8::MAX; 32]), LATEST));
+        self.down_from(Subject::Hub([u8::MAX; 32]))
+            .map_while(|(subject, op)| matches!(subject, Subject::Hub(_)).then_some(op))
+    }
+
+    /// The id of each exhibit.
+    pub fn exhibits(&self) -> impl Iterator<Item = Digest> {
+        self.down_from(Subject::Exhibit(Digest([u8::MAX; 32]))).map_while(|found| match found {
+            (Subject::Exhibit(id), _) => Some(id),
+            _ => None,
+        })
+    }
+
+    /// Each subject up to `last`, in descending order, with its setting in force.
+    fn down_from(&self, last: Subject) -> impl Iterator<Item = (Subject, Op)> {
+        let last = self.0.get_prev(&(last, LATEST));
         std::iter::successors(last, |(subject, _)| self.0.get_prev(&(*subject, EARLIEST)))
-            .take_while(|(subject, _)| matches!(subject, Subject::Hub(_)))
-            .map(|&(_, (.., op))| op)
+            .map(|&(subject, (.., op))| (subject, op))
     }
 }

@@ -166,6 +166,7 @@ impl Graph {
                 !name.is_empty() && !name.contains(char::is_control),
                 "a person's name must be one line of text",
             ),
+            Setting::Exhibit { ref attachment, .. } => attachment.check_size(),
             Setting::Unfinished(_, None) => Ok(()),
             Setting::DocumentName(document, _)
             | Setting::DocumentDeleted(document, _)

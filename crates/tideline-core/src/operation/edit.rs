@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::{Format, Key, OpId};
+use super::{Attachment, Format, Key, OpId};
 use crate::{
     Malformed, Refusal,
     codec::{Put, Reader},
@@ -77,6 +77,15 @@ pub enum Setting {
     Unfinished(Key, Option<Op>),
     /// The dossier that this one has moved to, if any, which only an admin can say.
     MovedTo(Option<OpId>),
+    /// How an attached file is listed.
+    Exhibit {
+        /// The file.
+        attachment: Box<Attachment>,
+        /// Its name.
+        name: String,
+        /// Whether it is taken off the list.
+        is_deleted: bool,
+    },
 }
 
 /// A change to content.
@@ -294,6 +303,7 @@ impl Edit {
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
             | Self::Set { setting: Setting::Hub(text, _), .. }
+            | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
             Self::Delete { .. }
             | Self::Set { .. }
@@ -375,6 +385,12 @@ impl Setting {
                 out.put_byte(7);
                 out.put_option(*dossier, |dossier, out| out.put(&dossier.0));
             }
+            Self::Exhibit { attachment, name, is_deleted } => {
+                out.put_byte(10);
+                attachment.encode(out);
+                out.put_bytes(name.as_bytes());
+                out.put_byte((*is_deleted).into());
+            }
         }
     }
 
@@ -388,6 +404,11 @@ impl Setting {
             6 => Self::Hub(name(from)?, from.flag()?),
             7 => Self::MovedTo(from.option(OpId::decode)?),
             8 => Self::Unfinished(Key::decode(from)?, from.option(|from| links.op(from))?),
+            10 => Self::Exhibit {
+                attachment: Box::new(Attachment::decode(from)?),
+                name: name(from)?,
+                is_deleted: from.flag()?,
+            },
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

@@ -1,11 +1,13 @@
 //! What an operation says, and its one canonical encoding. `docs/FORMAT.md` gives the bytes.
 
+mod attachment;
 mod edit;
 mod format;
 mod id;
 mod permission;
 mod signature;
 
+pub use attachment::Attachment;
 pub use edit::{Anchor, Char, Edit, Fingerprint, Move, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};
