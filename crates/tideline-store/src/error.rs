@@ -51,6 +51,24 @@ pub enum Error {
     /// The range to be replaced holds no block.
     #[error("the log has no block in that range")]
     NoSuchBlock,
+    /// A file that was being imported could not be read to its end.
+    #[error("the file could not be read")]
+    Input(#[source] io::Error),
+    /// A file that was being imported is too large.
+    #[error("the file is larger than {} GiB", limit_bytes >> 30)]
+    FileTooLarge {
+        /// The most that was allowed.
+        limit_bytes: u64,
+    },
+    /// A blob no longer holds what was written to it.
+    #[error("the copy of that file on this disk is damaged")]
+    BlobDamaged,
+    /// A blob is intact, but the key that came with it does not open it.
+    #[error("that file cannot be decrypted, because it was attached with the wrong key")]
+    WrongBlobKey,
+    /// What was received is not the next segment of the blob.
+    #[error("part of the file was not what its hash says")]
+    FalseSegment,
     /// A record's name is not made of lower-case letters, digits, `-` and `_`.
     #[error("{0:?} cannot name a record")]
     BadRecordName(String),

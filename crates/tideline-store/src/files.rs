@@ -41,6 +41,10 @@ impl Draft {
         &self.path
     }
 
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
     pub fn sync(&self) -> Result<(), Error> {
         self.file.sync_all().at(&self.path)
     }
@@ -128,7 +132,7 @@ pub(crate) fn make_private_directory(path: &Path) -> io::Result<()> {
 
 pub(crate) fn private_file() -> OpenOptions {
     let mut options = OpenOptions::new();
-    options.write(true).create(true).mode(0o600);
+    options.read(true).write(true).create(true).mode(0o600);
     options
 }
 

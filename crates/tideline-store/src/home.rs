@@ -14,6 +14,7 @@ use hex::FromHex;
 
 use crate::{
     DossierId, Durability, Log, Records, Seed,
+    blobs::Blobs,
     cipher::Cipher,
     error::{At, Error},
     files, format, key,
@@ -22,6 +23,7 @@ use crate::{
 };
 
 const DOSSIERS: &str = "dossiers";
+const BLOBS: &str = "blobs";
 const RECORDS: &str = "records";
 /// An empty record, by which a recovered key can be recognized in a sealed home that holds no other.
 const KEY_CHECK_RECORD: &str = "key-check";
@@ -196,6 +198,11 @@ impl LockedHome {
     /// Opens a dossier's second log, likewise.
     pub fn set_aside_log(&self, dossier: &DossierId) -> Result<Log, Error> {
         self.open_log(self.set_aside_path(dossier), dossier)
+    }
+
+    /// The files that are attached to a dossier.
+    pub fn blobs(&self, dossier: &DossierId) -> Blobs {
+        Blobs::new(self.path.join(BLOBS).join(hex::encode(dossier)), self.path.join(DOSSIERS))
     }
 
     fn open_log(&self, path: PathBuf, dossier: &DossierId) -> Result<Log, Error> {

@@ -10,6 +10,7 @@
 //! records/DOSSIER.*       small values of a dossier                    Home::dossier_records
 //! dossiers/DOSSIER.db     a dossier's blocks, in SQLite                LockedHome::log
 //! dossiers/DOSSIER.*      what is kept of damage to that file          Log::load
+//! blobs/DOSSIER/HASH-SIZE an attached file, under a key of its own     LockedHome::blobs
 //! ```
 //!
 //! ```
@@ -30,6 +31,7 @@
 //! We assume of the disk only that what `fsync` has confirmed stays there, apart from occasional
 //! damage, which decryption catches. Every call blocks, so keep them off an asynchronous runtime.
 
+pub mod blobs;
 mod cipher;
 mod error;
 mod files;

@@ -1,6 +1,7 @@
 //! The store, tested through its public interface on real files and with real processes.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
 
+mod blobs;
 #[cfg(target_os = "linux")]
 mod crashes;
 mod damage;
