@@ -11,7 +11,7 @@
 //! | Modules | Are |
 //! |---|---|
 //! | `server`, `guard`, `entry`, `metrics` | The routes, who may use them, and how they are doing |
-//! | `dossiers`, `content`, `permissions`, `history`, `moving`, `network`, `status`, `damage` | The subjects |
+//! | `dossiers`, `content`, `exhibits`, `permissions`, `history`, `moving`, `network`, `status`, `damage` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
 //! | `service`, `lookup`, `sharing`, `terms`, `fingerprint`, `problem` | What every handler works with |
 
@@ -20,6 +20,7 @@ mod damage;
 mod dossiers;
 mod editor;
 mod entry;
+mod exhibits;
 mod fingerprint;
 mod guard;
 mod history;
@@ -48,6 +49,12 @@ pub use content::{
 pub use damage::{AcceptLoss, Damage};
 pub use dossiers::{Created, Identity, NewDossier, Summary};
 pub use entry::{Destination, Entry};
+pub use exhibits::{
+    attaching::Attached,
+    changes::ExhibitChange,
+    contents::Fetched,
+    listing::{Exhibit, Exhibits},
+};
 pub use guard::Access;
 pub use history::{
     bundle,

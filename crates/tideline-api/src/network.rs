@@ -161,7 +161,7 @@ impl Service {
     }
 
     /// Puts an offline peer online just far enough to dial these addresses, and no others.
-    async fn reach_for(&self, addresses: &[SocketAddr]) -> Result<(), Problem> {
+    pub(crate) async fn reach_for(&self, addresses: &[SocketAddr]) -> Result<(), Problem> {
         if self.activity.is_online() {
             return Ok(());
         }

@@ -188,8 +188,8 @@ impl From<Unprovable> for Problem {
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
-            DiskFull, InUse, Io, KeyDamaged, NewerFormat, OlderFormat, OtherKey, Sealed,
-            WrongPassphrase,
+            BlobDamaged, DiskFull, FileTooLarge, InUse, Input, Io, KeyDamaged, NewerFormat,
+            OlderFormat, OtherKey, Sealed, WrongBlobKey, WrongPassphrase,
         };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
@@ -214,6 +214,10 @@ impl From<tideline_store::Error> for Problem {
                  `import` them into a new home, given by --home",
             ),
             Io { .. } => (Kind::Failed, "check that the home is a folder that you may write to"),
+            Input(_) => (Kind::Invalid, "nothing was attached; try again"),
+            FileTooLarge { .. } => (Kind::Invalid, "nothing was attached; split it into parts"),
+            BlobDamaged => (Kind::Failed, "fetch it again while a colleague who has it is online"),
+            WrongBlobKey => (Kind::Conflict, "ask whoever attached it to attach it again"),
             _ => return Self::unexpected(error),
         };
         kind.because(with_sources(&error), hint)
@@ -262,6 +266,10 @@ impl From<tideline_node::Error> for Problem {
                 Kind::Unreachable,
                 "check that an admin granted the key that your `tideline id` prints. They leave a \
                  copy as soon as they run `tideline up` or `tideline sync`; then join again",
+            ),
+            Error::NoHolder => (
+                Kind::Unreachable,
+                "try again when a colleague who has it is online; it carries on where it stopped",
             ),
             Error::NotShared => (
                 Kind::Forbidden,

@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 use axum::{
     Extension, Json, Router,
     body::to_bytes,
-    extract::{DefaultBodyLimit, Request},
+    extract::{DefaultBodyLimit, MatchedPath, Request},
     middleware::{from_fn_with_state, map_request, map_response},
     routing::get,
     serve::ListenerExt,
@@ -24,7 +24,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::{
     Access, Kind, Problem, Service,
     content::{changes, collisions, decoding, documents, excluded, unfinished},
-    damage, dossiers, editor, entry, guard,
+    damage, dossiers, editor, entry,
+    exhibits::{self, attaching},
+    guard,
     history::{log, transfer, verify, why},
     hubs, metrics, moving, network,
     permissions::{acts, charters, dismissal, history, invitations, names, people},
@@ -112,6 +114,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(entry::offer_entry))
         .routes(routes!(sealing::seal))
         .merge(editor::routes())
+        .merge(exhibits::routes())
 }
 
 /// What can be asked without the token.
@@ -234,7 +237,11 @@ impl Server {
 
 /// A connection is closed without warning if its answer is ready before its request's body has come,
 /// and the client's next request then fails. So every body is read, even where a route needs none.
+/// A file that is being attached does not fit in memory, and its route reads it.
 async fn read_body(request: Request) -> Result<Request, Problem> {
+    if request.extensions().get::<MatchedPath>().is_some_and(|it| it.as_str() == attaching::PATH) {
+        return Ok(request);
+    }
     let (head, body) = request.into_parts();
     let bytes = to_bytes(body, BODY_BYTES).await.map_err(|error| {
         let cause = format!("the request could not be read: {error}");

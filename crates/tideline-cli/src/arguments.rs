@@ -230,6 +230,18 @@ pub enum Request {
         #[arg(long)]
         force: bool,
     },
+    /// Add a file of any kind to a dossier, as an exhibit
+    Attach {
+        dossier: String,
+        file: PathBuf,
+        /// What to call it, if not by the file's own name
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// Write an exhibit to a new file, fetching it first from a colleague if it is not here
+    Fetch { dossier: String, name: String, file: PathBuf },
+    /// List a dossier's exhibits and who holds them, after making any change that is asked for
+    Exhibits(Exhibits),
     /// Exchange work with one peer until both are done, or else with the mailboxes of the hubs
     Sync {
         dossier: String,
@@ -496,4 +508,24 @@ pub enum Bundle {
     Write { dossier: String, file: PathBuf },
     /// Take in a bundle, checking it as if it came from a peer
     Read { file: PathBuf },
+}
+
+#[derive(Args)]
+pub struct Exhibits {
+    pub dossier: String,
+    /// Whether a running peer fetches every exhibit by itself, for use offline
+    #[arg(long, value_name = "true|false", group = "change")]
+    pub keep_all: Option<bool>,
+    /// Give an exhibit another name
+    #[arg(long, num_args = 2, value_names = ["NAME", "NEW_NAME"], group = "change")]
+    pub rename: Vec<String>,
+    /// Take an exhibit off everyone's list
+    #[arg(long, value_name = "NAME", group = "change")]
+    pub delete: Option<String>,
+    /// Put a deleted exhibit back
+    #[arg(long, value_name = "NAME", group = "change")]
+    pub undelete: Option<String>,
+    /// Delete this laptop's copy of an exhibit, if a connected colleague has it
+    #[arg(long, value_name = "NAME", group = "change")]
+    pub free: Option<String>,
 }

@@ -98,15 +98,18 @@ impl Client {
         request: &impl Serialize,
     ) -> Result<T, Problem> {
         let json = serde_json::to_vec(request).map_err(Problem::unexpected)?;
-        parse(self.send(Method::POST, path, Some(("application/json", json))).await?).await
+        parse(self.send(Method::POST, path, Some(("application/json", json.into()))).await?).await
     }
 
     pub async fn post_bytes<T: DeserializeOwned>(
         &self,
         path: &str,
-        bytes: Vec<u8>,
+        bytes: impl Into<Body>,
     ) -> Result<T, Problem> {
-        parse(self.send(Method::POST, path, Some(("application/octet-stream", bytes))).await?).await
+        parse(
+            self.send(Method::POST, path, Some(("application/octet-stream", bytes.into()))).await?,
+        )
+        .await
     }
 
     /// Awaits a request, drawing the peer's progress meanwhile if standard error is a terminal.
@@ -147,11 +150,11 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        content: Option<(&'static str, Vec<u8>)>,
+        content: Option<(&'static str, Body)>,
     ) -> Result<Body, Problem> {
         let request = Request::builder().method(method).uri(path);
         let request = match content {
-            Some((kind, bytes)) => request.header(header::CONTENT_TYPE, kind).body(bytes.into()),
+            Some((kind, body)) => request.header(header::CONTENT_TYPE, kind).body(body),
             None => request.body(Body::empty()),
         };
         let request = request.map_err(Problem::unexpected)?;

@@ -68,6 +68,9 @@ pub enum Error {
     /// A request for a first copy has been left at a hub, and no member has answered it.
     #[error("no member is online, and no copy is waiting for you at the dossier's hubs")]
     NoCopyYet,
+    /// An exhibit is not here whole, and nobody who answered could send the rest.
+    #[error("nobody who holds that file could be reached")]
+    NoHolder,
     /// The peer is shutting down.
     #[error("the peer is shutting down")]
     ShuttingDown,

@@ -82,6 +82,7 @@
 
 mod dossier;
 mod error;
+mod exhibits;
 mod invitation;
 mod limits;
 mod mail;
@@ -94,6 +95,7 @@ pub use dossier::{
     summary::Summary,
 };
 pub use error::Error;
+pub use exhibits::{Availability, ExhibitReader};
 pub use invitation::{Decision, Invitation, Link};
 pub use limits::HUBS;
 pub use mail::{LastVisit, MailError};

@@ -165,3 +165,30 @@ pub const INVITATION_PATIENCE: Duration = Duration::from_secs(10);
 pub const INVITATION_GRACE: Duration = Duration::from_millis(500);
 /// How often an admin's peer collects requests from the hubs, and leaves its answers there.
 pub const INVITATION_ROUND: Duration = Duration::from_secs(60);
+
+/// How many exhibits are fetched at once. Two streams' windows leave room in a connection's for edits.
+pub const EXHIBIT_DOWNLOADS: usize = 2;
+/// How many streams about exhibits may be open with one peer before its next is refused.
+pub const EXHIBIT_STREAMS_PER_PEER: usize = 16;
+/// A holder is given up if a segment takes this long, which is 35 kbit/s.
+pub const EXHIBIT_STALL: Duration = Duration::from_secs(60);
+/// Another holder is sought if a segment takes this long. One leaves the field link in just over 4 s.
+pub const SLOW_SEGMENT: Duration = Duration::from_secs(6);
+/// How long a holder waits, with its last segment queued, to hear that the exhibit is stored.
+pub const EXHIBIT_LAST_WORD: Duration = Duration::from_secs(300);
+/// How often a holder who is waiting to send looks whether the receiver is still a member.
+pub const EXHIBIT_ACCESS_REVIEW: Duration = Duration::from_millis(50);
+/// How often the exhibits that are to be kept are sought.
+pub const EXHIBIT_ROUND: Duration = Duration::from_secs(10);
+/// The most blobs that a peer is asked about at once.
+pub const BLOBS_PER_QUESTION: usize = 1024;
+/// How long a member who has been reached has to say which of them they hold.
+pub const HOLDER_PATIENCE: Duration = Duration::from_secs(8);
+/// How long a list of exhibits waits for the connected members to say so.
+pub const HOLDER_SURVEY: Duration = Duration::from_secs(3);
+/// How many more members are dialled at a time, while no holder of an exhibit has been found.
+pub const HOLDER_BATCH: usize = 64;
+/// The time before each such batch.
+pub const HOLDER_BATCH_PAUSE: Duration = Duration::from_millis(700);
+/// How many holders of one exhibit are remembered.
+pub const REMEMBERED_HOLDERS: usize = 8;

@@ -18,6 +18,7 @@ use crate::{
         lease::{Lease, Leases},
         worker::{Job, Urgency, Worker},
     },
+    exhibits::Transfers,
     limits,
     mail::Mail,
     network::{addresses::AddressBook, connections::Contact, stream::Stream},
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub endpoint: OnceLock<Endpoint>,
     loads: Arc<Semaphore>,
     leases: Leases,
+    pub transfers: Transfers,
     pub partners_changed: Notify,
     /// Says that the mailboxes which are to be visited may have changed.
     pub routes_changed: Notify,
@@ -126,6 +128,7 @@ impl Peer {
             endpoint: OnceLock::new(),
             loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
             leases: Leases::new(),
+            transfers: Transfers::new(),
             partners_changed: Notify::new(),
             routes_changed: Notify::new(),
             network_changed: Notify::new(),

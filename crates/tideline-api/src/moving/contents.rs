@@ -1,4 +1,4 @@
-//! What is copied to a new dossier: its name and hubs, and the documents and comments as they read now.
+//! What is copied to a new dossier: its name, hubs and exhibits, and the documents and comments as they read now.
 //!
 //! A signature is good for one dossier only, so all of it becomes the work of whoever moves it. Each
 //! remark therefore begins with the name of the person who made it.
@@ -6,7 +6,8 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use tideline_core::{
-    Anchor, Author, Char, Dossier, Edit, Op, Refusal, Remark, Setting, Spans, Thread, View, limits,
+    Anchor, Attachment, Author, Char, Dossier, Edit, Exhibit, Op, Refusal, Remark, Setting, Spans,
+    Thread, View, limits,
 };
 
 use crate::Person;
@@ -46,6 +47,7 @@ impl Contents {
         }
         let mut settings = Vec::from_iter(view.title().map(|title| Setting::Title(title.into())));
         settings.extend(view.hubs().map(|address| Setting::Hub(address.into(), true)));
+        settings.extend(view.exhibits().into_iter().map(Exhibit::into_setting));
         Self { settings, documents }
     }
 
@@ -55,6 +57,15 @@ impl Contents {
 
     pub fn comments(&self) -> usize {
         self.documents.values().map(|document| document.comments.len()).sum()
+    }
+
+    /// The files of its exhibits.
+    pub fn attachments(&self) -> Vec<Attachment> {
+        let attachments = self.settings.iter().filter_map(|setting| match setting {
+            Setting::Exhibit { attachment, .. } => Some(**attachment),
+            _ => None,
+        });
+        attachments.collect()
     }
 
     /// Signs all of it in a dossier that has nothing yet.

@@ -120,8 +120,7 @@ pub(crate) async fn move_dossier(
             "nothing was made; ask again to see anew",
         ));
     }
-    let (old_id, records) =
-        (old.id().to_string(), service.peer.home().dossier_records(&old.id().0));
+    let (old_id, records) = (old.id(), service.peer.home().dossier_records(&old.id().0));
     let prepare = {
         let records = records.clone();
         move || {
@@ -136,6 +135,7 @@ pub(crate) async fn move_dossier(
     // Each step leaves alone what an interrupted attempt has done. The pointer comes last, so that
     // nobody hears of a dossier that is unfinished.
     service.peer.create(founding, Vec::new()).await?;
+    service.peer.share_attachments(old_id, new, contents.attachments()).await?;
     let fill = move |desk: &mut Desk| {
         if desk.dossier().graph().end() > Op(1) {
             return Ok(());
@@ -147,7 +147,7 @@ pub(crate) async fn move_dossier(
         let point = move |desk: &mut Desk| Pointer::of(desk.dossier()).sign(desk, new);
         service.with(&id.to_string(), point).await?;
     }
-    service.with(&old_id, move |desk| pointer.sign(desk, new)).await?;
+    service.with(&old_id.to_string(), move |desk| pointer.sign(desk, new)).await?;
     service.aside(move || attempts::finish(&records)).await??;
     Ok(Json(Created { dossier: new.to_string() }))
 }
@@ -169,6 +169,10 @@ pub(crate) async fn follow(
         let ticket = service.peer.ticket_after_move(old.id(), new, old.graph().author(pointer));
         service.join(&ticket).await?;
     }
+    // Only the files that the new dossier lists go along, since its members may be other people.
+    let copy = service.copy(&to).await?;
+    let listed = move || copy.now().exhibits().into_iter().map(|it| it.attachment).collect();
+    service.peer.share_attachments(old.id(), new, service.aside(listed).await?).await?;
     Ok(Json(Created { dossier: to }))
 }
 

@@ -6,6 +6,7 @@ mod collisions;
 mod consequences;
 mod damage;
 mod dossiers;
+mod exhibits;
 mod folders;
 mod history;
 mod hub;
@@ -178,6 +179,9 @@ impl Context {
             Request::Edit(edit) => self.edit(edit).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,
             Request::Import { dossier, folder } => self.import(&dossier, &folder).await,
+            Request::Attach { dossier, file, name } => self.attach(&dossier, &file, name).await,
+            Request::Fetch { dossier, name, file } => self.fetch(&dossier, &name, &file).await,
+            Request::Exhibits(request) => self.exhibits(request).await,
             Request::AcceptPart { dossier, who } => self.accept_part(&dossier, who).await,
             Request::Export { dossier, folder, force } => {
                 self.export(&dossier, &folder, force).await

@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod dialling;
 mod evidence;
+mod exhibits;
 mod files;
 mod first_contact;
 mod hostile;

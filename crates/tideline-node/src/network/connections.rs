@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
+    sync::Arc,
     time::{Instant, SystemTime},
 };
 
@@ -15,7 +16,7 @@ use super::{
     preview::{self, PreviewRequest},
     stream,
 };
-use crate::{Error, Peer, invitation, limits, mail, peer::unix_seconds};
+use crate::{Error, Peer, exhibits, invitation, limits, mail, peer::unix_seconds};
 
 /// How to go online.
 #[derive(Clone, Debug)]
@@ -47,6 +48,8 @@ pub(crate) struct Contact {
     pub failures: Option<(u32, Instant)>,
     /// The time in its latest request for a preview, by its own clock.
     pub last_asked_at: Option<SystemTime>,
+    /// Each stream about exhibits holds a clone.
+    pub exhibit_streams: Arc<()>,
     /// What connections that have ended carried.
     traffic: Traffic,
 }
@@ -70,6 +73,11 @@ impl Link {
 }
 
 impl Contact {
+    /// Whether its connections are needed, even if no dossier has a stream on them.
+    pub fn is_busy(&self) -> bool {
+        self.dialling_since.is_some() || Arc::strong_count(&self.exhibit_streams) > 1
+    }
+
     pub fn fail(&mut self) {
         let earlier = self.failures.map_or(0, |(count, _)| count);
         self.failures = Some((earlier.saturating_add(1), Instant::now()));
@@ -117,6 +125,7 @@ impl Peer {
         self.update_hubs();
         tokio::spawn(mail::keep_routes(self.clone(), endpoint.clone()));
         tokio::spawn(invitation::tend_invitations(self.clone(), endpoint.clone()));
+        tokio::spawn(exhibits::keep_exhibits(self.clone()));
         tokio::spawn(partners::keep_company(self.clone(), endpoint.clone()));
         Ok(endpoint.listen_address())
     }

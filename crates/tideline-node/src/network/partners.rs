@@ -285,7 +285,7 @@ fn close_unused_connections(state: &mut State) {
     let used = BTreeSet::from_iter(
         state.dossiers.values().flat_map(|slot| slot.streams.values().map(|stream| stream.link)),
     );
-    for contact in state.contacts.values_mut().filter(|contact| contact.dialling_since.is_none()) {
+    for contact in state.contacts.values_mut().filter(|contact| !contact.is_busy()) {
         contact.close("unused", |link| {
             !used.contains(&link.since) && link.since.elapsed() > limits::UNUSED_CONNECTION
         });

@@ -29,6 +29,7 @@ use crate::{
         delivery::{Delivery, Relay, Route},
         worker::Worker,
     },
+    exhibits::Upload,
     limits,
     peer::Slot,
 };
@@ -92,6 +93,10 @@ pub(crate) async fn answer(
     let refusal = sleep(limits::REFUSAL_DELAY);
     if let Some(answer) = peer.answer_note(&frame).await {
         _ = sender.send(answer).await;
+        return;
+    }
+    if let Some(upload) = Upload::accept(&peer, Key(link.connection.remote_key()), &frame).await {
+        upload.run(sender, receiver).await;
         return;
     }
     match Hello::decode(&frame) {

@@ -1,0 +1,89 @@
+//! The list of exhibits, and where each one is.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use serde::{Deserialize, Serialize};
+use tideline_node::Availability;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Answer, Person, Service, sharing::Limit};
+
+/// A dossier's exhibits.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Exhibits {
+    /// By name, with the deleted ones last.
+    pub exhibits: Vec<Exhibit>,
+    /// Whether this peer fetches every one by itself, for use offline.
+    pub keeps_all: bool,
+}
+
+/// An attached file.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Exhibit {
+    /// Its id, which survives a renaming.
+    pub id: String,
+    /// Its name.
+    pub name: String,
+    /// Its size.
+    pub bytes: u64,
+    /// Who attached it.
+    pub attached_by: Person,
+    /// Whether it has been taken off the list.
+    pub deleted: bool,
+    /// Whether all of it is on this laptop.
+    pub here: bool,
+    /// How much has come, while it is being fetched.
+    pub fetched_bytes: Option<u64>,
+    /// Some other members who held it when they were last asked.
+    pub holders: Vec<Person>,
+    /// Whether no second copy is known, so that losing one laptop may lose it.
+    pub at_risk: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Asking {
+    /// Whether to ask the connected members first which they hold. That takes up to three seconds.
+    ask: Option<bool>,
+}
+
+/// The exhibits, and who is known to hold each.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/exhibits",
+    params(("dossier" = String, Path), Limit, Asking), responses((status = OK, body = Exhibits)))]
+pub(super) async fn exhibits(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(limit): Query<Limit>,
+    Query(Asking { ask }): Query<Asking>,
+) -> Answer<Exhibits> {
+    let copy = service.copy(&dossier).await?;
+    let list = move || (limit.cut(copy.graph(), copy.now().exhibits(), |it| it.attached), copy);
+    let (listed, copy) = service.aside(list).await?;
+    let (id, attachments) = (copy.id(), Vec::from_iter(listed.iter().map(|it| it.attachment)));
+    if ask == Some(true) {
+        service.peer.survey_holders(id, &attachments).await;
+    }
+    let found = service.peer.availability(id, attachments).await?;
+    let keeps_all = service.peer.keeps_exhibits(id);
+    let describe = move || {
+        let view = copy.now();
+        let exhibits = listed.into_iter().zip(found).map(|(exhibit, found)| {
+            let Availability { is_here, fetched_bytes, holders } = found;
+            Exhibit {
+                id: exhibit.id.to_string(),
+                name: exhibit.name,
+                bytes: exhibit.attachment.size_bytes,
+                attached_by: Person::of(&view, copy.graph().author(exhibit.attached)),
+                deleted: exhibit.is_deleted,
+                here: is_here,
+                fetched_bytes,
+                at_risk: holders.len() + usize::from(is_here) < 2,
+                holders: holders.into_iter().map(|key| Person::of(&view, key)).collect(),
+            }
+        });
+        Json(Exhibits { exhibits: exhibits.collect(), keeps_all })
+    };
+    service.aside(describe).await
+}

@@ -1,0 +1,133 @@
+//! Attaching files, listing them, and getting them back.
+
+use std::{convert::Infallible, io::Write, path::Path, time::Duration};
+
+use axum::body::Body;
+use indicatif::{BinaryBytes, ProgressBar, ProgressStyle};
+use serde_json::Value;
+use tempfile::NamedTempFile;
+use tideline_api::{Attached, Exhibit, ExhibitChange, Exhibits, Fetched, Kind, Problem, list};
+use tideline_core::limits::ATTACHMENT_BYTES;
+use tokio_util::io::ReaderStream;
+
+use super::{Context, Outcome};
+use crate::{
+    arguments,
+    client::{next_chunk, segment, within},
+    console::table,
+    files::file_problem,
+};
+
+/// How much of a file is read at a time.
+const READ_BYTES: usize = 256 << 10;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(300);
+
+impl Context {
+    pub async fn attach(&self, dossier: &str, path: &Path, name: Option<String>) -> Outcome {
+        let unusable = |error| file_problem(path, &error);
+        let file = tokio::fs::File::open(path).await.map_err(unusable)?;
+        let metadata = file.metadata().await.map_err(unusable)?;
+        if metadata.is_dir() {
+            let cause = format!("{} is a folder", path.display());
+            return Err(Kind::Invalid.because(cause, "attach its files one at a time, or zip it"));
+        } else if metadata.len() > ATTACHMENT_BYTES {
+            return Err(
+                tideline_store::Error::FileTooLarge { limit_bytes: ATTACHMENT_BYTES }.into()
+            );
+        }
+        let name =
+            name.unwrap_or_else(|| path.file_name().unwrap_or_default().display().to_string());
+        let route = within(dossier, &format!("attach?name={}", segment(&name)));
+        let body = Body::from_stream(ReaderStream::with_capacity(file, READ_BYTES));
+        let attached: Attached =
+            self.client.with_progress("Attaching", self.client.post_bytes(&route, body)).await?;
+        self.console.report(&attached, |attached| {
+            let saved = format!("Saved {name:?}. It is only here until a colleague fetches it.");
+            [saved].into_iter().chain(attached.signed.caveat.clone()).collect()
+        })
+    }
+
+    pub async fn fetch(&self, dossier: &str, name: &str, path: &Path) -> Outcome {
+        let unusable = |error| file_problem(path, &error);
+        if path.symlink_metadata().is_ok() {
+            return Err(unusable(std::io::ErrorKind::AlreadyExists.into()));
+        }
+        let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
+        // This is only a trial, so that a bad path is reported before a long download.
+        NamedTempFile::new_in(folder).map_err(unusable)?;
+        let route =
+            |exhibit, verb| within(dossier, &format!("exhibits/{}/{verb}", segment(exhibit)));
+        let (fetching, bar) = (route(name, "fetch"), ProgressBar::no_length());
+        let fetched: Result<Fetched, Problem> = tokio::select! {
+            fetched = self.client.post(&fetching, &()) => fetched,
+            never = self.draw_fetch(dossier, name, &bar), if !bar.is_hidden() => match never {},
+        };
+        bar.finish_and_clear();
+        let fetched = fetched?;
+
+        // The file gets its name only once it is whole, so that nobody takes a part for the exhibit.
+        let mut draft = NamedTempFile::new_in(folder).map_err(unusable)?;
+        let mut content = self.client.stream(&route(&fetched.exhibit, "content")).await?;
+        while let Some(part) = next_chunk(&mut content).await? {
+            draft.write_all(&part).map_err(unusable)?;
+        }
+        draft.as_file().sync_all().map_err(unusable)?;
+        draft.persist_noclobber(path).map_err(|refusal| unusable(refusal.error))?;
+        self.console.report(&fetched, |Fetched { bytes, .. }| {
+            vec![format!("Verified {} and wrote it to {}.", BinaryBytes(*bytes), path.display())]
+        })
+    }
+
+    async fn draw_fetch(&self, dossier: &str, name: &str, bar: &ProgressBar) -> Infallible {
+        if let Ok(style) =
+            ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes}, {eta} left")
+        {
+            bar.set_style(style);
+        }
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let listed = self.client.get::<Exhibits>(&within(dossier, "exhibits")).await;
+            let mut exhibits = listed.into_iter().flat_map(|listed| listed.exhibits);
+            if let Some(Exhibit { bytes, fetched_bytes: Some(fetched), .. }) =
+                exhibits.find(|it| it.name == name || it.id == name)
+            {
+                bar.update(|state| state.set_len(bytes));
+                bar.set_position(fetched);
+            }
+        }
+    }
+
+    pub async fn exhibits(&self, request: arguments::Exhibits) -> Outcome {
+        let arguments::Exhibits { dossier, keep_all, rename, delete, undelete, free } = request;
+        let rename = <[String; 2]>::try_from(rename).ok();
+        let change = (rename.map(|[exhibit, name]| ExhibitChange::Rename { exhibit, name }))
+            .or(keep_all.map(ExhibitChange::KeepAll))
+            .or(delete.map(ExhibitChange::Delete))
+            .or(undelete.map(ExhibitChange::Undelete))
+            .or(free.map(ExhibitChange::Free));
+        if let Some(change) = change {
+            self.client.post::<Value>(&within(&dossier, "exhibits"), &change).await?;
+        }
+        let listed = self.client.get(&within(&dossier, "exhibits?ask=true")).await?;
+        self.console.report(&listed, |Exhibits { exhibits, keeps_all }| {
+            let mut lines = table(exhibits.iter().map(row).collect());
+            lines.extend(exhibits.is_empty().then(|| "It has no exhibits.".into()));
+            lines.extend(keeps_all.then(|| "A running peer fetches all of them by itself.".into()));
+            lines
+        })
+    }
+}
+
+fn row(exhibit: &Exhibit) -> [String; 4] {
+    let Exhibit { name, bytes, attached_by, deleted, here, holders, at_risk, .. } = exhibit;
+    let places = here.then(|| "you".into()).into_iter().chain(holders.iter().map(|it| it.plain()));
+    let places = Vec::<String>::from_iter(places);
+    let whereabouts = match (places.is_empty(), at_risk) {
+        (true, _) => "nobody has said that they hold it".into(),
+        (false, true) => format!("held only by {}, as far as is known", list(&places, "and")),
+        (false, false) => format!("held by {}", list(&places, "and")),
+    };
+    let state = if *deleted { "deleted; " } else { "" };
+    let origin = format!("from {}", attached_by.plain());
+    [name.clone(), BinaryBytes(*bytes).to_string(), origin, format!("{state}{whereabouts}")]
+}

@@ -1,0 +1,290 @@
+//! Files that are attached to a dossier, and fetched from whoever holds them.
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::{Child, Stdio},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use tideline_disk_faults::Disk;
+use tideline_harness::{Laptop, Sandbox};
+use tideline_netem::{Host, Link, Network};
+
+use crate::{await_agreement, colleague, connect, founder, refusal};
+
+/// A file of [`LARGE`] bytes takes two seconds on this.
+const SLOW: Link = Link::new(10, 24_000, 24_000, 0.0);
+const LARGE: usize = 6 << 20;
+const PHRASE: &[u8] = b"the source is the harbour master";
+
+/// Writes a file that begins with [`PHRASE`], and returns its bytes.
+fn write(sandbox: &Sandbox, name: &str, size: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; size];
+    ChaCha8Rng::seed_from_u64(size as u64).fill_bytes(&mut bytes);
+    bytes[..PHRASE.len()].copy_from_slice(PHRASE);
+    fs::write(sandbox.path().join(name), &bytes)?;
+    Ok(bytes)
+}
+
+/// The bytes that `laptop` gets for an exhibit.
+fn fetch(sandbox: &Sandbox, laptop: &Laptop, name: &str) -> Result<Vec<u8>> {
+    let reply = laptop.json(&format!("fetch d '{name}' fetched"))?;
+    let bytes = fs::read(sandbox.path().join("fetched"))?;
+    fs::remove_file(sandbox.path().join("fetched"))?;
+    assert_eq!(reply["bytes"], bytes.len());
+    Ok(bytes)
+}
+
+fn listed(laptop: &Laptop) -> Result<Vec<Value>> {
+    Ok(laptop.json("exhibits d")?["exhibits"].as_array().context("no list")?.clone())
+}
+
+fn names(laptop: &Laptop) -> Result<Vec<Value>> {
+    Ok(listed(laptop)?
+        .iter()
+        .filter(|it| it["deleted"] == false)
+        .map(|it| it["name"].clone())
+        .collect())
+}
+
+/// Waits until something is true of the first exhibit, for a minute at most.
+fn await_first(laptop: &Laptop, is_so: impl Fn(&Value) -> bool) -> Result<()> {
+    let began = Instant::now();
+    while !is_so(&laptop.process()?.api().get::<Value>("/dossiers/d/exhibits")?["exhibits"][0]) {
+        ensure!(began.elapsed().as_secs() < 60, "{} waited in vain", laptop.name);
+        sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
+/// The files in which `laptop` keeps blobs, of all its dossiers.
+fn blobs(laptop: &Laptop) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for folder in fs::read_dir(laptop.home().join("blobs"))? {
+        files.extend(fs::read_dir(folder?.path())?.flatten().map(|file| file.path()));
+    }
+    Ok(files)
+}
+
+/// Starts a peer behind a slow link.
+fn up_slowly(laptop: &mut Laptop, network: &Network) -> Result<Host> {
+    let host = network.add_host(SLOW)?;
+    laptop
+        .up_with(|it| it.arg("--manual").arg(format!("--advertise={}", host.public_address())))?;
+    network.attach(host, laptop.process()?.listen_address());
+    Ok(host)
+}
+
+fn meet(guest: &Laptop, host: &Laptop, at: Host) -> Result<()> {
+    guest.run(&format!("sync d --with {}@{}", host.key, at.public_address())).map(drop)
+}
+
+/// Begins to fetch `film`, and returns once part of it has come.
+fn begin_fetch(laptop: &Laptop) -> Result<Child> {
+    let mut command = laptop.command("fetch d film copy")?;
+    let fetching = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    await_first(laptop, |it| it["fetched_bytes"].as_u64() > Some(LARGE as u64 / 4))?;
+    Ok(fetching)
+}
+
+#[test]
+fn an_exhibit_comes_from_any_holder_and_is_never_on_a_disk_in_the_clear() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, scan) = (founder(&sandbox)?, write(&sandbox, "scan.pdf", 700_000)?);
+    assert!(ann.json("attach d scan.pdf")?["op"].is_string());
+    assert!(fetch(&sandbox, &ann, "scan.pdf")? == scan, "that needs no network");
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    ben.receive("d", &ann)?;
+    assert!(refusal(&ben, "fetch d scan.pdf copy")?.contains("nobody who holds"));
+    assert!(!sandbox.path().join("copy").exists());
+
+    connect(&mut ben, &mut ann)?;
+    assert_eq!(listed(&ann)?[0]["at_risk"], true);
+    assert!(refusal(&ann, "exhibits d --free scan.pdf")?.contains("only copy"));
+    assert!(fetch(&sandbox, &ben, "scan.pdf")? == scan);
+    assert!(ann.run("exhibits d")?.contains("held by you and Ben"));
+    ann.run("exhibits d --free scan.pdf")?;
+    assert!(blobs(&ann)?.is_empty());
+    ann.down()?;
+
+    connect(&mut cat, &mut ben)?;
+    cat.down()?;
+    assert!(fetch(&sandbox, &cat, "scan.pdf")? == scan, "she needs no running peer of her own");
+    let kept = fs::read(&blobs(&cat)?[0])?;
+    assert!(kept.len() > scan.len() && !kept.windows(PHRASE.len()).any(|it| it == PHRASE));
+    Ok(())
+}
+
+#[test]
+fn bad_input_gets_a_clear_error_and_changes_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, _) = (founder(&sandbox)?, write(&sandbox, "scan", LARGE)?);
+    ann.run("attach d scan")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    fs::File::create(sandbox.path().join("vast"))?.set_len(17 << 30)?;
+    let before = ann.field("status d", "digest")?;
+    ann.up()?;
+    ben.up()?;
+    for (laptop, line, cause) in [
+        (&ann, "attach d scan", "already an exhibit"),
+        (&ann, "attach d scan --name ' '", "cannot be a name"),
+        (&ann, "attach d absent", "cannot use absent"),
+        (&ann, "attach d Ann", "is a folder"),
+        (&ann, "attach d vast", "larger than 16 GiB"),
+        (&ben, "attach d scan --name other", "ask an admin"),
+        (&ben, "exhibits d --delete scan", "ask an admin"),
+        (&ann, "fetch d absent copy", "no exhibit is called"),
+        (&ann, "fetch d scan vast", "choose another name"),
+        (&ann, "fetch d scan absent/copy", "cannot use absent/copy"),
+    ] {
+        let complaint = refusal(laptop, line)?;
+        assert!(complaint.contains(cause), "{line}: {complaint}");
+    }
+    assert_eq!((ann.field("status d", "digest")?, blobs(&ann)?.len()), (before, 1));
+    Ok(())
+}
+
+#[test]
+fn namesakes_are_both_kept_and_a_removal_excludes_what_it_did_not_see() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let before = ann.field("status d", "digest")?;
+    let deed = write(&sandbox, "deed", 100)?;
+    ann.run("attach d deed")?;
+    assert_ne!(ann.field("status d", "digest")?, before);
+    dee.run("attach d deed")?;
+    dee.receive("d", &ann)?;
+    assert_eq!(names(&dee)?, ["deed", "deed (2)"]);
+
+    for exhibit in listed(&dee)? {
+        dee.run(&format!("exhibits d --delete {}", exhibit["id"]))?;
+    }
+    ben.receive("d", &dee)?;
+    assert_eq!(names(&ben)?, Vec::<Value>::new());
+    ann.run("revoke d Dee --yes")?;
+    let mut ann = ann;
+    connect(&mut ben, &mut ann)?;
+    await_agreement(&ben, &ann)?;
+    assert_eq!((names(&ben)?, listed(&ben)?.len()), (vec![json!("deed")], 1));
+    assert!(fetch(&sandbox, &ben, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn a_removal_stops_a_transfer_and_the_removed_get_no_more() -> Result<()> {
+    let (sandbox, network) = (Sandbox::new()?, Network::start(1)?);
+    let (mut ann, _) = (founder(&sandbox)?, write(&sandbox, "film", LARGE)?);
+    ann.run("attach d film")?;
+    let mut dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let (anns_line, dees_line) = (up_slowly(&mut ann, &network)?, up_slowly(&mut dee, &network)?);
+    meet(&dee, &ann, anns_line)?;
+
+    let mut fetching = begin_fetch(&dee)?;
+    network.set_link(dees_line, Link { down_kbit: 2_000, ..SLOW });
+    ann.run("revoke d Dee --yes")?;
+    network.set_link(dees_line, SLOW);
+    assert!(!fetching.wait()?.success());
+    assert!(refusal(&dee, "fetch d film copy")?.contains("nobody who holds"));
+    assert!(!sandbox.path().join("copy").exists());
+    Ok(())
+}
+
+#[test]
+fn a_fetch_goes_on_from_another_holder_when_one_dies() -> Result<()> {
+    let (sandbox, network) = (Sandbox::new()?, Network::start(2)?);
+    let (mut ann, film) = (founder(&sandbox)?, write(&sandbox, "film", LARGE)?);
+    ann.run("attach d film")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    let mut cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    let lines = [up_slowly(&mut ann, &network)?, up_slowly(&mut ben, &network)?];
+    let cats_line = up_slowly(&mut cat, &network)?;
+    meet(&ben, &ann, lines[0])?;
+    fetch(&sandbox, &ben, "film")?;
+    meet(&cat, &ann, lines[0])?;
+    meet(&cat, &ben, lines[1])?;
+
+    let mut fetching = begin_fetch(&cat)?;
+    let sent = || lines.map(|line| network.counters(line, cats_line).delivered_bytes);
+    drop(if sent()[0] > sent()[1] { ann.take_process() } else { ben.take_process() });
+    assert!(fetching.wait()?.success());
+    assert!(fs::read(sandbox.path().join("copy"))? == film);
+    assert!(sent().iter().all(|&bytes| bytes < LARGE as u64), "it began again: {:?}", sent());
+    Ok(())
+}
+
+#[test]
+fn an_attached_file_and_half_a_fetched_one_outlast_a_power_cut() -> Result<()> {
+    let (sandbox, network) = (Sandbox::new()?, Network::start(3)?);
+    let (mut ann, film) = (founder(&sandbox)?, write(&sandbox, "film", LARGE)?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    let anns_disk = Disk::new(ann.home(), &sandbox.path().join("anns-disk"))?;
+    ann.up_with(|command| anns_disk.attach(command))?;
+    ann.run("attach d film")?;
+    drop(ann.take_process());
+    anns_disk.cut_power()?;
+
+    let anns_line = up_slowly(&mut ann, &network)?;
+    let bens_disk = Disk::new(ben.home(), &sandbox.path().join("bens-disk"))?;
+    let bens_line = network.add_host(SLOW)?;
+    ben.up_with(|it| {
+        bens_disk.attach(it).arg(format!("--advertise={}", bens_line.public_address()))
+    })?;
+    network.attach(bens_line, ben.process()?.listen_address());
+    meet(&ben, &ann, anns_line)?;
+    let mut fetching = begin_fetch(&ben)?;
+    drop(ben.take_process());
+    bens_disk.cut_power()?;
+    assert!(!fetching.wait()?.success() && !sandbox.path().join("copy").exists());
+
+    up_slowly(&mut ben, &network)?;
+    meet(&ben, &ann, anns_line)?;
+    assert!(fetch(&sandbox, &ben, "film")? == film);
+    Ok(())
+}
+
+#[test]
+fn a_laptop_that_keeps_all_exhibits_fetches_them_unasked_and_mends_a_colleagues_copy() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let (mut ann, scan) = (founder(&sandbox)?, write(&sandbox, "scan", 700_000)?);
+    ann.run("attach d scan")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    connect(&mut ben, &mut ann)?;
+    ben.run("exhibits d --keep-all true")?;
+    await_first(&ben, |it| it["here"] == true)?;
+
+    let path = &blobs(&ann)?[0];
+    let mut bytes = fs::read(path)?;
+    bytes[600_000] ^= 1;
+    fs::write(path, bytes)?;
+    assert!(fetch(&sandbox, &ann, "scan")? == scan);
+    Ok(())
+}
+
+#[test]
+fn exhibits_go_along_when_the_work_moves() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (anns, bens) = (write(&sandbox, "anns", 100)?, write(&sandbox, "bens", 200)?);
+    ann.run("attach d anns")?;
+    ben.run("attach d bens")?;
+    connect(&mut ben, &mut ann)?;
+    let old = ann.field("status d", "dossier")?;
+    let new = ann.field("move d --yes", "dossier")?;
+    ben.sync(&old, &ann)?;
+    ben.run("follow d --yes")?;
+
+    assert_eq!(ben.field("status d", "dossier")?, new);
+    assert!(fetch(&sandbox, &ben, "anns")? == anns && fetch(&sandbox, &ann, "bens")? == bens);
+    Ok(())
+}

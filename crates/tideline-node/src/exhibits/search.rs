@@ -1,0 +1,149 @@
+//! Asking members which exhibits they hold.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use rand::seq::SliceRandom;
+use tideline_core::{Attachment, Key, OpId};
+use tideline_net::{FrameReceiver, FrameSender};
+use tideline_store::blobs::BlobId;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::{
+    blob::blob_id,
+    wire::{self, Request},
+};
+use crate::{Peer, limits};
+
+/// A stream on which a request has been sent.
+pub(super) struct Asked {
+    pub sender: FrameSender,
+    pub receiver: FrameReceiver,
+    _counted: Arc<()>,
+}
+
+/// A search for the members who hold one blob. Dropping it ends its dials.
+pub(super) struct Search {
+    peer: Peer,
+    dossier: OpId,
+    blob: BlobId,
+    questions: JoinSet<Option<Key>>,
+    unasked: Vec<Key>,
+    next_batch: Instant,
+}
+
+impl Search {
+    /// Begins by asking the members who are connected, and those who are `likely` to hold it.
+    pub fn among_likely(peer: &Peer, dossier: OpId, blob: BlobId, likely: &[Key]) -> Self {
+        let mut search = Self {
+            peer: peer.clone(),
+            dossier,
+            blob,
+            questions: JoinSet::new(),
+            unasked: Vec::new(),
+            next_batch: Instant::now() + limits::HOLDER_BATCH_PAUSE,
+        };
+        let first;
+        (first, search.unasked) = peer.colleagues_at_hand(dossier, likely);
+        search.unasked.shuffle(&mut rand::rng());
+        first.into_iter().for_each(|key| search.ask(key));
+        search
+    }
+
+    /// Leaves the other members unasked, where otherwise they are dialled in batches.
+    pub fn and_no_others(mut self) -> Self {
+        self.unasked.clear();
+        self
+    }
+
+    /// The next member who says that they hold it, unless all have been asked. Cancel-safe.
+    pub async fn next(&mut self) -> Option<Key> {
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = self.questions.join_next() => {
+                    if let Ok(Some(holder)) = answer {
+                        return Some(holder);
+                    }
+                }
+                () = sleep_until(self.next_batch), if !self.unasked.is_empty() => {
+                    self.next_batch = Instant::now() + limits::HOLDER_BATCH_PAUSE;
+                    let rest = self.unasked.len().saturating_sub(limits::HOLDER_BATCH);
+                    self.unasked.split_off(rest).into_iter().for_each(|key| self.ask(key));
+                }
+                else => return None,
+            }
+        }
+    }
+
+    fn ask(&mut self, key: Key) {
+        let (peer, dossier, blob) = (self.peer.clone(), self.dossier, self.blob);
+        self.questions.spawn(async move {
+            peer.ask_holdings(dossier, key, &[blob]).await?.contains(&blob).then_some(key)
+        });
+    }
+}
+
+impl Peer {
+    /// Asks the members who are connected which of some attachments they hold, and remembers the
+    /// answers for [`Peer::availability`]. Returns those who said just now that they hold them all.
+    pub async fn survey_holders(&self, dossier: OpId, attachments: &[Attachment]) -> Vec<Key> {
+        let blobs: Arc<[BlobId]> = attachments.iter().map(blob_id).collect();
+        let mut questions = JoinSet::new();
+        for key in self.colleagues_at_hand(dossier, &[]).0 {
+            let (peer, blobs) = (self.clone(), blobs.clone());
+            questions.spawn(timeout(limits::HOLDER_SURVEY, async move {
+                let mut holds_all = true;
+                for some in blobs.chunks(limits::BLOBS_PER_QUESTION) {
+                    let held = peer.ask_holdings(dossier, key, some).await?;
+                    holds_all &= some.iter().all(|blob| held.contains(blob));
+                }
+                holds_all.then_some(key)
+            }));
+        }
+        questions.join_all().await.into_iter().flatten().flatten().collect()
+    }
+
+    /// The other members: those who are connected or among `likely`, and then the rest.
+    fn colleagues_at_hand(&self, dossier: OpId, likely: &[Key]) -> (Vec<Key>, Vec<Key>) {
+        let (connected, summary) = (self.connected(), self.state().summary(dossier));
+        let members = summary.iter().flat_map(|summary| &summary.members);
+        let others = members.copied().filter(|&key| key != self.key());
+        others.partition(|key| connected.contains(key) || likely.contains(key))
+    }
+
+    /// Those of `blobs` that a member says they hold, if they answer.
+    async fn ask_holdings(
+        &self,
+        dossier: OpId,
+        key: Key,
+        blobs: &[BlobId],
+    ) -> Option<BTreeSet<BlobId>> {
+        let mut asked = self.ask_about_exhibits(dossier, key, Request::Holds(blobs.into())).await?;
+        let answer = timeout(limits::HOLDER_PATIENCE, asked.receiver.receive(blobs.len())).await;
+        let answer = answer.ok()?.ok()?.filter(|answer| answer.len() == blobs.len())?;
+        let held = Vec::from_iter(blobs.iter().zip(answer).map(|(&blob, byte)| (blob, byte == 1)));
+        self.note_holdings(dossier, key, held.clone()).await;
+        Some(held.into_iter().filter_map(|(blob, is_held)| is_held.then_some(blob)).collect())
+    }
+
+    /// Sends a request to a member, who is dialled if need be.
+    pub(super) async fn ask_about_exhibits(
+        &self,
+        dossier: OpId,
+        key: Key,
+        request: Request,
+    ) -> Option<Asked> {
+        let _counted = self.count_stream(key);
+        let link = self.connect(key, None).await.ok()?;
+        let asking = async {
+            let (mut sender, receiver) = link.connection.open_stream().await.ok()?;
+            sender.send(wire::header(dossier)).await.ok()?;
+            sender.send(request.encode()).await.ok()?;
+            Some(Asked { sender, receiver, _counted })
+        };
+        timeout(limits::HOLDER_PATIENCE, asking).await.ok()?
+    }
+}

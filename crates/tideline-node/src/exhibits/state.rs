@@ -1,0 +1,69 @@
+//! What the tasks that move exhibits share.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, atomic::AtomicU64},
+};
+
+use tideline_core::{Key, OpId};
+use tideline_store::blobs::BlobId;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::{Peer, limits};
+
+/// The transfers of exhibits that are under way.
+pub(crate) struct Transfers {
+    fetches: Mutex<BTreeMap<(OpId, BlobId), Weak<Fetch>>>,
+    pub(super) downloads: Semaphore,
+    /// Held from reading a record of holders until writing it.
+    revising_holders: Mutex<()>,
+    /// Says that the user has asked for a dossier's exhibits to be kept.
+    pub(super) keeping_changed: Notify,
+}
+
+/// One blob that is being fetched, however many callers want it.
+#[derive(Default)]
+pub(super) struct Fetch {
+    /// Held by the one caller that writes to the blob.
+    pub turn: tokio::sync::Mutex<()>,
+    pub received_bytes: AtomicU64,
+}
+
+impl Transfers {
+    pub fn new() -> Self {
+        Self {
+            fetches: Mutex::default(),
+            downloads: Semaphore::new(limits::EXHIBIT_DOWNLOADS),
+            revising_holders: Mutex::default(),
+            keeping_changed: Notify::new(),
+        }
+    }
+
+    /// The fetch of a blob, which lasts for as long as anyone holds it.
+    pub(super) fn join_fetch(&self, dossier: OpId, blob: BlobId) -> Arc<Fetch> {
+        let mut fetches = lock(&self.fetches);
+        fetches.retain(|_, fetch| fetch.strong_count() > 0);
+        let fetch = fetches.get(&(dossier, blob)).and_then(Weak::upgrade).unwrap_or_default();
+        fetches.insert((dossier, blob), Arc::downgrade(&fetch));
+        fetch
+    }
+
+    pub(super) fn fetch(&self, dossier: OpId, blob: BlobId) -> Option<Arc<Fetch>> {
+        lock(&self.fetches).get(&(dossier, blob))?.upgrade()
+    }
+
+    pub(super) fn lock_holders(&self) -> MutexGuard<'_, ()> {
+        lock(&self.revising_holders)
+    }
+}
+
+impl Peer {
+    /// Keeps the connections to a member open for as long as the result is held.
+    pub(super) fn count_stream(&self, member: Key) -> Arc<()> {
+        self.state().contacts.entry(member).or_default().exhibit_streams.clone()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
