@@ -60,10 +60,12 @@ schemes:
 
 # The simulator at length, where `make test` tries a few hundred seeds.
 SIM_SEEDS ?= 0..100000
+MAIL_SEEDS ?= 0..1000
 .PHONY: sim
 sim:
 	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS)
 	cargo run --release --locked -p tideline-lab -- sim --seeds $(SIM_SEEDS) --charters
+	cargo run --release --locked -p tideline-lab -- sim --seeds $(MAIL_SEEDS) --mail
 
 # The fixed seeds that .ci/run tries, each with and without charters.
 .PHONY: sim-fixed
@@ -98,7 +100,7 @@ demo: build
 
 # Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
 # room under TMPDIR and 50 GB of memory. SCRIPTS picks some.
-SCRIPTS ?= return duel siege removed faults strangers trustees crowd prolific mixtures
+SCRIPTS ?= return duel siege removed faults strangers trustees crowd prolific mixtures slow-hub
 .PHONY: scripts
 scripts: build
 	failed=0; for name in $(SCRIPTS); do \

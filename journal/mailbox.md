@@ -29,7 +29,7 @@ With that check taken out, the test of it fails.
 ## Text that is written on notice
 
 An edit links the removals that its author has applied, but not those that are only notices. The first fix had a label name the removals that came
-*before* its pack, and excused first copies. That left two leaks, which `tests/mailbox/secrecy.rs` showed by playing every run of parcels that a hub could
+*before* its pack, and excused first copies. That left two leaks, which `testing/mail-sim/tests/mailbox/secrecy.rs` showed by playing every run of parcels that a hub could
 choose: a newcomer held the text without the removal, and a colleague who was shown one pack of two sealed it for the person removed. Sessions had the same hole.
 
 | Way | |
@@ -41,6 +41,35 @@ choose: a newcomer held the text without the removal, and a colleague who was sh
 
 By itself the rule would wedge a first copy whose latest vote was by a demoted admin, since only live keys' notices are held. A member's label now has them held.
 
+## Hearing the hub first
+
+Peers used to be held back until a whole visit had been collected, for at most 5 s, or 1.5 s if the hub had not replied. That cost every return two round trips
+and the taking of a page. It also failed when it mattered: dossiers take turns on one connection, so on the office link the twentieth was never heard in
+time, and on the field link one lost packet was enough. A visit could even begin a moment before the network's age was reset, and then did not count.
+
+| Way | Round trips when there is no removal | |
+|---|---|---|
+| Let peers in once the first page's notices are held | 2, for each dossier in turn | Built, for when there is one |
+| Put the notices in the handshake's answer | 1 | They need wraps, and a past that may be in earlier packs |
+| Ask for the last urgent serial | 1 | Serials go back with the hub's disk |
+| **Ask for a random alarm that each urgent post replaces** | 1, for all dossiers, beside the colleague's own handshake | The hub learns which posts hold removals, as the next audience showed it anyway |
+
+A silent hub cannot be told from a slow one, so a bound remains: waiting for ever would let a dead hub stop two laptops in one room. But a hub that
+has answered is now waited for 30 s. `scripts/full/slow-hub.jsonl` has one that takes 7 s over each request, with and without a removal.
+
+## Sharing a full disk
+
+A quota for each key in each mailbox bounds nothing, since both are free, and a full hub refused everyone.
+
+| Way | Why not, or why |
+|---|---|
+| The hub checks a grant | It would learn rosters and ids, and anyone can found a dossier |
+| Evict the key that holds most | A flood of small keys pushes out every real first copy |
+| Evict the newest key | The flood then keeps out every later newcomer |
+| Charge a key to whoever first addressed it | Keys that nobody has addressed are as free as ever |
+| A password for each person | The only real cure, but operators would have to keep a list of 40,000 people |
+| **New keys first, then by network, then by key** | Age and addresses are the two things that a flooder must pay for |
+
 ## Wrong turns
 
 - **A poster was not credited with what they posted.** Ben then thought that Ann lacked her own work, and left all of it again for her. Eight tests
@@ -48,7 +77,6 @@ By itself the rule would wedge a first copy whose latest vote was by a demoted a
 - **Every visit worked out what each former member may read**, which walks the history, before asking whether this laptop need tell them. Ten
   catch-ups in a row, each with one more removal, went from 0.5 to 3.2 s. Now only those with a part in permissions do it, until it has been left.
 - **Every member would have uploaded each first copy at once.** An admin now does, and others only after a random wait. That was reasoned, not measured.
-- **The gate is on time.** Holding peers back until the mailbox answers would let a dead hub stop two laptops in one room, so it gives up after 1.5 s.
 
 ## Figures
 
@@ -83,7 +111,7 @@ If all 300 post after a change, their keys take about 12 MB at the hub. Each rec
 
 ## How it was checked
 
-`crates/tideline-hub/tests/mailbox` runs real replicas against the hub's real store, with six kinds of lie and two of sabotage. 400 random stories
+`testing/mail-sim` runs real replicas against the hub's real store, with six kinds of lie and two of sabotage. 400 random stories
 passed (`SEEDS=20`). The thief in them shares no code with the mailbox. `crates/tideline-cli/tests/cli/mailbox.rs` has real processes and a power cut.
 Three deliberate breakages each failed a test: sealing for everyone ever named, ignoring doubts, and serving peers before collecting.
 

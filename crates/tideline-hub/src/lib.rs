@@ -42,5 +42,5 @@ mod server;
 mod sockets;
 
 pub use error::StartError;
-pub use mailbox::{Store, StoreError};
+pub use mailbox::{Caller, Store, StoreError};
 pub use server::{Config, Server};

@@ -42,10 +42,22 @@ pub const PARCEL_TENURE_S: u32 = 24 * 3600;
 pub const EXPIRY_PERIOD: Duration = Duration::from_secs(3600);
 /// What a parcel is charged besides its label and body, for its row and its indexes.
 pub const PARCEL_OVERHEAD_BYTES: usize = 256;
+/// What a wrap is charged, with its recipient's key and alarm.
+pub const WRAP_BYTES: usize = 256;
+/// A key is new for a week after its first post.
+pub const NEW_POSTER_S: u32 = 7 * 24 * 3600;
+/// On a full disk, new keys make room first while they hold more than one part in this many.
+pub const NEW_POSTERS_PARTS: u64 = 4;
+/// The most alarms in a first answer, which takes 16 bytes for each.
+pub const LISTED_ALARMS: usize = 256;
+/// The most that are read to find those.
+pub const SCANNED_ALARMS: usize = 4096;
 /// The most parcels that one page looks at, those from posters whom it passes over included.
 pub const SCANNED_PARCELS: usize = 32_768;
 /// How many large requests to the mailboxes are read at once.
 pub const MAILBOX_REQUESTS: usize = 32;
+/// How many of those may be from one network.
+pub const MAILBOX_REQUESTS_EACH: usize = 8;
 /// A request of at most this size does not wait for one of those places.
 pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 /// How long one request may take. A full pack takes 70 s to leave the field link.

@@ -15,18 +15,21 @@ use crate::{
     limits,
     repair::Repair,
     wire::{
-        Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request, Serial,
-        poster_hint,
+        Alarm, Audience, Collect, Cursor, KeyId, MailboxId, Page, PosterHint, Reply, Request,
+        Serial, poster_hint,
     },
 };
 
 const WHAT: &str = "a mailbox's record";
+const RECORD_VERSION: &[u8; 8] = b"mailbox2";
 
 /// What one laptop knows of one dossier's parcels at one hub. It belongs with one loaded replica,
 /// and a host saves it after each visit. Losing it costs only a longer visit.
 #[derive(Clone, Debug, Default)]
 pub struct Mailbox {
     pub(crate) cursor: Cursor,
+    /// The alarm of the last page, when everything was last collected.
+    pub(crate) alarm: Alarm,
     /// The posters who were strangers when their parcels went by, each with the first of those.
     pub(crate) skipped: BTreeMap<PosterHint, Serial>,
     pub(crate) coverage: Coverage,
@@ -51,7 +54,7 @@ impl Mailbox {
     pub fn restore<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Self {
         let mut mailbox = Self::decode(saved, replica).unwrap_or_default();
         if !replica.is_complete() || replica.is_damaged() {
-            mailbox.cursor.serial = 0;
+            (mailbox.cursor.serial, mailbox.alarm) = (0, Alarm::default());
         }
         if replica.is_damaged() {
             mailbox.repair.note_unknown_gap();
@@ -144,7 +147,9 @@ impl Mailbox {
     pub fn encode<D: Disk>(&self, replica: &Replica<D>) -> Vec<u8> {
         let mut bytes = Vec::new();
         let out = &mut bytes;
+        out.put(RECORD_VERSION);
         self.cursor.encode(out);
+        out.put(&self.alarm);
         out.put_list(&Vec::from_iter(self.posters(replica)), |hint, out| out.put(hint));
         out.put_option(self.settled, |digest, out| out.put(&digest.0));
         out.put_number(self.report_due_at_s(replica));
@@ -163,10 +168,11 @@ impl Mailbox {
 
     fn decode<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Result<Self, Malformed> {
         let from = &mut Reader::new(saved);
-        let Bookmark { cursor, settled, .. } = Bookmark::read(from)?;
+        let Bookmark { cursor, alarm, settled, .. } = Bookmark::read(from)?;
         let skipped = |from: &mut Reader| Ok::<_, Malformed>((from.array()?, from.number()?));
         Ok(Self {
             cursor,
+            alarm,
             settled,
             skipped: from.list(usize::MAX, WHAT, skipped)?.into_iter().collect(),
             coverage: Coverage::decode(replica.dossier().graph(), from)?,
@@ -195,6 +201,8 @@ pub(crate) fn audience<D: Disk>(replica: &Replica<D>) -> Audience {
 #[derive(Clone, Debug)]
 pub struct Bookmark {
     cursor: Cursor,
+    /// Unless the hub has another alarm than this, no removal is waiting there.
+    pub alarm: Alarm,
     posters: Vec<PosterHint>,
     settled: Option<Digest>,
     report_due_at_s: u32,
@@ -207,8 +215,12 @@ impl Bookmark {
     }
 
     fn read(from: &mut Reader) -> Result<Self, Malformed> {
+        if from.array()? != *RECORD_VERSION {
+            return Err(Malformed::Unknown(WHAT));
+        }
         Ok(Self {
             cursor: Cursor::decode(from)?,
+            alarm: from.array()?,
             posters: from.list(limits::RECIPIENTS, WHAT, Reader::array)?,
             settled: from.option(|from| from.array().map(Digest))?,
             report_due_at_s: from.number()?,
@@ -220,7 +232,7 @@ impl Bookmark {
         let collect = Collect { cursor: self.cursor, posters: self.posters, ..Collect::default() };
         let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
         (self.settled == Some(digest) && now_s < self.report_due_at_s)
-            .then_some(Request::Exchange { mailbox, keys, parcels, collect })
+            .then_some(Request::Exchange { mailbox, keys, parcels, is_urgent: false, collect })
     }
 
     /// Whether the reply to a peek shows that a visit would change nothing.

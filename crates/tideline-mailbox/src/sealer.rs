@@ -145,6 +145,7 @@ impl Sealer {
                 members,
             } => {
                 let (mut keys, mut parcels) = (Vec::new(), Vec::new());
+                let is_urgent = outgoing.iter().any(|it| matches!(it.label, Label::Notices { .. }));
                 for Outgoing { audience, label, body } in outgoing {
                     let key = ParcelKey::derive(
                         (self.signer.key(), &self.seed),
@@ -165,7 +166,7 @@ impl Sealer {
                 }
                 self.last_posted = parcels.last().map(|it| it.signature).or(self.last_posted);
                 self.members = members;
-                Request::Exchange { mailbox, keys, parcels, collect }
+                Request::Exchange { mailbox, keys, parcels, is_urgent, collect }
             }
         }
     }

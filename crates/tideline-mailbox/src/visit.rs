@@ -12,7 +12,7 @@ use crate::{
     mailbox::audience,
     posting::{Outgoing, Post},
     sealer::{Body, Contents, Drafted, Received},
-    wire::{Cursor, Refusal, Serial},
+    wire::{Alarm, Cursor, Refusal, Serial},
 };
 
 /// Why a visit ended early. Whatever was collected until then is kept.
@@ -64,9 +64,17 @@ enum Phase {
     #[default]
     Listing,
     /// It takes a page's parcels in order, fetching the bodies that it needs.
-    Taking { parcels: VecDeque<Received>, end: Cursor, has_more: bool },
+    Taking { parcels: VecDeque<Received>, end: PageEnd },
     /// It has read everything, and posts what is lacking.
     Posting,
+}
+
+/// What a page says of the mailbox beyond its own parcels.
+#[derive(Clone, Copy, Debug)]
+struct PageEnd {
+    cursor: Cursor,
+    alarm: Alarm,
+    has_more: bool,
 }
 
 /// One visit to a mailbox. The [crate's page](crate) says how to drive it.
@@ -79,8 +87,10 @@ pub struct Visit {
     has_whole_copy: bool,
     /// Whether the latest post has yet to be seen in a page.
     awaits_receipt: bool,
-    /// Whether everything that was waiting at the start has been taken.
-    has_collected: bool,
+    /// Whether every removal that was waiting at the start is enforced, or never will be.
+    has_heard: bool,
+    /// Whether a page has passed over a poster, who may turn out to be an admin.
+    has_skipped: bool,
     /// The size of the ledger when the waiting notices were last tried, unless a reply has come since.
     notices_tried_at: Option<usize>,
     /// Whether notices have been held since the host was last told to save them.
@@ -100,9 +110,10 @@ impl Visit {
         Self { is_volunteer, ..Self::default() }
     }
 
-    /// Whether everything that was waiting at the start has been taken, revocations included.
-    pub fn has_collected(&self) -> bool {
-        self.has_collected
+    /// Whether every removal that was waiting at the start is enforced. That is usually so as soon as
+    /// the last page has come, before any pack is fetched or taken.
+    pub fn has_heard_removals(&self) -> bool {
+        self.has_heard
     }
 
     /// Takes the reply to the last request.
@@ -116,11 +127,10 @@ impl Visit {
             (Contents::Page(page, parcels), Phase::Listing | Phase::Posting) => {
                 mailbox.begin_page(&page);
                 self.room_bytes = page.room_bytes.into();
-                self.phase = Phase::Taking {
-                    parcels: parcels.into(),
-                    end: page.cursor,
-                    has_more: page.has_more,
-                };
+                self.has_skipped |= !page.skipped.is_empty();
+                let end =
+                    PageEnd { cursor: page.cursor, alarm: page.alarm, has_more: page.has_more };
+                self.phase = Phase::Taking { parcels: parcels.into(), end };
             }
             (Contents::Bodies(bodies), Phase::Taking { parcels, .. }) if !bodies.is_empty() => {
                 bodies.into_iter().for_each(|(serial, body)| fill_in(parcels, serial, body));
@@ -180,7 +190,7 @@ impl Visit {
 
     /// Takes the notices that are at hand, and then the next parcel, unless something must come first.
     fn take_parcel<D: Disk>(&mut self, mut collector: Collector<D>) -> Result<Step, VisitError> {
-        let Phase::Taking { parcels, end, has_more } = &mut self.phase else {
+        let Phase::Taking { parcels, end } = &mut self.phase else {
             return Ok(Step::Again);
         };
         let is_blocked = parcels.front().is_none_or(|parcel| collector.lacks_removals(parcel));
@@ -189,6 +199,12 @@ impl Visit {
             self.notices_tried_at = Some(ledger_size);
             self.has_unsaved_notices |=
                 collector.take_notices(self.notices.iter().chain(&*parcels));
+            let is_lacking =
+                self.notices.iter().chain(&*parcels).any(|it| collector.lacks_removals(it));
+            if !(self.has_heard || is_lacking || end.has_more || self.has_skipped) {
+                self.has_heard = true;
+                return Ok(Step::Again);
+            }
         }
         if parcels.front().is_some_and(|parcel| collector.wanted_body(parcel).is_some()) {
             let (notices, packs): (Vec<_>, Vec<_>) =
@@ -204,9 +220,8 @@ impl Visit {
             return Ok(Step::SaveNotices);
         }
         let Some(parcel) = parcels.pop_front() else {
-            collector.mailbox.cursor = *end;
-            let has_more = *has_more;
-            return self.end_page(collector, has_more).map(|()| Step::Again);
+            let end = *end;
+            return self.end_page(collector, end).map(|()| Step::Again);
         };
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.contents.as_ref().is_some_and(|it| it.is_receipt);
@@ -220,9 +235,10 @@ impl Visit {
     fn end_page<D: Disk>(
         &mut self,
         collector: Collector<D>,
-        has_more: bool,
+        PageEnd { cursor, alarm, has_more }: PageEnd,
     ) -> Result<(), VisitError> {
         let Collector { mailbox, replica, .. } = collector;
+        mailbox.cursor = cursor;
         // Someone who is back with an empty disk must not sign before all their own work is here.
         if !has_more && self.has_whole_copy && replica.access(replica.owner()) == Access::Member {
             replica.complete();
@@ -231,7 +247,7 @@ impl Visit {
             self.phase = Phase::Listing;
             return Ok(());
         }
-        (self.phase, self.has_collected) = (Phase::Posting, true);
+        (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
     }

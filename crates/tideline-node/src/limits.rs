@@ -144,12 +144,15 @@ pub const MAIL_OTHERS_DELAY: Duration = Duration::from_secs(2);
 pub const MAIL_SPREAD: Duration = Duration::from_millis(200);
 /// How long a peer that is shutting down spends on leaving its last work.
 pub const MAIL_FAREWELL: Duration = Duration::from_secs(3);
-/// On a new network, other peers wait this long for a mailbox to answer: two round trips of the field link.
+/// On a new network, other peers wait this long for a silent hub. That is a round trip of the field
+/// link, with time to spare for a lost packet on most others.
 pub const MAIL_ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
-/// If it has answered, they wait this long in all for what it holds to be taken.
-pub const MAIL_COLLECTION_PATIENCE: Duration = Duration::from_secs(5);
-/// How often they look whether that is over.
-pub const MAIL_REVIEW: Duration = Duration::from_millis(10);
+/// They wait only this long if another of the dossier's hubs has been heard.
+pub const MAIL_SECOND_HUB_PATIENCE: Duration = Duration::from_millis(500);
+/// They wait this long in all for a hub that has answered, and may hold a removal.
+pub const MAIL_REMOVAL_PATIENCE: Duration = Duration::from_secs(30);
+/// How often they look whether a hub has turned out to be down, or their patience has run out.
+pub const MAIL_REVIEW: Duration = Duration::from_millis(20);
 /// How long one request to a mailbox may take. A full pack takes 70 s to leave the field link.
 pub const MAIL_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long a visit keeps the dossier's thread before other jobs have a turn.

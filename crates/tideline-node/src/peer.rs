@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     pub partners_changed: Notify,
     /// Says that the mailboxes which are to be visited may have changed.
     pub routes_changed: Notify,
+    /// Says that a hub may have ruled out a removal, or that one has been enforced.
+    pub mail_heard: Arc<Notify>,
     /// Wakes the dials that began on an earlier network.
     pub network_changed: Notify,
     /// Held while the address book is written, so that whoever saves it next waits for that.
@@ -131,6 +133,7 @@ impl Peer {
             transfers: Transfers::new(),
             partners_changed: Notify::new(),
             routes_changed: Notify::new(),
+            mail_heard: Arc::default(),
             network_changed: Notify::new(),
             saving_addresses: Mutex::default(),
             revising_invitations: Mutex::default(),

@@ -106,6 +106,11 @@ impl Remote {
         self.tell(&format!("/dossiers/{dossier}/sync?digest=false"), &json!({"with": with}))
     }
 
+    /// Collects what is waiting at a dossier's hubs, and leaves there what others lack.
+    pub fn visit_hubs(&self, dossier: OpId) -> Result<()> {
+        self.tell(&format!("/dossiers/{dossier}/sync?digest=false"), &json!({}))
+    }
+
     /// Fetches a first copy with a ticket from `host`.
     pub fn join(&self, dossier: OpId, host: &Self) -> Result<()> {
         let ticket: Value = host.ask(|api| api.get(&format!("/dossiers/{dossier}/ticket")))?;

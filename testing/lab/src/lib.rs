@@ -9,6 +9,7 @@ pub mod demo;
 pub mod fleet;
 pub mod histories;
 pub mod hostile_client;
+mod hostile_hub;
 pub mod intruder;
 pub mod judge;
 pub mod output;

@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Days on which the trustees also propose charters, vote, and vote one another out.
     #[arg(long)]
     charters: bool,
+    /// Weeks in which laptops meet only through a hub that lies, and a member spoils what he posts.
+    #[arg(long, conflicts_with = "charters")]
+    mail: bool,
     /// How many to run at once. By default, one on each core.
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -61,8 +64,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let next_seed = || lock().0.next();
     let work = || {
         std::iter::from_fn(next_seed).try_for_each(|seed| {
-            let outcome = catch_unwind(|| story::run_day(seed, day))
-                .unwrap_or_else(|_| Err(anyhow!("a panic")));
+            let outcome = catch_unwind(|| match arguments.mail {
+                true => tideline_mail_sim::story::play(seed).map(|played| played.outcome),
+                false => story::run_day(seed, day),
+            })
+            .unwrap_or_else(|_| Err(anyhow!("a panic")));
             lock().1.count(seed, outcome, is_alone)
         })
     };

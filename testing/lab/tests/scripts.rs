@@ -123,6 +123,11 @@ fn duels_end_alike_in_every_order() -> Result<()> {
 }
 
 #[test]
+fn laptops_that_never_meet_converge_through_a_hostile_hub() -> Result<()> {
+    passes("mailbox")
+}
+
+#[test]
 fn honest_peers_converge_under_siege() -> Result<()> {
     passes("siege")
 }

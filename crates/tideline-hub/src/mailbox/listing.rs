@@ -12,6 +12,7 @@ use tideline_mailbox::{
     },
 };
 
+use super::alarms;
 use crate::limits;
 
 /// The next page for `caller`, who has this much room to post.
@@ -40,8 +41,8 @@ pub(super) fn page(
     let serial = if is_restart { 0 } else { collect.cursor.serial };
     let cursor =
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
-    let page =
-        Page { cursor, is_restart, has_lost: serial < lost_through, room_bytes, ..Page::default() };
+    let (has_lost, alarm) = (serial < lost_through, alarms::one(database, mailbox, caller)?);
+    let page = Page { cursor, is_restart, has_lost, alarm, room_bytes, ..Page::default() };
 
     let mut listing =
         Listing { database, caller, page, keys: BTreeMap::new(), body_sizes: Vec::new(), bytes: 0 };

@@ -1,11 +1,14 @@
 //! The mailbox half of a hub. It stores parcels that it cannot open, and knows no roster: a parcel
 //! is shown to the keys that its poster wrapped it for.
 
+mod alarms;
 mod listing;
 mod posting;
 mod service;
+mod shares;
 mod slots;
 mod store;
 
 pub(crate) use service::Service;
+pub use shares::Caller;
 pub use store::{Store, StoreError};

@@ -1,19 +1,21 @@
 //! Storing a post. A poster's parcels can push out only that poster's own, once those are a day old.
 
+use std::collections::BTreeSet;
+
 use rusqlite::{Connection, OptionalExtension, Result, params};
-use tideline_core::Key;
 use tideline_mailbox::{
     limits::QUOTA_BYTES,
-    wire::{MailboxId, Parcel, Refusal, Serial, Wrap, WrappedKey},
+    wire::{MailboxId, Parcel, Refusal, Serial, WrappedKey},
 };
 
+use super::{Caller, alarms, shares};
 use crate::limits;
 
 /// One poster's dealings with one mailbox, inside a transaction.
 pub(super) struct Post<'a> {
     pub database: &'a Connection,
     pub mailbox: MailboxId,
-    pub poster: Key,
+    pub poster: Caller,
     pub now_s: u32,
 }
 
@@ -23,12 +25,14 @@ impl Post<'_> {
         &self,
         keys: &[WrappedKey],
         parcels: &[Parcel],
+        is_urgent: bool,
         run: i64,
     ) -> Result<Result<(), Refusal>> {
         if parcels.is_empty() {
             return Ok(Ok(()));
         }
         let (mailbox, mut serial) = self.open_mailbox(run)?;
+        let mut used_keys = BTreeSet::new();
         for parcel in parcels {
             let mut bytes = limits::PARCEL_OVERHEAD_BYTES + parcel.label.len() + parcel.body.len();
             let key =
@@ -36,13 +40,15 @@ impl Post<'_> {
                 {
                     (Some(known), _) => known,
                     (None, Some(new)) => {
-                        bytes += new.wraps.len() * (size_of::<Wrap>() + size_of::<Key>());
+                        bytes += new.wraps.len() * limits::WRAP_BYTES;
                         self.store_key(mailbox, new)?
                     }
                     (None, None) => return Ok(Err(Refusal::UnknownKey)),
                 };
             let Some(next) = serial.checked_add(1) else { return Ok(Err(Refusal::NoSpace)) };
             serial = next;
+            used_keys.insert(key);
+            shares::charge(self.database, self.poster, bytes, self.now_s)?;
             let Parcel { body_hash, signature, label, body, .. } = parcel;
             self.database
                 .prepare_cached("INSERT INTO parcels VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
@@ -62,7 +68,10 @@ impl Post<'_> {
             "UPDATE mailboxes SET last_serial = ? WHERE row = ?",
             params![serial, mailbox],
         )?;
-        self.make_room(mailbox)
+        if is_urgent {
+            alarms::raise(self.database, mailbox, &used_keys)?;
+        }
+        self.keep_within_quota(mailbox)
     }
 
     /// How much more the poster could store today.
@@ -86,7 +95,7 @@ impl Post<'_> {
     fn find_key(&self, mailbox: i64, parcel: &Parcel) -> Result<Option<i64>> {
         self.database
             .prepare_cached("SELECT row FROM keys WHERE mailbox = ? AND poster = ? AND id = ?")?
-            .query_row(params![mailbox, self.poster.0, parcel.key], |row| row.get(0))
+            .query_row(params![mailbox, self.poster.key.0, parcel.key], |row| row.get(0))
             .optional()
     }
 
@@ -98,7 +107,7 @@ impl Post<'_> {
         let row = self
             .database
             .prepare_cached("INSERT INTO keys VALUES (NULL, ?, ?, ?, ?)")?
-            .insert(params![mailbox, self.poster.0, id, audience.id()])?;
+            .insert(params![mailbox, self.poster.key.0, id, audience.id()])?;
         let mut insert = self.database.prepare_cached("INSERT INTO wraps VALUES (?, ?, ?)")?;
         for (recipient, wrap) in audience.keys().iter().zip(wraps) {
             insert.execute(params![row, recipient.0, wrap])?;
@@ -112,13 +121,13 @@ impl Post<'_> {
              JOIN keys ON keys.mailbox = mailboxes.row JOIN parcels ON parcels.key = keys.row
              WHERE mailboxes.id = ? AND poster = ? AND posted_at_s >= ?",
         )?;
-        sum.query_row(params![self.mailbox.0, self.poster.0, since_s], |row| row.get(0))
+        sum.query_row(params![self.mailbox.0, self.poster.key.0, since_s], |row| row.get(0))
             .map(i64::unsigned_abs)
     }
 
     /// Removes the poster's oldest parcels until they are within their quota. A recent one is never
     /// removed, or a backlog that is larger than the quota would push out its own beginning.
-    fn make_room(&self, mailbox: i64) -> Result<Result<(), Refusal>> {
+    fn keep_within_quota(&self, mailbox: i64) -> Result<Result<(), Refusal>> {
         let mut excess = self.bytes_since(0)?.saturating_sub(QUOTA_BYTES);
         if excess == 0 {
             return Ok(Ok(()));
@@ -128,7 +137,8 @@ impl Post<'_> {
              WHERE keys.mailbox = ? AND poster = ? AND posted_at_s < ? ORDER BY serial",
         )?;
         let before_s = self.now_s.saturating_sub(limits::PARCEL_TENURE_S);
-        let old = old.query_map(params![mailbox, self.poster.0, before_s], |row| row.try_into())?;
+        let old =
+            old.query_map(params![mailbox, self.poster.key.0, before_s], |row| row.try_into())?;
         for (serial, bytes) in old.collect::<Result<Vec<(Serial, u32)>>>()? {
             let parcel = params![mailbox, serial];
             self.database

@@ -2,9 +2,9 @@
 //! reach over UDP on the port after the hub's, or else through the hub's own relay.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -19,7 +19,7 @@ use tokio::{
     time::{interval, timeout},
 };
 
-use super::Store;
+use super::{Caller, Store};
 use crate::{identity::Identity, limits, metrics::Metrics};
 
 pub(crate) struct Service {
@@ -28,6 +28,8 @@ pub(crate) struct Service {
     store: Mutex<Store>,
     /// Bounds the memory of the requests that are being read and answered.
     places: Semaphore,
+    /// Each network's part of those places, while any of its requests has or awaits one.
+    places_by_network: Mutex<BTreeMap<Vec<u8>, Weak<Semaphore>>>,
     metrics: Arc<Metrics>,
 }
 
@@ -58,14 +60,47 @@ impl Service {
             Hub::new(identity.key(), identity.password, vec![from_this_machine(listen)]);
         endpoint.set_hubs(own_relay.into_iter().map(|hub| (hub, BTreeSet::new())).collect());
         let (password, places) = (identity.password, Semaphore::new(limits::MAILBOX_REQUESTS));
-        Ok(Self { endpoint, password, store: Mutex::new(store), places, metrics })
+        let (store, places_by_network) = (Mutex::new(store), Mutex::default());
+        Ok(Self { endpoint, password, store, places, places_by_network, metrics })
     }
 
     /// Answers callers until the endpoint is closed.
     pub async fn serve(self: Arc<Self>) {
-        while let Some(connection) = self.endpoint.accept().await {
-            tokio::spawn(self.clone().serve_caller(connection));
+        let requests = async {
+            while let Some(connection) = self.endpoint.accept().await {
+                tokio::spawn(self.clone().serve_caller(connection));
+            }
+        };
+        tokio::join!(requests, self.tell_alarms());
+    }
+
+    /// Answers each dial whose question is the password with the caller's alarms.
+    async fn tell_alarms(self: &Arc<Self>) {
+        while let Some(question) = self.endpoint.next_question().await {
+            let caller = Key(question.caller);
+            if self.is_password(&question.bytes)
+                && let Some(Some(alarms)) =
+                    self.clone().with_store(move |it| it.alarms(caller)).await
+            {
+                question.answer(alarms.encode());
+            }
         }
+    }
+
+    /// Hashes are compared in constant time.
+    fn is_password(&self, shown: &[u8]) -> bool {
+        blake3::hash(shown) == blake3::hash(&self.password.0)
+    }
+
+    /// The places that a caller's network may take, so that its slow uploads hold up no other's.
+    fn places_of(&self, caller: Caller) -> Arc<Semaphore> {
+        let mut networks = self.places_by_network.lock().unwrap_or_else(PoisonError::into_inner);
+        networks.retain(|_, places| places.strong_count() > 0);
+        let known = networks.entry(caller.network()).or_default();
+        let places = known.upgrade();
+        let places = places.unwrap_or_else(|| Semaphore::new(limits::MAILBOX_REQUESTS_EACH).into());
+        *known = Arc::downgrade(&places);
+        places
     }
 
     /// Removes expired parcels now and then, for ever.
@@ -95,13 +130,18 @@ impl Service {
         (mut sender, mut receiver): (FrameSender, FrameReceiver),
     ) -> Option<()> {
         let shown = receiver.receive(size_of::<Password>()).await.ok()??;
-        // Hashes are compared in constant time.
-        (blake3::hash(&shown) == blake3::hash(&self.password.0)).then(|| connection.admit())?;
+        self.is_password(&shown).then(|| connection.admit())?;
+        let caller =
+            Caller { key: Key(connection.remote_key()), address: connection.remote_address() };
         // Polls and keystrokes are small, and must not queue behind slow uploads.
         let is_large = receiver.peek_if_longer(limits::SMALL_REQUEST_BYTES).await.ok()?.is_some();
-        let _place = if is_large { Some(self.places.acquire().await.ok()?) } else { None };
+        let _places = match is_large {
+            true => {
+                Some((self.places_of(caller).acquire_owned().await, self.places.acquire().await))
+            }
+            false => None,
+        };
         let request = Request::decode(&receiver.receive(FRAME_BYTES).await.ok()??).ok()?;
-        let caller = Key(connection.remote_key());
         let reply =
             self.clone().with_store(move |store| store.answer(caller, &request, unix_seconds()));
         let reply = reply.await?.encode();

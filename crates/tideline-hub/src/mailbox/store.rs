@@ -10,9 +10,9 @@ use std::{
 
 use rusqlite::{Connection, ErrorCode, Transaction};
 use tideline_core::Key;
-use tideline_mailbox::wire::{Refusal, Reply, Request};
+use tideline_mailbox::wire::{Alarms, Refusal, Reply, Request};
 
-use super::{listing, posting::Post, slots};
+use super::{Caller, alarms, listing, posting::Post, shares, slots};
 use crate::limits;
 
 const SCHEMA: &str = "
@@ -38,6 +38,15 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS slots (
         slot BLOB NOT NULL, author BLOB NOT NULL, note BLOB NOT NULL, posted_at_s INTEGER NOT NULL,
         PRIMARY KEY (slot, author)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS alarms (
+        row INTEGER PRIMARY KEY, key INTEGER NOT NULL REFERENCES keys ON DELETE CASCADE,
+        recipient BLOB NOT NULL, mailbox INTEGER NOT NULL, alarm BLOB NOT NULL, UNIQUE (key, recipient));
+    CREATE TABLE IF NOT EXISTS posters (
+        key BLOB PRIMARY KEY, network BLOB NOT NULL, since_s INTEGER NOT NULL,
+        bytes INTEGER NOT NULL) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS alarms_by_recipient ON alarms (recipient, mailbox);
+    CREATE INDEX IF NOT EXISTS keys_by_poster ON keys (poster);
+    CREATE INDEX IF NOT EXISTS slots_by_author ON slots (author);
     CREATE INDEX IF NOT EXISTS parcels_by_key ON parcels (key, posted_at_s, bytes);";
 
 /// Why the mailboxes could not be opened.
@@ -61,8 +70,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens the file at `path`, or with no path keeps everything in memory. Posts are refused once
-    /// it holds `capacity_bytes`.
+    /// Opens the file at `path`, or with no path keeps everything in memory. Beyond
+    /// `capacity_bytes`, a post pushes out the parcels of whoever holds most, or is refused.
     pub fn open(path: Option<&Path>, capacity_bytes: u64) -> Result<Self, StoreError> {
         let database = match connect(path) {
             Err(error) if is_damage(&error) => begin_afresh(path)?,
@@ -72,30 +81,40 @@ impl Store {
     }
 
     /// Answers a request from `caller`, at this time in Unix seconds.
-    pub fn answer(&mut self, caller: Key, request: &Request, now_s: u32) -> Reply {
-        let (run, is_full) = (self.run, self.size_bytes() >= self.capacity_bytes);
-        let answered = self.transact(|database| match request {
-            Request::Slot { note, .. } if is_full && !note.is_empty() => Ok(Err(Refusal::NoSpace)),
-            Request::Slot { slot, note } => {
-                slots::exchange(database, *slot, caller, note, now_s).map(Ok)
+    pub fn answer(&mut self, caller: impl Into<Caller>, request: &Request, now_s: u32) -> Reply {
+        let (caller, run, capacity_bytes) = (caller.into(), self.run, self.capacity_bytes);
+        let is_adding = match request {
+            Request::Exchange { parcels, .. } => !parcels.is_empty(),
+            Request::Slot { note, .. } => !note.is_empty(),
+            Request::Fetch { .. } => false,
+        };
+        let answered = self.transact(|database| {
+            if is_adding && !shares::make_room(database, caller.key, capacity_bytes, now_s)? {
+                return Ok(Err(Refusal::NoSpace));
             }
-            Request::Fetch { mailbox, serials } => {
-                listing::bodies(database, *mailbox, caller, serials).map(Ok)
-            }
-            Request::Exchange { parcels, .. } if is_full && !parcels.is_empty() => {
-                Ok(Err(Refusal::NoSpace))
-            }
-            Request::Exchange { mailbox, keys, parcels, collect } => {
-                let post = Post { database, mailbox: *mailbox, poster: caller, now_s };
-                if let Err(refusal) = post.store(keys, parcels, run)? {
-                    return Ok(Err(refusal));
+            match request {
+                Request::Slot { slot, note } => {
+                    slots::exchange(database, *slot, caller, note, now_s).map(Ok)
                 }
-                let room_bytes = post.room_bytes()?;
-                listing::page(database, *mailbox, caller, collect, room_bytes)
-                    .map(|it| Ok(Reply::Page(it)))
+                Request::Fetch { mailbox, serials } => {
+                    listing::bodies(database, *mailbox, caller.key, serials).map(Ok)
+                }
+                Request::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
+                    let post = Post { database, mailbox: *mailbox, poster: caller, now_s };
+                    if let Err(refusal) = post.store(keys, parcels, *is_urgent, run)? {
+                        return Ok(Err(refusal));
+                    }
+                    listing::page(database, *mailbox, caller.key, collect, post.room_bytes()?)
+                        .map(|page| Ok(Reply::Page(page)))
+                }
             }
         });
         answered.unwrap_or_else(Reply::Refused)
+    }
+
+    /// Someone's alarms in every mailbox, unless there are too many or they cannot be read.
+    pub fn alarms(&self, recipient: Key) -> Option<Alarms> {
+        alarms::all(&self.database, recipient).ok()?
     }
 
     /// Removes the parcels and notes that have expired by this time, and the keys and mailboxes that have none left.
@@ -114,14 +133,13 @@ impl Store {
                 "DELETE FROM keys WHERE NOT EXISTS (SELECT 1 FROM parcels WHERE key = keys.row);
                  DELETE FROM mailboxes WHERE NOT EXISTS (SELECT 1 FROM keys WHERE mailbox = mailboxes.row);",
             )?;
-            Ok(Ok(()))
+            shares::recount(database).map(Ok)
         });
     }
 
     /// The size of the file.
     pub fn size_bytes(&self) -> u64 {
-        let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
-        self.database.query_row(size, [], |row| row.get::<_, i64>(0)).map_or(0, i64::unsigned_abs)
+        shares::used_bytes(&self.database).unwrap_or(0)
     }
 
     /// Does `work` all or not at all. A failure of the disk is a refusal too.

@@ -5,7 +5,7 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 
-use super::{Audience, Cursor, KeyId, Parcel, PosterHint, Serial, Wrap};
+use super::{Alarm, Audience, Cursor, KeyId, Parcel, PosterHint, Serial, Wrap};
 use crate::limits;
 
 /// The answer to a [`Request`](super::Request).
@@ -44,6 +44,8 @@ pub struct Page {
     pub has_lost: bool,
     /// There is a next page already.
     pub has_more: bool,
+    /// The caller's alarm in this mailbox, when the page was made.
+    pub alarm: Alarm,
     /// How many more bytes the caller may post.
     pub room_bytes: u32,
     /// The posters who were not asked for, each with their first parcel that was passed over.
@@ -123,6 +125,7 @@ impl Page {
     fn encode(&self, out: &mut Vec<u8>) {
         self.cursor.encode(out);
         out.put(&[self.is_restart, self.has_lost, self.has_more].map(u8::from));
+        out.put(&self.alarm);
         out.put_number(self.room_bytes);
         out.put_list(&self.skipped, |(hint, serial), out| {
             out.put(hint);
@@ -160,6 +163,7 @@ impl Page {
             is_restart: from.flag()?,
             has_lost: from.flag()?,
             has_more: from.flag()?,
+            alarm: from.array()?,
             room_bytes: from.number()?,
             skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,
             audiences: from.list(limits::PAGE_PARCELS, "a page", Audience::decode)?,

@@ -65,6 +65,8 @@ pub enum Request {
         keys: Vec<WrappedKey>,
         /// What to store.
         parcels: Vec<Parcel>,
+        /// Whether that may hold a removal, so that its recipients' [alarms](super::Alarm) must change.
+        is_urgent: bool,
         /// What to list.
         collect: Collect,
     },
@@ -90,11 +92,12 @@ impl Request {
         let mut frame = Vec::new();
         let out = &mut frame;
         match self {
-            Self::Exchange { mailbox, keys, parcels, collect } => {
+            Self::Exchange { mailbox, keys, parcels, is_urgent, collect } => {
                 out.put_byte(0);
                 out.put(&mailbox.0);
                 out.put_list(keys, WrappedKey::encode);
                 out.put_list(parcels, Parcel::encode);
+                out.put_byte((*is_urgent).into());
                 collect.cursor.encode(out);
                 out.put_list(&collect.posters, |hint, out| out.put(hint));
                 out.put(&collect.known_audience);
@@ -122,6 +125,7 @@ impl Request {
                 mailbox: MailboxId(from.array()?),
                 keys: from.list(limits::POST_PARCELS, "a post", WrappedKey::decode)?,
                 parcels: from.list(limits::POST_PARCELS, "a post", Parcel::decode)?,
+                is_urgent: from.flag()?,
                 collect: Collect {
                     cursor: Cursor::decode(from)?,
                     posters: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,

@@ -70,6 +70,8 @@ impl OpenDossier {
     ) -> Result<Step, VisitError> {
         let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
         reply.map_or(Ok(()), |reply| visit.handle(mailbox, reply))?;
+        // The peers that wait for the removals to be heard are let in before the packs are taken.
+        let had_heard = visit.has_heard_removals();
         loop {
             let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
             let step = visit.poll(mailbox, &mut self.replica, self.peer.now(), unix_seconds());
@@ -77,7 +79,7 @@ impl OpenDossier {
             self.publish();
             match step {
                 Ok(Step::SaveNotices) => self.keep_notices(),
-                Ok(Step::Again) if may_go_on() => {}
+                Ok(Step::Again) if may_go_on() && visit.has_heard_removals() == had_heard => {}
                 step => return step,
             }
         }

@@ -1,8 +1,18 @@
 //! The connection to one hub's mailboxes, which all of a peer's dossiers share.
 
-use tideline_mailbox::{Reply, Request, VisitError, limits::FRAME_BYTES};
+use std::{sync::Arc, time::Instant};
+
+use tideline_core::OpId;
+use tideline_mailbox::{
+    Reply, Request, VisitError,
+    limits::FRAME_BYTES,
+    wire::{Alarm, Alarms},
+};
 use tideline_net::{Connection, DialError, Endpoint, Hub};
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::{Mutex, Notify, watch},
+    time::timeout,
+};
 
 use crate::limits;
 
@@ -20,18 +30,39 @@ pub enum MailError {
     Visit(#[from] VisitError),
 }
 
-/// Requests take turns, as the hub answers one caller's in order.
-#[derive(Default)]
-pub(super) struct Client(Mutex<Option<Connection>>);
+pub(super) struct Client {
+    /// Requests take turns, as the hub answers one caller's in order.
+    idle: Mutex<Option<Connection>>,
+    /// When the latest dial that succeeded began, and the alarms that the hub answered it with.
+    greeting: watch::Sender<Option<(Instant, Option<Alarms>)>>,
+    /// Told when alarms have come.
+    heard: Arc<Notify>,
+}
 
 impl Client {
+    pub fn new(heard: Arc<Notify>) -> Self {
+        Self { idle: Mutex::default(), greeting: watch::Sender::default(), heard }
+    }
+
+    /// Whether the hub has answered a dial that began no earlier than `since`.
+    pub fn has_answered(&self, since: Instant) -> bool {
+        self.greeting.borrow().as_ref().is_some_and(|(began, _)| *began >= since)
+    }
+
+    /// Whether that answer shows anything urgent for a dossier since the `known` alarm, if it tells.
+    pub fn has_news(&self, dossier: OpId, known: Option<Alarm>, since: Instant) -> Option<bool> {
+        let greeting = self.greeting.borrow();
+        let (_, alarms) = greeting.as_ref().filter(|(began, _)| *began >= since)?;
+        Some(alarms.as_ref()?.has_news(dossier, known?))
+    }
+
     pub async fn ask(
         &self,
         endpoint: &Endpoint,
         hub: &Hub,
         request: &Request,
     ) -> Result<Reply, MailError> {
-        let (frame, mut idle) = (request.encode(), self.0.lock().await);
+        let (frame, mut idle) = (request.encode(), self.idle.lock().await);
         // A request that is abandoned takes its connection with it. One that was left idle may have
         // been closed by now, so a failure on it is not final.
         if let Some(connection) = idle.take()
@@ -40,7 +71,7 @@ impl Client {
             *idle = Some(connection);
             return Ok(reply);
         }
-        let connection = dial(endpoint, hub).await.map_err(|_| MailError::NoAnswer)?;
+        let connection = self.dial(endpoint, hub).await.map_err(|_| MailError::NoAnswer)?;
         let reply = exchange(&connection, hub, frame).await?;
         *idle = Some(connection);
         Ok(reply)
@@ -48,18 +79,34 @@ impl Client {
 
     /// Closes the connection, unless a request is using it.
     pub fn hang_up(&self) {
-        if let Some(connection) = self.0.try_lock().ok().and_then(|mut idle| idle.take()) {
+        if let Some(connection) = self.idle.try_lock().ok().and_then(|mut idle| idle.take()) {
             connection.close("no longer needed");
         }
     }
-}
 
-async fn dial(endpoint: &Endpoint, hub: &Hub) -> Result<Connection, DialError> {
-    let key = hub.key().ok_or(DialError::InvalidKey)?;
-    match endpoint.dial(key, &hub.mailbox_sockets()).await {
-        // Something else has the port beside the hub's.
-        Err(DialError::Failed(_)) => endpoint.dial(key, &[]).await,
-        dialled => dialled,
+    async fn dial(&self, endpoint: &Endpoint, hub: &Hub) -> Result<Connection, DialError> {
+        let (key, password) = hub.key().zip(hub.password()).ok_or(DialError::InvalidKey)?;
+        let began = Instant::now();
+        let connection = match endpoint.dial_asking(key, &hub.mailbox_sockets(), &password.0).await
+        {
+            // Something else has the port beside the hub's.
+            Err(DialError::Failed(_)) => endpoint.dial_asking(key, &[], &password.0).await,
+            dialled => dialled,
+        }?;
+        self.greeting.send_replace(Some((began, None)));
+        let (asked, greeting, heard) =
+            (connection.clone(), self.greeting.clone(), self.heard.clone());
+        tokio::spawn(timeout(limits::MAIL_ANSWER_PATIENCE, async move {
+            let alarms = Alarms::decode(&asked.answer().await?)?;
+            greeting.send_modify(|latest| {
+                if let Some((_, place)) = latest.as_mut().filter(|(dialled, _)| *dialled == began) {
+                    *place = Some(alarms);
+                }
+            });
+            heard.notify_waiters();
+            Some(())
+        }));
+        Ok(connection)
     }
 }
 

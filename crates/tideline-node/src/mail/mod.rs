@@ -2,6 +2,7 @@
 //! decides when, and carries it.
 
 mod client;
+mod gate;
 mod route;
 mod schedule;
 mod visiting;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tideline_core::{Key, OpId};
-use tideline_mailbox::{Reply, Request, Sealer};
+use tideline_mailbox::{Reply, Request, Sealer, wire::Alarm};
 use tideline_net::Hub;
 use tokio::sync::{Mutex, watch};
 
@@ -52,10 +52,10 @@ pub(super) struct Route {
 /// How far visits have got. Each time is that at which a visit began.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
-    /// The latest visit that the hub has answered.
-    pub answered: Option<Instant>,
-    /// The latest that has taken all that was waiting, or has failed to.
-    pub collected: Option<Instant>,
+    /// The latest visit that has enforced all the removals that were waiting.
+    pub heard: Option<Instant>,
+    /// The alarm that was saved with the mailbox when the latest visit began, once one has.
+    pub alarm: Option<Alarm>,
     pub last: Option<LastVisit>,
 }
 
@@ -91,8 +91,13 @@ impl Peer {
         request: &Request,
     ) -> Result<Reply, MailError> {
         let endpoint = self.0.endpoint.get().ok_or(MailError::NoAnswer)?;
-        let client = self.state().mail.clients.entry(hub.clone()).or_default().clone();
+        let client = self.client(&mut self.state().mail.clients, hub);
         client.ask(endpoint, hub, request).await
+    }
+
+    fn client(&self, clients: &mut BTreeMap<Hub, Arc<Client>>, hub: &Hub) -> Arc<Client> {
+        let new = || Arc::new(Client::new(self.0.mail_heard.clone()));
+        clients.entry(hub.clone()).or_insert_with(new).clone()
     }
 
     /// The routes to a dossier's listed hubs.
@@ -103,15 +108,15 @@ impl Peer {
 
     pub(super) fn route(&self, dossier: OpId, hub: Hub) -> Option<Arc<Route>> {
         let (hub_key, Mail { routes, clients }) = (Key(hub.key()?), &mut self.state().mail);
-        let new = || Route {
+        let mut new = || Route {
             dossier,
             hub: hub.clone(),
             hub_key,
-            client: clients.entry(hub.clone()).or_default().clone(),
+            client: self.client(clients, &hub),
             sealer: Arc::new(Mutex::new(Sealer::new(self.0.seed, dossier))),
             due: watch::Sender::new(Some(Instant::now())),
             progress: watch::Sender::default(),
         };
-        Some(routes.entry((dossier, hub.clone())).or_insert_with(|| Arc::new({ new }())).clone())
+        Some(routes.entry((dossier, hub.clone())).or_insert_with(|| Arc::new(new())).clone())
     }
 }

@@ -3,6 +3,7 @@
 
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,7 +11,7 @@ use std::{
 use rand::Rng;
 use tideline_core::OpId;
 use tideline_mailbox::Outcome;
-use tideline_net::{Change, Endpoint, HubState};
+use tideline_net::{Endpoint, HubState};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout, timeout_at},
@@ -21,7 +22,9 @@ use crate::{Peer, limits};
 
 /// Keeps a task for each listed mailbox, until the peer shuts down.
 pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
-    let (mut tasks, mut changes) = (BTreeMap::<_, JoinSet<()>>::new(), endpoint.changes());
+    let mut tasks = BTreeMap::<_, JoinSet<()>>::new();
+    // This is told only once the network's age has been reset, so new visits count as made on it.
+    let mut network_changed = pin!(peer.0.network_changed.notified());
     while !peer.state().is_shutting_down {
         let mut running = std::mem::take(&mut tasks);
         for route in peer.automatic_routes() {
@@ -35,7 +38,8 @@ pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
         tokio::select! {
             () = peer.0.routes_changed.notified() => {}
             // Visits that began on the last network would only wait for its silence to be noticed.
-            () = Change::next_network(&mut changes) => {
+            () = &mut network_changed => {
+                network_changed.set(peer.0.network_changed.notified());
                 tasks.clear();
                 peer.state().mail.hang_up();
             }
@@ -133,36 +137,6 @@ impl Peer {
             });
         }
         _ = timeout(limits::MAIL_FAREWELL, visits.join_all()).await;
-    }
-
-    /// Waits until a dossier's mailboxes have been read on this network, so that a revocation which
-    /// was left there is enforced before any peer is sent anything. A slow hub is not waited for long.
-    pub(crate) async fn await_mail(&self, id: OpId) {
-        while self.is_mail_awaited(id) {
-            sleep(limits::MAIL_REVIEW).await;
-        }
-    }
-
-    fn is_mail_awaited(&self, id: OpId) -> bool {
-        let (since, summary) = {
-            let state = self.state();
-            (state.network_since.filter(|_| !state.is_manual), state.summary(id))
-        };
-        let Some(since) = since.filter(|since| since.elapsed() < limits::MAIL_COLLECTION_PATIENCE)
-        else {
-            return false;
-        };
-        let is_early = since.elapsed() < limits::MAIL_ANSWER_PATIENCE;
-        let Some(summary) = summary else { return is_early };
-        let is_awaited = |route: &Arc<Route>| {
-            let progress = *route.progress.borrow();
-            let is_down =
-                |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
-            progress.collected < Some(since)
-                && (progress.answered >= Some(since)
-                    || (is_early && !self.hubs().iter().any(is_down)))
-        };
-        summary.complete && self.routes(id).iter().any(is_awaited)
     }
 
     /// The routes of every dossier, unless this peer is offline or dials only when told to.

@@ -85,14 +85,16 @@ impl Peer {
         let began = Instant::now();
         route.due.send_replace(None);
         let trip = Trip { peer: self, endpoint, route, began, is_volunteer };
-        let outcome = match trip.peek().await {
+        let records = self.home().dossier_records(&route.dossier.0);
+        let bookmark = Bookmark::decode(&saved_mailbox(&records, route.hub_key));
+        let alarm = bookmark.as_ref().map(|bookmark| bookmark.alarm).unwrap_or_default();
+        route.progress.send_modify(|progress| progress.alarm = Some(alarm));
+        let outcome = match trip.peek(bookmark).await {
             Ok(false) => trip.converse(sealer).await,
-            peeked => peeked.map(|_| Outcome::Settled),
+            peeked => peeked.map(|_| trip.note_heard()).map(|()| Outcome::Settled),
         };
-        route.progress.send_modify(|progress| {
-            progress.collected = Some(began);
-            progress.last = Some(LastVisit { began, failure: outcome.err() });
-        });
+        let last = LastVisit { began, failure: outcome.err() };
+        route.progress.send_modify(|progress| progress.last = Some(last));
         outcome
     }
 }
@@ -107,14 +109,18 @@ struct Trip<'a> {
 }
 
 impl Trip<'_> {
+    /// Opens the gate, as far as this hub goes.
+    fn note_heard(&self) {
+        self.route.progress.send_modify(|progress| progress.heard = Some(self.began));
+        self.peer.0.mail_heard.notify_waiters();
+    }
+
     /// Says whether a closed dossier can stay closed, because neither side has news.
-    async fn peek(&self) -> Result<bool, MailError> {
-        let Route { dossier, hub, hub_key, client, .. } = self.route;
+    async fn peek(&self, bookmark: Option<Bookmark>) -> Result<bool, MailError> {
+        let Route { dossier, hub, client, .. } = self.route;
         let summary = self.peer.state().dossiers.get(dossier).and_then(Slot::dormant);
-        let request = summary.and_then(|summary| {
-            let saved = saved_mailbox(&self.peer.home().dossier_records(&dossier.0), *hub_key);
-            Bookmark::decode(&saved)?.peek(*dossier, summary.hello.digest?, unix_seconds())
-        });
+        let request = summary
+            .and_then(|summary| bookmark?.peek(*dossier, summary.hello.digest?, unix_seconds()));
         let Some(request) = request else { return Ok(false) };
         Ok(Bookmark::is_quiet(&client.ask(self.endpoint, hub, &request).await?))
     }
@@ -136,8 +142,8 @@ impl Trip<'_> {
         loop {
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
-            if visit.has_collected() {
-                self.route.progress.send_modify(|progress| progress.collected = Some(self.began));
+            if visit.has_heard_removals() {
+                self.note_heard();
             }
             let draft = match step {
                 Step::Again | Step::SaveNotices => continue,
@@ -147,7 +153,6 @@ impl Trip<'_> {
             let (request, opened);
             (sealer, request) = aside(sealer, |it| it.seal(draft, &rand::random())).await?;
             let answer = self.route.client.ask(self.endpoint, &self.route.hub, &request).await?;
-            self.route.progress.send_modify(|progress| progress.answered = Some(self.began));
             (sealer, opened) = aside(sealer, |it| it.open(answer)).await?;
             reply = Some(opened);
         }

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     attack::Tally,
+    hostile_hub::HubServer,
     script::{Fault, Traffic},
 };
 
@@ -41,6 +42,7 @@ pub struct Era {
     pub loading: Vec<Range<Instant>>,
     pub scales: Scales,
     pub machines: BTreeMap<String, Machine>,
+    pub hub: Option<HubServer>,
     pub wiring: Wiring,
 }
 
@@ -65,6 +67,7 @@ impl Era {
             loading: Vec::new(),
             scales: Scales::new(),
             machines: BTreeMap::new(),
+            hub: None,
             wiring: Wiring::new(seed)?,
         })
     }

@@ -9,7 +9,7 @@
 //! | `stage`, `era` | The state: what a baseline saves, and what a rewind ends |
 //! | `people` | What people do |
 //! | `peers` | Homes, processes and faults; moving operations to and from the world, untimed |
-//! | `network` | Connections, and attacks |
+//! | `network` | Connections, attacks, and the hub |
 //! | `judging` | Timing and checking |
 //! | `lease`, `parallel` | Threads |
 
@@ -192,6 +192,11 @@ impl<'a> Run<'a> {
             Step::Baseline {} => self.save_baseline()?,
             Step::Rewind {} => self.rewind()?,
             Step::Attack(attack) => self.attack(attack)?,
+            Step::Hub { dossier, by } => self.list_hub(dossier, by)?,
+            Step::Visit { dossier, peers } => self.visit_hub(dossier, peers)?,
+            Step::Lie(lie) => self.set_lie(lie)?,
+            Step::Sabotage(sabotage) => self.set_sabotage(sabotage)?,
+            Step::Steal(steal) => self.steal(steal)?,
             Step::Wait { s } => thread::sleep(Duration::from_secs_f64(*s)),
             Step::Weigh(weigh) => self.weigh(weigh)?,
             Step::Check(_) => self.check(&self.consecutive_checks())?,

@@ -40,6 +40,11 @@ pub enum Step {
     Baseline {},
     Rewind {},
     Attack(Attack),
+    Hub { dossier: String, by: String },
+    Visit { dossier: String, peers: Names },
+    Lie(Lie),
+    Sabotage(Sabotage),
+    Steal(Steal),
     Wait { s: f64 },
     Weigh(Weigh),
     Check(Check),
@@ -232,6 +237,42 @@ pub enum AttackKind {
     BackdateRevoke,
     Puppets,
     Bombs,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Lie {
+    pub kind: Option<tideline_mail_sim::Lie>,
+    pub delay_s: f64,
+    pub forgets: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sabotage {
+    pub by: String,
+    pub kind: SabotageKind,
+    pub victim: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[serde(rename_all = "kebab-case")]
+pub enum SabotageKind {
+    Garbage,
+    OptionalGarbage,
+    BadWraps,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Steal {
+    pub dossier: String,
+    pub by: String,
+    pub label: String,
+    #[serde(default)]
+    pub visible: Names,
+    #[serde(default)]
+    pub hidden: Names,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 
-use super::{Attack, AttackKind, Bulk, Check, Line, Link, Role, Step, Traffic, Type};
+use super::{
+    Attack, AttackKind, Bulk, Check, Line, Link, Role, Sabotage, SabotageKind, Steal, Step,
+    Traffic, Type,
+};
 
 /// Longer than anyone would wait, and short enough for any clock.
 const LONGEST_S: f64 = 1e9;
@@ -18,6 +21,9 @@ pub(super) fn validate(lines: &[Line]) -> Result<()> {
     for line in &lines[1..lines.len() - 1] {
         let place = || format!("line {}", line.number);
         match line.step {
+            Step::Baseline {} if scope.has_hub => {
+                return Err(anyhow!("a baseline cannot save a hub")).with_context(place);
+            }
             Step::Baseline {} => baseline = Some(scope.clone()),
             Step::Rewind {} => {
                 scope = baseline.clone().context("there is no baseline").with_context(place)?;
@@ -32,6 +38,7 @@ pub(super) fn validate(lines: &[Line]) -> Result<()> {
 #[derive(Clone, Default)]
 struct Scope {
     defined: BTreeSet<(Kind, String)>,
+    has_hub: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,6 +120,29 @@ impl Scope {
                 self.cast(dossier, [peer])
             }
             Step::Attack(attack) => self.admit_attack(attack),
+            Step::Hub { dossier, by } => {
+                self.has_hub = true;
+                self.cast(dossier, [by])
+            }
+            Step::Visit { .. } | Step::Lie(_) | Step::Sabotage(_) | Step::Steal(_)
+                if !self.has_hub =>
+            {
+                bail!("there is no hub")
+            }
+            Step::Visit { dossier, peers } => self.cast(dossier, peers.iter()),
+            Step::Lie(lie) => at_most(LONGEST_S, [("delay_s", Some(lie.delay_s))]),
+            Step::Sabotage(Sabotage { by, kind, victim }) => {
+                let needs_victim = *kind == SabotageKind::BadWraps;
+                ensure!(
+                    victim.is_some() == needs_victim,
+                    "only `bad-wraps` has a `victim`, and must"
+                );
+                self.peers(victim.iter().chain([by]))
+            }
+            Step::Steal(Steal { dossier, by, visible, hidden, .. }) => {
+                self.cast(dossier, [by])?;
+                self.require(&Kind::mark(dossier), visible.iter().chain(hidden.iter()))
+            }
             Step::Wait { s } => at_most(LONGEST_S, [("s", Some(*s))]),
             Step::Weigh(weigh) => self.peers(weigh.peers.iter()),
             Step::Check(check) => self.admit_check(check),

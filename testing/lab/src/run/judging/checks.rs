@@ -41,6 +41,16 @@ impl Outcome {
     pub fn failed(check: &Check, why: String) -> Self {
         Self { label: check.label.clone(), why, ..Self::default() }
     }
+
+    /// The outcome of a check that has no clock, and found these faults.
+    pub fn untimed(label: &str, faults: Vec<String>) -> Self {
+        Self {
+            label: label.into(),
+            ok: faults.is_empty(),
+            why: faults.join("; "),
+            ..Self::default()
+        }
+    }
 }
 
 /// A check in progress.

@@ -16,6 +16,8 @@ pub struct Wiring {
     pub peers: BTreeMap<String, Host>,
     /// The host of each running attack, with the attacker's name and the targets.
     pub attackers: Vec<(String, Host, Vec<String>)>,
+    /// The host of the hub, which every peer can reach.
+    pub hub: Option<Host>,
     pub online: BTreeSet<String>,
     /// The pairs whose `sync` has not ended.
     pub syncing: Vec<[String; 2]>,
@@ -30,6 +32,7 @@ impl Wiring {
             network,
             peers: BTreeMap::new(),
             attackers: Vec::new(),
+            hub: None,
             online: BTreeSet::new(),
             syncing: Vec::new(),
         })
@@ -47,6 +50,9 @@ impl Wiring {
         groups.extend(self.syncing.iter().map(|[a, b]| vec![self.peers[a], self.peers[b]]));
         for (_, attacker, targets) in &self.attackers {
             groups.extend(targets.iter().map(|target| vec![*attacker, self.peers[target]]));
+        }
+        if let Some(hub) = self.hub {
+            groups.extend(self.peers.values().map(|&peer| vec![hub, peer]));
         }
         self.network.allow_only(&groups);
     }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use tideline_core::{Act, Deed, Role};
 use tideline_mailbox::wire::Serial;
 
-use crate::office::{DAY_S, Office, key, seed};
+use tideline_mail_sim::{DAY_S, Office, key, seed};
 
 const SECRET: &str = "Mal is gone";
 
@@ -17,16 +17,16 @@ fn knows_of_removal(office: &Office, name: &str) -> bool {
 /// that run. The story returns the serial of its first parcel.
 fn show_each_run(victim: &str, story: impl Fn() -> Result<(Office, Serial)>) -> Result<()> {
     let (office, first) = story()?;
-    let serials = first..=office.last_serial();
+    let serials = first..=office.hub.last_serial();
     for shown in serials.clone().flat_map(|from| (from..=*serials.end()).map(move |to| from..=to)) {
         let (mut office, _) = story()?;
-        office.hidden = serials.clone().filter(|serial| !shown.contains(serial)).collect();
+        office.hub.hidden = serials.clone().filter(|serial| !shown.contains(serial)).collect();
         office.visits(&[victim])?;
         let holds_secret = office.text(victim).contains(SECRET);
-        assert!(!office.loot.read_with(&seed("mal")).contains(SECRET), "leaked by {shown:?}");
+        assert!(!office.hub.loot.read_with(&seed("mal")).contains(SECRET), "leaked by {shown:?}");
         assert!(!holds_secret || knows_of_removal(&office, victim), "held after {shown:?}");
 
-        office.hidden.clear();
+        office.hub.hidden.clear();
         office.now_s += 2 * DAY_S;
         office.visits(&[victim, "cy", "ann", "cy", "ann", victim])?;
         assert!(office.text(victim).contains(SECRET), "never repaired after {shown:?}");
@@ -40,7 +40,7 @@ fn a_first_copy_brings_no_text_without_the_removals_that_its_author_knew_of() ->
         let mut office = Office::of_editors(&["cy", "mal"])?;
         office.invite("ann", "dee", Role::Editor)?;
         office.hand_over("ann", "cy")?;
-        let first = office.last_serial() + 1;
+        let first = office.hub.last_serial() + 1;
         office.remove("ann", "mal")?;
         office.tell("ann", "cy")?;
         office.write("cy", SECRET)?;
@@ -53,7 +53,7 @@ fn a_first_copy_brings_no_text_without_the_removals_that_its_author_knew_of() ->
 fn nor_does_a_pack_that_comes_ahead_of_the_one_with_the_removal() -> Result<()> {
     show_each_run("ben", || {
         let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
-        let first = office.last_serial() + 1;
+        let first = office.hub.last_serial() + 1;
         office.remove("ann", "mal")?;
         office.tell("ann", "cy")?;
         office.write("cy", SECRET)?;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use tideline_core::Role;
 use tideline_mailbox::{Mailbox, VisitError};
 
-use crate::office::{DAY_S, Lie, Office, Sabotage, key, seed};
+use tideline_mail_sim::{DAY_S, Lie, Office, Sabotage, key, seed};
 
 #[test]
 fn a_member_who_always_gets_in_first_with_spoilt_parcels_costs_one_visit_by_each_side() -> Result<()>
@@ -44,10 +44,10 @@ fn a_parcel_that_the_hub_spoilt_is_asked_for_again() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
     office.write("ann", "Urgent")?;
     office.visits(&["ann"])?;
-    office.lie = Some(Lie::Misattributes);
+    office.hub.lie = Some(Lie::Misattributes);
     _ = office.visit("ben");
     assert_eq!(office.text("ben"), "");
-    office.lie = None;
+    office.hub.lie = None;
     office.visits(&["ben", "ann", "ben"])?;
     assert_eq!(office.text("ben"), "Urgent");
     Ok(())
@@ -57,12 +57,12 @@ fn a_parcel_that_the_hub_spoilt_is_asked_for_again() -> Result<()> {
 fn work_that_the_hub_dropped_is_not_said_to_be_left() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
     office.write("ann", "Urgent")?;
-    office.lie = Some(Lie::Drops);
+    office.hub.lie = Some(Lie::Drops);
     assert_eq!(office.visit("ann"), Err(VisitError::Dropped));
     let ann = office.person("ann")?;
     let left = ann.mailbox.left(&ann.laptop.replica);
     assert!(left.is_some_and(|left| !left.covers(ann.laptop.replica.essentials())));
-    office.lie = None;
+    office.hub.lie = None;
     office.visits(&["ann", "ben"])?;
     assert_eq!(office.text("ben"), "Urgent");
     Ok(())
@@ -76,12 +76,12 @@ fn a_last_parcel_that_was_hidden_without_a_trace_is_found_by_the_periodic_report
     while office.text("ben").len() == written {
         office.write("ann", "x")?;
         written += 1;
-        office.lie = None;
+        office.hub.lie = None;
         office.visits(&["ann"])?;
-        office.lie = Some(Lie::Hides);
+        office.hub.lie = Some(Lie::Hides);
         office.visits(&["ben"])?;
     }
-    office.lie = None;
+    office.hub.lie = None;
     office.visits(&["ben", "ann", "ben"])?;
     assert_ne!(office.text("ben"), office.text("ann"));
     office.now_s += DAY_S;
@@ -105,10 +105,10 @@ fn what_follows_a_removal_is_not_sealed_for_its_subject_even_by_someone_who_rela
     office.visits(&["ann", "dee"])?;
 
     assert_eq!(office.text("dee"), "After. Before. ");
-    let stolen = office.loot.read_with(&seed("mal"));
+    let stolen = office.hub.loot.read_with(&seed("mal"));
     assert!(stolen.contains("Before") && !stolen.contains("After"), "{stolen}");
-    assert!(office.loot.read_with(&seed("cy")).contains("After"));
-    assert_eq!(office.loot.read_with(&seed("a stranger")), "");
+    assert!(office.hub.loot.read_with(&seed("cy")).contains("After"));
+    assert_eq!(office.hub.loot.read_with(&seed("a stranger")), "");
     Ok(())
 }
 
@@ -118,29 +118,29 @@ fn what_was_written_on_notice_of_a_removal_is_not_resealed_by_someone_who_was_de
     for is_applied_before_posting in [false, true] {
         let mut office = Office::of_editors(&["ben", "cy", "mal"])?;
         office.remove("ann", "mal")?;
-        let notices = office.last_serial() + 1;
+        let notices = office.hub.last_serial() + 1;
         office.visits(&["ann"])?;
         // Cy is shown only the notice, so what she writes does not build on the removal.
-        office.hidden.extend(notices + 1..=office.last_serial());
+        office.hub.hidden.extend(notices + 1..=office.hub.last_serial());
         office.visits(&["cy"])?;
         let cy = office.person("cy")?;
         assert_eq!(cy.laptop.dossier().permissions().roster.role(key("mal")), None);
         office.write("cy", "Mal is gone")?;
         if is_applied_before_posting {
-            office.hidden.clear();
+            office.hub.hidden.clear();
             office.person("cy")?.mailbox = Mailbox::default();
         }
         office.visits(&["cy"])?;
 
         // Ben is shown only her pack, and would think that Mal had been left out by accident.
-        office.hidden.extend(notices..office.last_serial());
+        office.hub.hidden.extend(notices..office.hub.last_serial());
         office.visits(&["ben"])?;
-        assert!(!office.loot.read_with(&seed("mal")).contains("Mal is gone"));
+        assert!(!office.hub.loot.read_with(&seed("mal")).contains("Mal is gone"));
 
-        office.hidden.clear();
+        office.hub.hidden.clear();
         office.visits(&["cy", "ben"])?;
         assert_eq!(office.text("ben"), "Mal is gone");
-        assert!(!office.loot.read_with(&seed("mal")).contains("Mal is gone"));
+        assert!(!office.hub.loot.read_with(&seed("mal")).contains("Mal is gone"));
     }
     Ok(())
 }

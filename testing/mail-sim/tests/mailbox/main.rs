@@ -1,7 +1,7 @@
 //! Real replicas visiting a hub's real store, with no network and on a clock of their own.
 
+mod alarms;
 mod hostile;
 mod keeping;
-mod office;
 mod secrecy;
 mod stories;

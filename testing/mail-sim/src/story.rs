@@ -1,11 +1,12 @@
-//! Random weeks of work, removals, lies and sabotage. `SEEDS=100` tries a hundred times as many.
+//! Random weeks of work, removals, lies and sabotage.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rand::{Rng, seq::IndexedRandom};
 use tideline_core::{Dossier, Role};
 use tideline_hub::Store;
+use tideline_sim::story::Outcome;
 
-use crate::office::{DAY_S, Lie, Office, Sabotage, key, seed};
+use crate::{DAY_S, Lie, Office, Sabotage, key, seed};
 
 const LIES: [Lie; 6] =
     [Lie::Hides, Lie::Corrupts, Lie::Shuffles, Lie::Misattributes, Lie::Drops, Lie::Replays];
@@ -16,6 +17,16 @@ struct Story {
     office: Office,
     /// Each text, with someone whose removal by Ann its author knew of when writing it.
     secrets: Vec<(String, &'static str)>,
+    /// A line for each visit.
+    steps: Vec<String>,
+}
+
+/// What a story came to.
+pub struct Played {
+    /// The same figures as for a day of peers that meet.
+    pub outcome: Outcome,
+    /// How many texts it had to keep from someone.
+    pub secrets: usize,
 }
 
 impl Story {
@@ -26,15 +37,18 @@ impl Story {
     /// Whatever a person may not do, or a hub will not, simply does not happen.
     fn step(&mut self, number: u32) -> Result<()> {
         let names = self.names();
-        let random = &mut self.office.random;
+        let random = &mut self.office.hub.random;
         let [name, other] = [(); 2].map(|()| names[random.random_range(0..names.len())]);
         let admin = if random.random() { "ann" } else { "ben" };
         match random.random_range(0..100) {
             0..30 => self.write(name, format!("<{number}>")),
             30..80 => {
-                self.office.lie =
+                self.office.hub.lie =
                     LIES.choose(random).copied().filter(|_| random.random_ratio(1, 3));
-                _ = self.office.visit(name);
+                let visited = self.office.visit(name);
+                let lie = self.office.hub.lie;
+                self.steps
+                    .push(format!("{number}: {name} visits, with the lie {lie:?}: {visited:?}"));
             }
             80..83 if other != "ann" && other != admin => _ = self.office.remove(admin, other),
             83..87 => {
@@ -44,10 +58,10 @@ impl Story {
             }
             87..91 if self.serves(name, other) => self.office.hand_over(name, other)?,
             91..96 => self.office.restart(name)?,
-            96 => self.office.store = Store::open(None, u64::MAX)?,
+            96 => self.office.hub.store = Store::open(None, u64::MAX)?,
             97 => {
                 self.office.now_s += 20 * DAY_S;
-                self.office.store.expire(self.office.now_s);
+                self.office.hub.store.expire(self.office.now_s);
             }
             _ => {}
         }
@@ -72,7 +86,7 @@ impl Story {
 
     /// The hub stops lying, and Mal does not stop. Everyone visits a few times on each of a few days.
     fn heal(&mut self) {
-        self.office.lie = None;
+        self.office.hub.lie = None;
         for round in 0..9 {
             self.office.now_s += if round % 3 == 0 { 3 * DAY_S } else { 0 };
             for name in ["mal"].into_iter().chain(self.names()) {
@@ -82,7 +96,7 @@ impl Story {
     }
 
     /// The honest members must show what a replica shows that is given all that any of them holds.
-    fn check(&self) -> Result<()> {
+    fn check(&self) -> Result<Outcome> {
         let people = &self.office.people;
         let roster = people["ann"].laptop.dossier().roster();
         let is_honest_member = |name: &&str| *name != "mal" && roster.role(key(name)).is_some();
@@ -93,7 +107,7 @@ impl Story {
                 pooled.receive(&pack)?;
             }
         }
-        for name in members {
+        for &name in &members {
             let laptop = &people[name].laptop;
             ensure!(laptop.replica.is_complete(), "{name} has no whole copy");
             ensure!(laptop.dossier().now().digest() == pooled.now().digest(), "{name} differs");
@@ -101,30 +115,30 @@ impl Story {
         for name in
             self.names().into_iter().filter(|name| self.secrets.iter().any(|it| it.1 == *name))
         {
-            let stolen = self.office.loot.read_with(&seed(name));
+            let stolen = self.office.hub.loot.read_with(&seed(name));
             let leaked =
                 self.secrets.iter().find(|(text, from)| *from == name && stolen.contains(text));
             ensure!(leaked.is_none(), "this was read: {leaked:?}");
         }
-        Ok(())
+        Ok(Outcome {
+            operations: pooled.graph().end().0 as usize,
+            excluded: pooled.now().excluded_count(),
+            charters: 1,
+            members: members.len(),
+            without_admin: 0,
+            settled: 0,
+            steps: self.steps.clone(),
+        })
     }
 }
 
-/// Plays one story, and returns how many texts it had to keep from someone.
-fn play(random_seed: u64) -> Result<usize> {
+/// Plays one story. An error names the promise that it broke.
+pub fn play(random_seed: u64) -> Result<Played> {
     let mut office = Office::with(&FOUNDED_WITH, random_seed)?;
     let sabotage = [Sabotage::Garbage, Sabotage::BadWraps(key("cy"))][random_seed as usize % 2];
     office.person("mal")?.sabotage = Some(sabotage);
-    let mut story = Story { office, secrets: Vec::new() };
+    let mut story = Story { office, secrets: Vec::new(), steps: Vec::new() };
     (0..120).try_for_each(|number| story.step(number))?;
     story.heal();
-    story.check().map(|()| story.secrets.len())
-}
-
-#[test]
-fn honest_members_converge_and_the_removed_read_nothing_new_whatever_the_hub_did() -> Result<()> {
-    let times = std::env::var("SEEDS").ok().and_then(|it| it.parse().ok()).unwrap_or(1);
-    let stories = (0..20 * times).map(|it| play(it).with_context(|| format!("seed {it}")));
-    ensure!(stories.sum::<Result<usize>>()? > 0, "no story had a secret to keep");
-    Ok(())
+    story.check().map(|outcome| Played { outcome, secrets: story.secrets.len() })
 }

@@ -1,0 +1,82 @@
+//! Holding peers back on a new network until the dossier's hubs have been heard, so that a removal
+//! which was left at one is enforced before anything is sent.
+//!
+//! A hub's first answer comes with its handshake, in the round trip that a colleague's takes anyway,
+//! and usually rules out a removal. Otherwise the gate opens once a visit has enforced what is there.
+
+use std::time::{Duration, Instant};
+
+use tideline_core::OpId;
+use tideline_net::HubState;
+use tokio::time::timeout;
+
+use super::route::Route;
+use crate::{Peer, limits};
+
+/// What one hub has said on this network.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    /// Every removal that was left there is enforced, or none was.
+    Heard,
+    /// It cannot be reached, or its visit failed.
+    Failed,
+    /// It has answered, and a removal may be waiting there.
+    Pending,
+    Silent,
+}
+
+impl Peer {
+    /// Waits until no removal can be waiting for a dossier at a hub that answers.
+    pub(crate) async fn await_mail(&self, id: OpId) {
+        loop {
+            let news = self.0.mail_heard.notified();
+            if !self.is_mail_awaited(id) {
+                return;
+            }
+            _ = timeout(limits::MAIL_REVIEW, news).await;
+        }
+    }
+
+    fn is_mail_awaited(&self, id: OpId) -> bool {
+        let (since, summary) = {
+            let state = self.state();
+            (state.network_since.filter(|_| !state.is_manual), state.summary(id))
+        };
+        let Some(since) = since.filter(|since| since.elapsed() < limits::MAIL_REMOVAL_PATIENCE)
+        else {
+            return false;
+        };
+        let words = match summary {
+            None => vec![Word::Silent],
+            Some(summary) if !summary.complete => Vec::new(),
+            Some(_) => self.routes(id).iter().map(|route| self.word(route, since)).collect(),
+        };
+        since.elapsed() < patience(&words)
+    }
+
+    fn word(&self, route: &Route, since: Instant) -> Word {
+        let progress = *route.progress.borrow();
+        let is_down =
+            |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
+        let has_failed = progress.last.is_some_and(|it| it.began >= since && it.failure.is_some());
+        match route.client.has_news(route.dossier, progress.alarm, since) {
+            _ if progress.heard >= Some(since) => Word::Heard,
+            Some(false) => Word::Heard,
+            _ if has_failed => Word::Failed,
+            _ if route.client.has_answered(since) => Word::Pending,
+            _ if self.hubs().iter().any(is_down) => Word::Failed,
+            _ => Word::Silent,
+        }
+    }
+}
+
+/// How long after the network came up peers are held back, given the word of each hub.
+fn patience(words: &[Word]) -> Duration {
+    let patience_with = |word: &Word| match word {
+        Word::Heard | Word::Failed => Duration::ZERO,
+        Word::Pending => limits::MAIL_REMOVAL_PATIENCE,
+        Word::Silent if words.contains(&Word::Heard) => limits::MAIL_SECOND_HUB_PATIENCE,
+        Word::Silent => limits::MAIL_ANSWER_PATIENCE,
+    };
+    words.iter().map(patience_with).max().unwrap_or_default()
+}

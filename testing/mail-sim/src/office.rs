@@ -1,0 +1,161 @@
+//! Some laptops that meet only through one hub.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put};
+use tideline_mailbox::{Mailbox, Sealer, Step, Visit, VisitError};
+use tideline_sim::laptop::{Home, Laptop};
+
+use crate::{HostileHub, Sabotage};
+
+/// The seconds in a day.
+pub const DAY_S: u32 = 24 * 3600;
+
+/// The secret key of the person with this name.
+pub fn seed(name: &str) -> [u8; 32] {
+    blake3::hash(name.as_bytes()).into()
+}
+
+/// Their public key.
+pub fn key(name: &str) -> Key {
+    Signer::from_seed(seed(name)).key()
+}
+
+/// One member.
+pub struct Person {
+    /// Their replica and its disk.
+    pub laptop: Laptop,
+    /// What they know of the hub's parcels.
+    pub mailbox: Mailbox,
+    /// How they spoil their posts, if they do.
+    pub sabotage: Option<Sabotage>,
+}
+
+/// One dossier's people, and its hub.
+pub struct Office {
+    /// Everyone who was ever invited, by name.
+    pub people: BTreeMap<&'static str, Person>,
+    /// The hub.
+    pub hub: HostileHub,
+    /// Whether visitors post large backlogs that they could leave to others.
+    pub volunteers: bool,
+    /// The time, in Unix seconds. Each visit takes a minute.
+    pub now_s: u32,
+    /// The dossier's id.
+    pub dossier: OpId,
+}
+
+impl Office {
+    /// Ann's dossier. All these people have joined it through the hub, and have heard of each other.
+    pub fn with(people: &[(&'static str, Role)], random_seed: u64) -> Result<Self> {
+        let laptop =
+            Laptop::found(Founding::sole(key("ann"), [7; 32]), Signer::from_seed(seed("ann")))?;
+        let mut office = Self {
+            dossier: laptop.dossier().id(),
+            people: [("ann", Person { laptop, mailbox: Mailbox::default(), sabotage: None })]
+                .into(),
+            hub: HostileHub::new(random_seed)?,
+            volunteers: true,
+            now_s: 1000 * DAY_S,
+        };
+        people.iter().try_for_each(|&(name, role)| office.invite("ann", name, role))?;
+        office.visits(&["ann"])?;
+        office.visits(&Vec::from_iter(people.iter().map(|&(name, _)| name)))?;
+        Ok(office)
+    }
+
+    /// Ann's dossier, with these editors.
+    pub fn of_editors(names: &[&'static str]) -> Result<Self> {
+        Self::with(&Vec::from_iter(names.iter().map(|&name| (name, Role::Editor))), 0)
+    }
+
+    /// Someone, to change.
+    pub fn person(&mut self, name: &str) -> Result<&mut Person> {
+        self.people.get_mut(name).context("there is no such person")
+    }
+
+    /// The text on someone's laptop.
+    pub fn text(&self, name: &str) -> String {
+        self.people[name].laptop.text()
+    }
+
+    /// Grants someone a role, and gives them an empty laptop and a ticket.
+    pub fn invite(&mut self, by: &str, name: &'static str, role: Role) -> Result<()> {
+        self.person(by)?.laptop.act(0, |view, by| view.plan_grant(by, key(name), role))?;
+        let laptop = Laptop::start(Signer::from_seed(seed(name)), self.dossier, Home::default(), 0);
+        let mut mailbox = Mailbox::default();
+        mailbox.trust_for_first_copy([key(by), key("ann")]);
+        self.people.insert(name, Person { laptop, mailbox, sabotage: None });
+        Ok(())
+    }
+
+    /// Has one person remove another.
+    pub fn remove(&mut self, by: &str, name: &str) -> Result<()> {
+        self.person(by)?.laptop.act(0, |view, by| view.plan_removal(by, key(name), None))
+    }
+
+    /// Has someone insert text at the start.
+    pub fn write(&mut self, name: &str, text: &str) -> Result<()> {
+        self.person(name)?.laptop.splice(0, 0, text, 0)
+    }
+
+    /// Hands all that one laptop holds to another, as if they had met.
+    pub fn hand_over(&mut self, from: &str, to: &str) -> Result<()> {
+        let graph = self.people[from].laptop.dossier().graph();
+        for pack in graph.packs(&mut Default::default(), &graph.whole())? {
+            self.person(to)?.laptop.replica.import(&pack, 0)?;
+        }
+        Ok(())
+    }
+
+    /// Tells one laptop of another's removals by notice alone, as if they had met for a moment.
+    pub fn tell(&mut self, from: &str, to: &str) -> Result<()> {
+        let mut notices = Vec::new();
+        let known = self.people[from].laptop.replica.notices_for_members(&Default::default());
+        notices.put_list(&known, Notice::encode);
+        self.person(to)?.laptop.replica.recall_notices(&notices, 0);
+        Ok(())
+    }
+
+    /// Loads a laptop afresh from what it would have saved.
+    pub fn restart(&mut self, name: &str) -> Result<()> {
+        let (dossier, Person { laptop, mailbox, .. }) = (self.dossier, self.person(name)?);
+        let saved = mailbox.encode(&laptop.replica);
+        *laptop = Laptop::start(laptop.signer.clone(), dossier, laptop.home(), 0);
+        *mailbox = Mailbox::restore(&saved, &laptop.replica);
+        Ok(())
+    }
+
+    /// Has each of these people visit the hub, in turn.
+    pub fn visits(&mut self, names: &[&str]) -> Result<()> {
+        names
+            .iter()
+            .try_for_each(|name| self.visit(name).with_context(|| format!("{name}'s visit")))
+    }
+
+    /// Has someone visit the hub.
+    pub fn visit(&mut self, name: &str) -> Result<(), VisitError> {
+        let (mut visit, mut sealer) =
+            (Visit::new(self.volunteers), Sealer::new(seed(name), self.dossier));
+        let (name, mut person) = self.people.remove_entry(name).expect("the visitor has a laptop");
+        self.now_s += 60;
+        let mut converse = || loop {
+            let Person { laptop, mailbox, sabotage } = &mut person;
+            match visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)? {
+                Step::Again | Step::SaveNotices => {}
+                Step::Over(_) => return Ok(()),
+                Step::Send(draft) => {
+                    let mut request = sealer.seal(draft, &self.hub.random.random());
+                    sabotage.inspect(|it| it.spoil(&mut request, &seed(name), &self.hub.loot));
+                    let reply = self.hub.ask(laptop.key(), &request, self.now_s);
+                    visit.handle(mailbox, sealer.open(reply))?;
+                }
+            }
+        };
+        let outcome = converse();
+        self.people.insert(name, person);
+        outcome
+    }
+}
