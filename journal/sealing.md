@@ -28,4 +28,9 @@ false piece by pasting one. GCM's tag is now the checksum and its ciphertext nee
 I expected salvage to work unchanged, and the test of a crash during a repair said otherwise. Salvage knew two copies of a block by their equal
 checksums. With a random salt, the copy in the rebuilt file and the one in the old journal differ, so blocks came back twice. It now compares what they hold.
 
-The system's keychain is not built. It could be tested only against a mock here, and it is no stronger than the login.
+## The keychain
+
+The keychain holds a random passphrase, and the home is sealed under that like any other. Putting the key itself there would save Argon2's time
+at each start, but would be a third way to keep a key, with its own crashes to survive. The `keyring` crate reaches macOS, Windows and the Secret Service.
+Only the last has been tested, against GNOME's daemon on a private bus. The passphrase is read back before it is used, since a keychain that keeps
+nothing would otherwise lose the home.

@@ -29,8 +29,10 @@ pub struct Identity {
     /// The name that they go by in dossiers that they make. Elsewhere, an admin names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// Whether this home is under a passphrase.
+    /// Whether this home is under a passphrase or the system's keychain.
     pub is_sealed: bool,
+    /// Whether that is the keychain.
+    pub uses_keychain: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -94,7 +96,9 @@ pub struct Created {
 pub(crate) async fn identity(State(service): State<Service>) -> Answer<Identity> {
     let (key, name) = (service.peer.key(), service.own_name()?);
     let is_sealed = service.peer.home().is_sealed()?;
-    Ok(Json(Identity { key: key.to_string(), fingerprint: fingerprint(key), name, is_sealed }))
+    let uses_keychain = is_sealed && crate::keychain::is_in_use(service.peer.home())?;
+    let (key, fingerprint) = (key.to_string(), fingerprint(key));
+    Ok(Json(Identity { key, fingerprint, name, is_sealed, uses_keychain }))
 }
 
 /// Sets the name that this person goes by in dossiers that they make.

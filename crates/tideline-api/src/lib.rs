@@ -25,6 +25,7 @@ mod fingerprint;
 mod guard;
 mod history;
 mod hubs;
+pub mod keychain;
 mod lookup;
 mod metrics;
 mod moving;

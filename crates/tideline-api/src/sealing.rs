@@ -12,14 +12,18 @@ use utoipa::ToSchema;
 use crate::{
     Answer, Kind, Problem, Service,
     entry::{Token, token},
+    keychain,
 };
 
 /// Seals a home, or changes its passphrase.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Seal {
-    /// The passphrase from now on.
-    pub passphrase: String,
+    /// The passphrase from now on, unless `keychain` is set.
+    pub passphrase: Option<String>,
+    /// Whether the system's keychain is to unlock it instead.
+    #[serde(default)]
+    pub keychain: bool,
     /// The passphrase until now, which is required if there is one.
     pub current: Option<String>,
 }
@@ -87,21 +91,31 @@ pub fn check_passphrase(passphrase: &str) -> Result<(), Problem> {
     Ok(())
 }
 
-/// Puts this home under a passphrase, and answers with the phrase that recovers it.
+/// Puts this home under a passphrase or the keychain, and answers with the phrase that recovers it.
 #[utoipa::path(post, path = "/api/seal",
     request_body = Seal, responses((status = OK, body = RecoveryPhrase)))]
 pub(crate) async fn seal(
     State(service): State<Service>,
-    Json(Seal { passphrase, current }): Json<Seal>,
+    Json(Seal { passphrase, keychain, current }): Json<Seal>,
 ) -> Answer<RecoveryPhrase> {
-    check_passphrase(&passphrase)?;
+    if passphrase.is_some() == keychain {
+        let hint = "choose one of them";
+        return Err(Kind::Invalid.because("it takes a passphrase or the keychain", hint));
+    }
+    passphrase.as_deref().map(check_passphrase).transpose()?;
     let home = Home::clone(service.peer.home());
     let seal = move || {
         // Otherwise anyone who found the editor open could walk away with the key.
-        if home.is_sealed()? {
+        if home.is_sealed()? && !keychain::unlock(&home).unwrap_or(false) {
             home.unlock(&current.unwrap_or_default())?;
         }
-        home.seal(&passphrase)?;
+        match passphrase {
+            Some(passphrase) => {
+                home.seal(&passphrase)?;
+                keychain::forget(&home)?;
+            }
+            None => keychain::seal(&home)?,
+        }
         RecoveryPhrase::of(&home.seed()?).map(Json)
     };
     service.aside(seal).await?

@@ -57,11 +57,14 @@ pub enum Request {
         #[arg(long)]
         name: Option<String>,
     },
-    /// Put this home under a passphrase, or change it, and print the phrase that recovers your key
+    /// Put this home under a passphrase or the keychain, and print the phrase that recovers your key
     Seal {
         /// A file that holds the passphrase from now on [default: that of --passphrase-file]
         #[arg(long, value_name = "FILE")]
         new_passphrase_file: Option<PathBuf>,
+        /// Use the system's keychain instead, so that logging in to this computer unlocks it
+        #[arg(long, conflicts_with = "new_passphrase_file")]
+        keychain: bool,
     },
     /// List your dossiers, or the documents in one
     List { dossier: Option<String> },

@@ -4,9 +4,12 @@
 use std::{path::PathBuf, pin::pin, time::Duration};
 
 use indicatif::ProgressBar;
-use tideline_api::{Access, Kind, Problem};
+use tideline_api::{Access, Kind, Problem, keychain};
 use tideline_store::{Durability, Error, Home, LockedHome};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use crate::{client::Client, console::Console, passphrase};
 
@@ -31,20 +34,40 @@ pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
     Ok(Home::open(path.or_else(usual).ok_or_else(homeless)?)?)
 }
 
-/// Unlocks a sealed home with the passphrase that was given, or else with one typed now. Nothing is
-/// asked if a running peer can do the work.
+/// Unlocks a sealed home by the keychain, with the passphrase that was given, or else with one typed
+/// now. Nothing is asked if a running peer can do the work.
 pub async fn unlock(home: &Home, given: Option<&str>, console: Console) -> Result<(), Problem> {
+    unlock_by_keychain(home, given).await?;
     if !home.needs_passphrase()? {
         return Ok(());
     }
     match given {
+        // It is then meant to take the keychain's place, which is for the running peer to check.
+        Some(_) if keychain::is_in_use(home)? && !is_ours(home).await? => {}
         Some(passphrase) => home.unlock(passphrase)?,
-        None if console.is_attended() && matches!(take_turn(home).await?, Turn::Ours(_)) => {
+        None if console.is_attended() && is_ours(home).await? => {
             home.unlock(&passphrase::ask("Passphrase")?)?;
         }
         None => {}
     }
     Ok(())
+}
+
+/// Unlocks a home that is sealed under the keychain, unless a running peer can do the work. A keychain
+/// that fails is an error only if no passphrase was `given` either.
+pub async fn unlock_by_keychain(home: &Home, given: Option<&str>) -> Result<(), Problem> {
+    if home.needs_passphrase()? && keychain::is_in_use(home)? && is_ours(home).await? {
+        let home = home.clone();
+        let unlocking = spawn_blocking(move || keychain::unlock(&home));
+        if let (Err(problem), None) = (unlocking.await.map_err(Problem::unexpected)?, given) {
+            return Err(problem);
+        }
+    }
+    Ok(())
+}
+
+async fn is_ours(home: &Home) -> Result<bool, Problem> {
+    Ok(matches!(take_turn(home).await?, Turn::Ours(_)))
 }
 
 /// Waits until the home is free, or a running peer answers for it.

@@ -1396,7 +1396,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Puts this home under a passphrase, and answers with the phrase that recovers it. */
+        /** Puts this home under a passphrase or the keychain, and answers with the phrase that recovers it. */
         post: operations["seal"];
         delete?: never;
         options?: never;
@@ -2104,12 +2104,14 @@ export interface components {
         Identity: {
             /** @description Their key as words, which an admin can check with them before giving them a role. */
             fingerprint: string;
-            /** @description Whether this home is under a passphrase. */
+            /** @description Whether this home is under a passphrase or the system's keychain. */
             is_sealed: boolean;
             /** @description Their key. */
             key: string;
             /** @description The name that they go by in dossiers that they make. Elsewhere, an admin names them. */
             name?: string | null;
+            /** @description Whether that is the keychain. */
+            uses_keychain: boolean;
         };
         /** @description What to look at before signing something about a person, to be sure that it is the right one. */
         IdentityCheck: {
@@ -2795,8 +2797,10 @@ export interface components {
         Seal: {
             /** @description The passphrase until now, which is required if there is one. */
             current?: string | null;
-            /** @description The passphrase from now on. */
-            passphrase: string;
+            /** @description Whether the system's keychain is to unlock it instead. */
+            keychain?: boolean;
+            /** @description The passphrase from now on, unless `keychain` is set. */
+            passphrase?: string | null;
         };
         /** @description Operations that are signed and durable. */
         Signed: {

@@ -1,4 +1,4 @@
-// Putting this computer's copy under a passphrase, and opening it again.
+// Putting this computer's copy under a passphrase or the system's keychain, and opening it again.
 
 import { useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
@@ -37,38 +37,62 @@ export function Unlock({ unlocked }: { unlocked(): void }) {
 }
 
 export function Protection({ me, changed }: { me: Identity; changed(): void }) {
-  const label = me.is_sealed ? "Change the passphrase" : "Set a passphrase";
+  const hasPassphrase = me.is_sealed && !me.uses_keychain;
+  const label = hasPassphrase ? "Change the passphrase" : "Set a passphrase";
+  const offer = (title: string, keychain: boolean) => {
+    const form = <Seal hasPassphrase={hasPassphrase} keychain={keychain} sealed={changed} />;
+    return <button onClick={() => openDialog(title, form)}>{title}…</button>;
+  };
   return (
     <section>
       <h2>If this computer is lost or seized</h2>
       <p class={me.is_sealed ? "soft" : "note warning"}>
         {me.is_sealed
-          ? "Once Tideline has stopped, nobody can read your dossiers here without your passphrase."
-          : "Anyone who has this computer’s disk can read your dossiers and act as you. A passphrase prevents that, and comes with a phrase that brings your key back on a new computer."}
+          ? `Once Tideline has stopped, nobody can read your dossiers here without ${hasPassphrase ? "your passphrase" : "logging in to this computer as you"}.`
+          : "Anyone who has this computer’s disk can read your dossiers and act as you. A passphrase or this computer’s keychain prevents that, and comes with a phrase that brings your key back on a new computer."}
       </p>
-      <button onClick={() => openDialog(label, <Seal isSealed={me.is_sealed} sealed={changed} />)}>
-        {label}…
-      </button>
+      {offer(label, false)} {!me.uses_keychain && offer("Use this computer’s keychain", true)}
     </section>
   );
 }
 
-function Seal({ isSealed, sealed }: { isSealed: boolean; sealed(): void }) {
+interface SealProps {
+  hasPassphrase: boolean;
+  keychain: boolean;
+  sealed(): void;
+}
+
+function Seal({ hasPassphrase, keychain, sealed }: SealProps) {
   const [phrase, setPhrase] = useState("");
   async function submit({ current, passphrase, again }: Record<string, string>) {
     if (passphrase !== again) throw new Error("The two passphrases differ.");
-    setPhrase((await post("seal", { passphrase, current })).phrase);
+    setPhrase((await post("seal", { passphrase, keychain, current })).phrase);
     sealed();
   }
   if (phrase) return <RecoveryPhrase phrase={phrase} />;
-  const newPassphrase = { type: "password", required: true, autocomplete: "new-password" } as const;
   return (
-    <Form action="Set it" submit={submit} cancel={closeDialog}>
-      {isSealed && (
+    <Form action={keychain ? "Use it" : "Set it"} submit={submit} cancel={closeDialog}>
+      {hasPassphrase && (
         <Field label="Present passphrase">
           <input name="current" type="password" required autocomplete="current-password" />
         </Field>
       )}
+      {keychain ? (
+        <p>
+          Tideline will unlock itself whenever you are logged in. That is only as strong as the
+          password of your login, so a passphrase is safer.
+        </p>
+      ) : (
+        <NewPassphrase />
+      )}
+    </Form>
+  );
+}
+
+function NewPassphrase() {
+  const newPassphrase = { type: "password", required: true, autocomplete: "new-password" } as const;
+  return (
+    <>
       <Field
         label="New passphrase"
         hint="Four or five unrelated words are good. You give it each time that Tideline starts."
@@ -78,7 +102,7 @@ function Seal({ isSealed, sealed }: { isSealed: boolean; sealed(): void }) {
       <Field label="The same again">
         <input name="again" {...newPassphrase} />
       </Field>
-    </Form>
+    </>
   );
 }
 
@@ -86,8 +110,9 @@ function RecoveryPhrase({ phrase }: { phrase: string }) {
   return (
     <Form action="I have written it down" submit={async () => closeDialog()}>
       <p>
-        Your passphrase is set. Now write this recovery phrase on paper, and keep it away from this
-        computer. You need it if you forget the passphrase, or lose the computer.
+        This computer’s copy is sealed. Now write this recovery phrase on paper, and keep it away
+        from this computer. You need it if you forget the passphrase, or lose the keychain or the
+        computer.
       </p>
       <ol class="recovery-phrase" translate={false}>
         {phrase.split(" ").map((word) => (

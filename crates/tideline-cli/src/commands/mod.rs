@@ -94,8 +94,8 @@ impl Context {
         match request {
             Request::Open { dossier } => self.open_editor(dossier).await,
             Request::Id { name } => self.id(name).await,
-            Request::Seal { new_passphrase_file } => {
-                self.seal(new_passphrase_file.as_deref()).await
+            Request::Seal { new_passphrase_file, keychain } => {
+                self.seal(new_passphrase_file.as_deref(), keychain).await
             }
             Request::List { dossier: None } => self.list_dossiers().await,
             Request::List { dossier: Some(dossier) } => self.list_documents(&dossier).await,

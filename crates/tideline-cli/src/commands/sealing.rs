@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use serde_json::json;
-use tideline_api::{Kind, RecoveryPhrase, Seal, check_passphrase};
+use tideline_api::{Kind, RecoveryPhrase, Seal, check_passphrase, keychain};
 use tideline_core::Signer;
 use tideline_store::Home;
 
@@ -11,20 +11,22 @@ use super::{Context, Outcome};
 use crate::{console::Console, passphrase};
 
 impl Context {
-    pub async fn seal(&self, new_passphrase_file: Option<&Path>) -> Outcome {
-        let is_attended = self.console.is_attended();
+    pub async fn seal(&self, new_passphrase_file: Option<&Path>, keychain: bool) -> Outcome {
+        let can_ask = self.console.is_attended() && !keychain::is_in_use(&self.home)?;
         let current = match &self.passphrase {
-            None if self.home.is_sealed()? && is_attended => {
+            None if self.home.is_sealed()? && can_ask => {
                 Some(passphrase::ask("The present passphrase")?)
             }
             given => given.clone(),
         };
         let passphrase = match (new_passphrase_file, &self.passphrase) {
-            (Some(file), _) => passphrase::read(file)?,
-            (None, Some(given)) => given.clone(),
-            (None, None) => passphrase::ask_for_new(self.console)?,
+            _ if keychain => None,
+            (Some(file), _) => Some(passphrase::read(file)?),
+            (None, Some(given)) => Some(given.clone()),
+            (None, None) => Some(passphrase::ask_for_new(self.console)?),
         };
-        let recovery = self.client.post("/api/seal", &Seal { passphrase, current }).await?;
+        let recovery =
+            self.client.post("/api/seal", &Seal { passphrase, keychain, current }).await?;
         self.console.report(&recovery, |RecoveryPhrase { phrase }| {
             let words = Vec::from_iter(phrase.split(' '));
             let rows = words.chunks(6).map(|row| format!("    {}", row.join(" ")));
@@ -56,6 +58,7 @@ pub fn recover(
     let seed = RecoveryPhrase { phrase }.seed()?;
     passphrase.map(check_passphrase).transpose()?;
     home.lock(Duration::ZERO)?.recover(seed, passphrase)?;
+    keychain::forget(home)?;
 
     let key = Signer::from_seed(seed).key().to_string();
     let mut lines = vec![format!("Your key is back: {key}")];

@@ -35,7 +35,9 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     start_logging();
     // Someone who is about to be shown the editor gives the passphrase there.
     let asks_in_browser = passphrase.is_none() && !up.no_open && !console.json;
-    if !asks_in_browser {
+    if asks_in_browser {
+        home::unlock_by_keychain(home, None).await?;
+    } else {
         home::unlock(home, passphrase, console).await?;
     }
     // A second peer is told of the first, before any address that they share can fail it.

@@ -15,6 +15,7 @@ mod hubs;
 mod imports;
 mod instructions;
 mod invitations;
+mod keychain;
 mod lasting;
 mod local_network;
 mod log;

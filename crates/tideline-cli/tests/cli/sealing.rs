@@ -17,11 +17,12 @@ fn seal(sandbox: &Sandbox, laptop: &Laptop) -> Result<()> {
     Ok(fs::write(sandbox.path().join("phrase"), laptop.field(&format!("{RIGHT} seal"), "phrase")?)?)
 }
 
-fn any_file_holds(folder: &Path, secret: &[u8]) -> Result<bool> {
+pub fn any_file_holds(folder: &Path, secret: &[u8]) -> Result<bool> {
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         let holds = match path.is_dir() {
             true => any_file_holds(&path, secret)?,
+            false if !path.is_file() => false,
             false => fs::read(&path)?.windows(secret.len()).any(|bytes| bytes == secret),
         };
         if holds {
