@@ -58,7 +58,7 @@ export function Collisions({ total, listed, ...props }: Props & Listing) {
 }
 
 function Card({ dossier, surface, collision }: Props & { collision: Collision }) {
-  const { id, document, at, text, follows_exclusion, wordings } = collision;
+  const { id, document, at, text, wordings } = collision;
   const { isBusy, failure, run } = useAction();
   const [isWriting, setIsWriting] = useState(false);
   const choose = (how: Pick<Choose, "wording" | "text">) =>
@@ -69,11 +69,7 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
   const canEdit = dossier.canEdit.value;
   return (
     <article class="thread collision">
-      <small>
-        {follows_exclusion
-          ? "An edit to it was excluded. It now reads"
-          : "It was changed on several computers at once. It now reads"}
-      </small>
+      <small>{causeOf(collision)} It now reads</small>
       <button
         class="quote"
         dir="auto"
@@ -119,6 +115,12 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
       )}
     </article>
   );
+}
+
+function causeOf({ follows_exclusion, follows_move }: Collision): string {
+  if (follows_exclusion) return "An edit to it was excluded.";
+  if (follows_move) return "It was moved here while someone changed it where it was.";
+  return "It was changed on several computers at once.";
 }
 
 /** The choice enters the history at once, so that an Undo which overtakes the answer still finds it. */

@@ -43,6 +43,8 @@ pub struct Collision {
     pub text: String,
     /// Whether someone changed it after seeing an edit that no longer counts.
     pub follows_exclusion: bool,
+    /// Whether someone moved it here while another changed it where it was.
+    pub follows_move: bool,
     /// What can be chosen in place of `text`.
     pub wordings: Vec<Wording>,
 }
@@ -177,7 +179,11 @@ impl Choose {
 
 impl Collisions {
     pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
-        Self { total: places.len(), listed: listed(dossier, places).map(|it| it.0).collect() }
+        let mut listed = Vec::from_iter(listed(dossier, places).map(|it| it.0));
+        let unlisted = places.len() - listed.len();
+        // Both halves of a sentence that was cut in two may be collisions, which are then one.
+        listed.dedup_by_key(|it| (it.document.clone(), it.at, it.text.len()));
+        Self { total: listed.len() + unlisted, listed }
     }
 }
 
@@ -225,6 +231,7 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         at: collision.positions.start,
         text,
         follows_exclusion: collision.follows_exclusion,
+        follows_move: collision.follows_move,
         wordings,
     }
 }

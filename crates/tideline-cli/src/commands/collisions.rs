@@ -66,7 +66,11 @@ pub fn summary(Collisions { total, listed }: &Collisions, reads: &str) -> Vec<St
 
 fn with_wordings(collision: &Collision) -> Vec<String> {
     let Collision { id, document_name, at, text, follows_exclusion, wordings, .. } = collision;
-    let cause = if *follows_exclusion { "an exclusion" } else { "a merge" };
+    let cause = match (follows_exclusion, collision.follows_move) {
+        (true, _) => "an exclusion",
+        (_, true) => "a move",
+        _ => "a merge",
+    };
     let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {cause} has left:")];
     lines.extend(quoted(text));
     for (number, wording) in (1..).zip(wordings) {

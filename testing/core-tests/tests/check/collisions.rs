@@ -83,6 +83,8 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
         (LEASE, [("shall", "shall not"), ("shall", "may")]),
         (LEASE, [("The tenant shall repair the roof. ", ""), ("shall", "shall not")]),
         (LEASE, [(". Rent", ", and rent"), ("monthly", "weekly")]),
+        ("Mend the roof and pay rent.", [(" and p", ". P"), ("rent", "tax")]),
+        ("Mend the roof and pay rent.", [(" and p", ". P"), ("Mend", "Sell")]),
         ("Give thirty days.", [("thir", "six"), ("ty", "teen")]),
         ("Pay 1 400 000 now.", [("1", "2"), ("4", "9")]),
         ("Ask Mr. Hale today.", [("Ask", "Tell"), ("today", "nothing")]),
@@ -105,6 +107,21 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
         let chosen = Vec::from_iter(outcomes(&ann)?.iter().map(|it| it.trim().to_owned()));
         assert_eq!(chosen, meant, "seed {seed}: {}", ann.text());
     }
+    Ok(())
+}
+
+#[test]
+fn the_halves_of_a_sentence_that_was_cut_in_two_are_settled_together() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, "Mend the roof and pay rent.")?;
+    ann.type_over(" and p", ". P")?;
+    bob.type_over("Mend", "Sell")?;
+    bob.type_over("rent", "tax")?;
+    meet([&mut ann, &mut bob])?;
+    assert_eq!(outcomes(&ann)?, ["Mend the roof. Pay rent.", "Sell the roof and pay tax."]);
+    let choice = ann.choose(None)?;
+    assert_eq!((&*ann.text(), ann.wordings().len()), ("Sell the roof. Pay tax.", 0));
+    ann.unchoose(choice)?;
+    assert_eq!(outcomes(&ann)?.len(), 2);
     Ok(())
 }
 

@@ -84,21 +84,22 @@ impl Seen {
         !self.written.contains(sentence) || self.unsettled.contains(sentence) || was_overtaken
     }
 
-    /// The sentences that are not marked though nobody saw them, and the reverse.
-    fn compare(&self, reader: &Writer) -> (Vec<String>, Vec<String>) {
+    /// The sentences that are not marked though nobody saw them, and the marks that nothing called for.
+    fn compare(&self, reader: &Writer) -> (Vec<String>, usize) {
         let (text, collisions) = (reader.text(), reader.dossier.collisions());
-        let (mut missed, mut needless) = (Vec::new(), Vec::new());
-        for sentence in sentences(&text) {
-            let is_marked =
-                collisions.iter().any(|it| it.positions.contains(&(sentence.start as u32)));
-            let sentence = &text[sentence];
-            if is_marked && !self.deserves_mark(sentence) {
-                needless.push(sentence.to_owned());
-            } else if !is_marked && !self.written.contains(sentence) {
+        let (mut missed, mut deserved) = (Vec::new(), BTreeSet::new());
+        for Range { start, end } in sentences(&text) {
+            let sentence = &text[start..end];
+            let marks = collisions.iter().enumerate();
+            let marks = marks.filter(|(_, it)| it.positions.contains(&(start as u32)));
+            let marks = Vec::from_iter(marks.map(|(index, _)| index));
+            if marks.is_empty() && !self.written.contains(sentence) {
                 missed.push(sentence.to_owned());
+            } else if self.deserves_mark(sentence) {
+                deserved.extend(marks);
             }
         }
-        (missed, needless)
+        (missed, collisions.len() - deserved.len())
     }
 }
 
@@ -160,7 +161,7 @@ fn every_sentence_was_seen_by_someone_or_is_marked() -> Result<()> {
         let (missed, needless) = seen.compare(ann);
         assert!(missed.is_empty(), "seed {seed}: {missed:?}");
         marks += ann.dossier.collisions().len();
-        needless_marks += needless.len();
+        needless_marks += needless;
     }
     // Most of those that remain are where the oracle cuts sentences, or follows moves, too simply.
     println!("{marks} marks, of which {needless_marks} are needless");

@@ -5,10 +5,12 @@
 //! were, which is all that undoing it needs. A mark at each moved copy in the sentence comes first, to
 //! say whose [changes to its source](super::relocation) were offered.
 
-use super::{Collision, Wording, inquiry::fingerprint_of};
+use std::ops::Range;
+
+use super::{Collision, Wording, inquiry::fingerprint_of, sentence::sentences};
 use crate::{
-    ActError, Anchor, Author, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Splice,
-    graph::Effect, limits, ranges::union,
+    ActError, Anchor, Author, Dossier, Edit, Fingerprint, Key, Op, Refusal, Splice, graph::Effect,
+    limits, ranges::union,
 };
 
 /// How a collision is to read.
@@ -26,10 +28,10 @@ pub enum Ruling<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Choice {
     collision: Collision,
-    /// The first character of the collision.
-    first: Option<Char>,
     replacements: Vec<(Splice, String)>,
     text: Fingerprint,
+    /// If that text is several sentences, a choice for each that keeps a character to be signed at.
+    parts: Vec<Edit>,
 }
 
 /// A plan from [`Dossier::plan_reversal`].
@@ -52,6 +54,16 @@ impl Dossier {
             Ruling::Wording(wording) => (wording.text.as_str(), wording.offsets.clone()),
             Ruling::Text(text) => (text, common_ends(&present, text)),
         };
+        let letters = Vec::from_iter(text.chars());
+        let part = |sentence: &Range<usize>| {
+            let kept = offsets[sentence.clone()].iter().flatten().next()?;
+            let (at, text) =
+                (self.char_at(root, positions.start + kept)?, &letters[sentence.clone()]);
+            Some(Edit::Choose { at, marks: Vec::new(), text: fingerprint_of(text) })
+        };
+        let parts = Some(sentences(&letters)).filter(|all| all.len() > 1);
+        let parts = parts.iter().flatten().filter_map(part).collect();
+
         let (mut replacements, mut done, mut typed) = (Vec::new(), 0, String::new());
         let end = (' ', Some(positions.len() as u32));
         for (letter, offset) in text.chars().zip(offsets).chain([end]) {
@@ -67,9 +79,9 @@ impl Dossier {
         }
         Ok(Choice {
             collision: collision.clone(),
-            first: self.char_at(root, positions.start),
             replacements,
-            text: fingerprint_of(&Vec::from_iter(text.chars())),
+            text: fingerprint_of(&letters),
+            parts,
         })
     }
 
@@ -133,10 +145,11 @@ impl Author<'_> {
             marks.push(self.edit(&self.dossier().firm_mark(copy, sides.clone()))?);
         }
         let mut last = self.edit(&self.dossier().firm_mark(at, sides.clone()))?;
-        self.recorder().marked.extend(choice.first);
+        self.recorder().marked.extend(&choice.collision.firsts);
         for (splice, text) in &choice.replacements {
             self.overwrite(splice, text)?;
         }
+        choice.parts.iter().try_for_each(|part| self.edit(part).map(drop))?;
         // Its own edits may have signed doubts, which it answers too.
         let is_doubt = |&op: &Op| self.dossier().sides_of(op).is_some_and(<[Op]>::is_empty);
         let signed = self.graph().pieces(last..self.graph().end()).map(|it| it.first());

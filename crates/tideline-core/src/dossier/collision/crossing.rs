@@ -10,7 +10,7 @@ use super::{
     excerpt::Excerpt,
     inquiry::{Inquiry, fingerprint_of, reads_as_someone_left_it},
     reader::Reader,
-    recorder::BUDGET_STEPS,
+    recorder::WATCHED_STEPS,
     stretch::{Sight, Stretch},
 };
 use crate::{Char, Dossier, Edit, Key, Op};
@@ -53,7 +53,7 @@ impl Dossier {
     /// What `who` signs on pausing at a character, if their last keystrokes there crossed with a
     /// colleague's. They have watched everything from `since` on arrive.
     pub fn plan_pause(&self, who: Key, place: Char, since: Op) -> Vec<Edit> {
-        let (reader, position) = (&mut Reader::within(BUDGET_STEPS), self.position_of(place));
+        let (reader, position) = (&mut Reader::within(WATCHED_STEPS), self.position_of(place));
         let (root, positions) = (self.root_of(place), position..position);
         let Some(excerpt) = Excerpt::around(self, root, &positions, 0, reader) else {
             return Vec::new();

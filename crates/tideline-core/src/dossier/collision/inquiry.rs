@@ -71,26 +71,31 @@ pub(super) fn reads_as_someone_left_it(
 }
 
 impl Stretch<'_> {
-    /// The cells on which it depends how a sentence of an excerpt reads. The first letter of the next
-    /// is among them only if it decides where this one ends, so that a record names no more than it must.
-    pub fn surroundings_of(&self, excerpt: &Excerpt, sentence: usize) -> Cells {
-        let cells = self.cells_between(excerpt.surroundings(&(sentence..sentence + 1)));
-        cells.start..cells.end - usize::from(excerpt.ends_firmly(sentence))
+    /// The cells on which it depends how some sentences of an excerpt read. The first letter of the next
+    /// is among them only if it decides where they end, so that a record names no more than it must.
+    pub fn surroundings_of(&self, excerpt: &Excerpt, sentences: Range<usize>) -> Cells {
+        let cells = self.cells_between(excerpt.surroundings(&sentences));
+        cells.start..cells.end - usize::from(excerpt.ends_firmly(sentences.end - 1))
     }
 }
 
 impl<'a> Inquiry<'a> {
     /// Begins an inquiry into a sentence of an excerpt, which is not empty.
     pub fn new(stretch: &'a Stretch<'a>, excerpt: &'a Excerpt, sentence: usize) -> Self {
+        Self::spanning(stretch, excerpt, sentence..sentence + 1)
+    }
+
+    /// Begins an inquiry into several sentences, as if they were one.
+    pub fn spanning(stretch: &'a Stretch<'a>, excerpt: &'a Excerpt, span: Range<usize>) -> Self {
         let cell = |index: usize| stretch.cell_of(excerpt.chars[index]);
-        let this = &excerpt.sentences[sentence];
-        let before = sentence.checked_sub(1).map(|index| &excerpt.sentences[index]);
-        let after = excerpt.sentences.get(sentence + 1);
+        let this = excerpt.sentences[span.start].start..excerpt.sentences[span.end - 1].end;
+        let before = span.start.checked_sub(1).map(|index| &excerpt.sentences[index]);
+        let after = excerpt.sentences.get(span.end);
         let all = stretch.chars.len();
-        let surroundings = stretch.surroundings_of(excerpt, sentence);
+        let surroundings = stretch.surroundings_of(excerpt, span);
         Self {
             stretch,
-            text: excerpt.text(sentence),
+            text: &excerpt.letters[this.clone()],
             cells: cell(this.start)..cell(this.end - 1) + 1,
             with_gaps: before.map_or(0, |it| cell(it.end - 1) + 1)
                 ..after.map_or(all, |it| cell(it.start)),

@@ -23,6 +23,7 @@ mod change;
 mod choice;
 mod crossing;
 mod deletions;
+mod description;
 mod doubt;
 mod excerpt;
 mod inquiry;
@@ -40,9 +41,10 @@ mod survey;
 mod wording;
 
 pub use choice::{Choice, Reversal, Ruling};
+pub use description::Collision;
 pub use recorder::Recorder;
 pub(super) use restoration::RestorationNotes;
-pub use survey::{Collision, Survey};
+pub use survey::Survey;
 pub use wording::Wording;
 
 use crate::graph::{Effect, Graph, Piece};

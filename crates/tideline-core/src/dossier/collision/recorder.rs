@@ -21,7 +21,10 @@ use crate::{
 /// The [steps](Reader) that each change may spend on reading sentences, since the user waits for
 /// that. Where they run out, the author records what they have seen of everyone, and signs a
 /// [doubt](super::doubt).
-pub(super) const BUDGET_STEPS: usize = 18_000;
+const BUDGET_STEPS: usize = 18_000;
+/// The same for someone who is watching colleagues type. Only a reading can tell a crossing of
+/// keystrokes from a collision, and a sentence that several people type in grows long.
+pub(super) const WATCHED_STEPS: usize = 16 * BUDGET_STEPS;
 /// What each character that a change deletes adds.
 const STEPS_PER_CHAR: usize = 16;
 /// A record is made again once so many later ones follow it, well before it would lapse.
@@ -80,7 +83,8 @@ impl Recorder {
 
         let mut edits = Vec::new();
         let is_one_document = root == dossier.root_of(last);
-        let steps = BUDGET_STEPS + STEPS_PER_CHAR * positions.len();
+        let budget = if self.watched_since.is_some() { WATCHED_STEPS } else { BUDGET_STEPS };
+        let steps = budget + STEPS_PER_CHAR * positions.len();
         let reader = &mut Reader::within(steps);
         let examined =
             is_one_document.then(|| self.examine(dossier, root, &positions, reader, &mut edits));
@@ -108,7 +112,8 @@ impl Recorder {
         let excerpt = Excerpt::around(dossier, root, positions, 0, reader)?;
         for sentence in excerpt.at(positions) {
             let stretch = excerpt.narrow(dossier, sentence, reader).filter(|it| !it.is_crowded)?;
-            let changed = stretch.contributions(&stretch.surroundings_of(&excerpt, sentence));
+            let changed =
+                stretch.contributions(&stretch.surroundings_of(&excerpt, sentence..sentence + 1));
             let changed = Vec::from_iter(stretch.branches.iter().copied().zip(changed));
             let is_aware = changed.iter().all(|&(branch, Contribution { last_counted, .. })| {
                 last_counted.is_none_or(|(seq, _)| self.has_shown(dossier, branch, seq))
@@ -157,8 +162,12 @@ impl Recorder {
         // Whoever types on, having seen nothing new, can hide nothing that their last keystroke did not.
         let is_typing_on = self.recorded.is_empty() && self.continues(dossier, ends[0], positions);
         if has_colleagues && !is_typing_on {
+            let is_known = |&char: &Char| {
+                let (branch, seq) = dossier.graph.position(dossier.graph.origin(char).0);
+                self.has_shown(dossier, branch, seq)
+            };
             let in_text = |&it: &Char| match dossier.root_of(it) == it {
-                true => dossier.char_at(it, 0),
+                true => dossier.char_at(it, 0).filter(is_known),
                 false => Some(it),
             };
             let ends = ends.iter().take(positions.len().max(1)).filter_map(in_text);

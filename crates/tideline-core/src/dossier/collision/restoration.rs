@@ -46,8 +46,8 @@ impl Dossier {
                 if done.insert((root, excerpt.positions(sentence).start))
                     && let Some(stretch) = excerpt.wide(self, sentence, reader)
                 {
-                    let changed =
-                        stretch.contributions(&stretch.surroundings_of(excerpt, sentence));
+                    let changed = stretch
+                        .contributions(&stretch.surroundings_of(excerpt, sentence..sentence + 1));
                     notes.contributions.extend(stretch.branches.iter().copied().zip(changed));
                     if !excerpt.text(sentence).is_empty() {
                         let inquiry = Inquiry::new(&stretch, excerpt, sentence);

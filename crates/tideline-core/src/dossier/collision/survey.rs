@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use super::{
-    Wording, excerpt::Excerpt, inquiry::Inquiry, marks::places_of, reader::Reader,
-    relocation::Origins, stretch::Stretch,
+    Collision, excerpt::Excerpt, inquiry::Inquiry, marks::places_of, reader::Reader,
+    stretch::Stretch,
 };
 use crate::{
     Char, Dossier, Edit, Move, Op, OpId,
@@ -17,27 +17,6 @@ use crate::{
 const REVISED_CHARS: usize = 1 << 16;
 /// A dossier with no more characters than this is surveyed whole in about a second.
 const PREVIEWED_CHARS: u32 = 3 << 20;
-
-/// A sentence that reads as nobody who changed it ever saw it, or that was marked when it did.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Collision {
-    /// The root of its document.
-    pub root: Char,
-    /// Its positions in the present text. There is at least one.
-    pub positions: Range<u32>,
-    /// The other ways in which people left it. There are none if too many changed it at once.
-    pub wordings: Vec<Wording>,
-    /// Whether one of those people had seen an edit to it that no longer counts.
-    pub follows_exclusion: bool,
-    /// Whether someone moved it here while another changed it where it was.
-    pub follows_move: bool,
-    /// The edits that the wordings are read from.
-    pub(super) sides: Vec<Op>,
-    pub(super) open_marks: Vec<Op>,
-    pub(super) landmark: Char,
-    /// The first character of each copy in it whose source a side changed.
-    pub(super) copies: BTreeSet<Char>,
-}
 
 /// Where the collisions are, in one version of a dossier.
 #[derive(Clone, Debug, Default)]
@@ -222,55 +201,15 @@ fn is_collision(narrow: &Stretch, excerpt: &Excerpt, sentence: usize, reader: &m
 impl Dossier {
     /// The collisions in all documents, by the id of the document and then in reading order.
     pub fn collisions(&self) -> Vec<Collision> {
-        let places = Vec::from_iter(Survey::of(self).places());
-        let mut collisions = Vec::from_iter(places.iter().filter_map(|&it| self.collision_at(it)));
-        collisions.sort_by_cached_key(|Collision { root, positions, .. }| {
-            (self.graph.id(self.graph.origin(*root).0), positions.start)
+        let mut places = Vec::from_iter(Survey::of(self).places());
+        places.sort_by_cached_key(|&first| {
+            (self.graph.id(self.graph.origin(self.root_of(first)).0), self.position_of(first))
         });
+        let mut collisions = Vec::from_iter(places.iter().filter_map(|&it| self.collision_at(it)));
+        // Both halves of a sentence that was cut in two may be collisions, which are then one.
         collisions
-    }
-
-    /// Describes one of the [places](Survey::places) that a survey of this version found.
-    pub fn collision_at(&self, first: Char) -> Option<Collision> {
-        let (root, position) = (self.root_of(first), self.position_of(first));
-        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
-        let excerpt = Excerpt::around(self, root, &(position..position + 1), neighbours, reader)?;
-        let begins_there = |&it: &usize| excerpt.positions(it).start == position;
-        let sentence = (0..excerpt.sentences.len()).find(begins_there)?;
-        let stretch = excerpt.wide(self, sentence, reader)?;
-        let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
-
-        let Origins { mut rivals, open_marks: carried } = inquiry.origins(reader);
-        let mut open_marks = [inquiry.open_marks(), carried].concat();
-        let marked = open_marks.iter().filter_map(|&mark| self.sides_of(mark)).flatten();
-        let mut sides =
-            Vec::from_iter(marked.copied().chain(inquiry.doubted_sides().into_iter().flatten()));
-        rivals.retain(|rival| rival.is_unheard || sides.contains(&rival.edit));
-        if rivals.is_empty() || !inquiry.is_plain() && !inquiry.reads_as_someone_left_it() {
-            sides.extend(inquiry.sides());
-        }
-        sides.extend(rivals.iter().map(|it| it.edit));
-        sides.sort_by_cached_key(|&side| self.graph.id(side));
-        sides.dedup();
-        sides.truncate(if stretch.is_crowded { 0 } else { limits::SIDES });
-        open_marks.extend(inquiry.doubts().map(|(_, doubt)| doubt));
-
-        let copies = rivals.iter().map(|it| it.copy.start).collect();
-        // A rival saw nothing of this place, unless the sentence was put back where it had been.
-        rivals.retain(|it| sides.contains(&it.edit) && !inquiry.holds_remains_of(it));
-        let is_local = |side: &&Op| rivals.iter().all(|it| it.edit != **side);
-        let sights = Vec::from_iter(sides.iter().filter(is_local).map(|&it| stretch.sight(it)));
-        Some(Collision {
-            root,
-            positions: excerpt.positions(sentence),
-            wordings: inquiry.wordings(&sights, &rivals),
-            follows_exclusion: sights.iter().any(|it| it.sees_excluded(&inquiry.contributions)),
-            follows_move: !rivals.is_empty(),
-            landmark: inquiry.landmark(&sights),
-            copies,
-            sides,
-            open_marks,
-        })
+            .dedup_by(|one, other| (one.root, &one.positions) == (other.root, &other.positions));
+        collisions
     }
 
     fn shows(&self, char: Char) -> bool {
