@@ -1,5 +1,6 @@
 // How numbers, times and people are put into words.
 
+import { signal } from "@preact/signals";
 import type { NameWarning, Person, Standing } from "./peer/types";
 
 const NUMBERS = new Intl.NumberFormat("en");
@@ -44,12 +45,44 @@ export const NAME_WARNINGS: Record<NameWarning, string> = {
 };
 
 const TINTS = 8;
-const tinted = new Map<string, number>();
+const dealt = signal(new Map<string, number>());
+const favourite = (key: string) => parseInt(key.slice(0, 4), 16) % TINTS;
 
-/** The class that gives a person their colour. They are dealt in turn, so that few share one. */
+/**
+ * Gives each of a dossier's people the colour that their key suggests, or else the next that is free.
+ * Every laptop deals alike, and a newcomer seldom changes anyone else's colour.
+ */
+export function dealTints(keys: string[]) {
+  const [tints, taken] = [new Map<string, number>(), new Set<number>()];
+  for (const key of keys.toSorted()) {
+    let tint = favourite(key);
+    if (taken.size === TINTS) taken.clear();
+    while (taken.has(tint)) tint = (tint + 1) % TINTS;
+    taken.add(tint);
+    tints.set(key, tint);
+  }
+  dealt.value = tints;
+}
+
+/** The class that gives a person their colour. */
 export function tint(key: string): string {
-  if (!tinted.has(key)) tinted.set(key, tinted.size % TINTS);
-  return `tint-${tinted.get(key)}`;
+  return `tint-${dealt.value.get(key) ?? favourite(key)}`;
+}
+
+/** Puts "Exhibit 2" before "Exhibit 10", alike in every browser's language. */
+export const naturally = new Intl.Collator("en", { numeric: true }).compare;
+
+const PLAIN_LETTERS = new Map([..."øłđς‘’“”"].map((letter, at) => [letter, `oldσ''""`[at]]));
+
+/** Whether a text has some words in it, whatever their case and accents. The peer searches alike. */
+export function contains(text: string, words: string): boolean {
+  const fold = (it: string) =>
+    it
+      .toLowerCase()
+      .normalize("NFD")
+      .replace(/[\u0300-\u036f]/g, "")
+      .replace(/[^\x00-\x7f]/g, (letter) => PLAIN_LETTERS.get(letter) ?? letter);
+  return fold(text).includes(fold(words));
 }
 
 export const STANDINGS: Record<Standing, string> = {

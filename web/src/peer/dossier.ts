@@ -2,6 +2,7 @@
 
 import { batch, computed, signal } from "@preact/signals";
 import { link, type Page, type Route } from "../route";
+import { dealTints, naturally } from "../words";
 import { coalesce, Line, request } from "./client";
 import { Notices } from "./notices";
 import {
@@ -17,6 +18,7 @@ import type {
   Collision,
   Deed,
   Document,
+  NamedVersion,
   Notice,
   People,
   Person,
@@ -45,6 +47,7 @@ export class Dossier {
   readonly deleted = signal<Document[]>([]);
   readonly people = signal<People>({ people: [], quorum: 0 });
   readonly threads = signal<Thread[]>([]);
+  readonly versions = signal<NamedVersion[]>([]);
   readonly deeds = signal<Deed[]>([]);
   readonly collisions = signal<Collision[]>([]);
   readonly unread = signal<Unread | null>(null);
@@ -151,9 +154,10 @@ export class Dossier {
       this.get("documents", { limit }),
       this.get("filing", { limit }),
     ]);
+    const byName = (one: Document, other: Document) => naturally(one.name, other.name);
     batch(() => {
-      this.documents.value = listed;
-      this.deleted.value = deleted;
+      this.documents.value = listed.sort(byName);
+      this.deleted.value = deleted.sort(byName);
     });
   }
 
@@ -210,12 +214,15 @@ export class Dossier {
   private readonly refreshReview = coalesce(() => this.readReview(), REVIEW_PAUSE_MS);
 
   private readonly refreshCatalogue = coalesce(async () => {
-    await this.readDocuments();
+    // The people come first, so that no document is drawn before their colours are dealt.
     const [before, now] = [this.people.value, await this.get("people")];
+    dealTints(now.people.map(({ person }) => person.key));
     this.people.value = now;
+    await this.readDocuments();
     // Changes of name are in the permission history.
     if (JSON.stringify(before) !== JSON.stringify(now)) this.refreshPermissions();
     this.threads.value = await this.get("comments", { limit: this.limit.value });
+    this.versions.value = await this.get("versions", { limit: this.limit.value });
   });
 
   private readonly refreshPermissions = coalesce(async () => {

@@ -243,7 +243,7 @@ export interface paths {
         /** The comments of every document. A limit counts comments and replies together. */
         get: operations["threads"];
         put?: never;
-        /** Comments, replies, resolves or reopens. */
+        /** Comments, replies, rewords, resolves or reopens. */
         post: operations["remark"];
         delete?: never;
         options?: never;
@@ -1215,6 +1215,24 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/versions": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The named versions, the last to have arrived first. */
+        get: operations["named"];
+        put?: never;
+        /** Names the present version, takes a name away, or restores a document. */
+        post: operations["change"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/vote": {
         parameters: {
             query?: never;
@@ -1627,6 +1645,8 @@ export interface components {
             document_name: string;
             /** @description Whether someone changed it after seeing an edit that no longer counts. */
             follows_exclusion: boolean;
+            /** @description Whether someone moved it here while another changed it where it was. */
+            follows_move: boolean;
             /** @description The same on every peer. It changes if the text or the wordings do, so nobody chooses unseen. */
             id: string;
             /** @description How it reads now. */
@@ -1657,6 +1677,12 @@ export interface components {
             reply: {
                 text: string;
                 thread: string;
+            };
+        } | {
+            /** @description Changes the text of one's own comment or reply. */
+            reword: {
+                remark: string;
+                text: string;
             };
         } | {
             resolve: {
@@ -2391,6 +2417,19 @@ export interface components {
          * @enum {string}
          */
         NameWarning: "similar_key" | "similar_name" | "unreadable" | "like_key" | "like_you";
+        /** @description A version of the whole dossier, as the person who named it saw it. */
+        NamedVersion: {
+            author: components["schemas"]["Person"];
+            /** Format: int32 */
+            claimed_at_s?: number | null;
+            id: string;
+            name: string;
+            /**
+             * Format: int32
+             * @description How many operations this peer held once it had all of it.
+             */
+            operations: number;
+        };
         /** @description Some operations, each by the `name` that signing it returned. */
         Names: {
             names: string[];
@@ -2671,6 +2710,8 @@ export interface components {
             author: components["schemas"]["Person"];
             /** Format: int32 */
             claimed_at_s?: number | null;
+            id: string;
+            is_reworded: boolean;
             text: string;
         };
         /**
@@ -3069,6 +3110,19 @@ export interface components {
             claimed_at_s?: number | null;
             text: string;
         };
+        Versioning: {
+            /** @description Gives the present version this name. */
+            name: string;
+        } | {
+            /** @description Takes this name away. The version stays in the history. */
+            unname: string;
+        } | {
+            /** @description Makes a document read as it did, by new edits. Later versions stay in the history. */
+            restore: {
+                document: string;
+                version: string;
+            };
+        };
         /**
          * @description Casts a trustee's vote. Where the rule forbids a vote for that very motion, it writes a charter that
          *     does the same, and votes for that.
@@ -3211,6 +3265,7 @@ export type Move = components['schemas']['Move'];
 export type MovePreview = components['schemas']['MovePreview'];
 export type Moved = components['schemas']['Moved'];
 export type NameWarning = components['schemas']['NameWarning'];
+export type NamedVersion = components['schemas']['NamedVersion'];
 export type Names = components['schemas']['Names'];
 export type Naming = components['schemas']['Naming'];
 export type NewDossier = components['schemas']['NewDossier'];
@@ -3270,6 +3325,7 @@ export type UnreadDocument = components['schemas']['UnreadDocument'];
 export type UnreadRemark = components['schemas']['UnreadRemark'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
+export type Versioning = components['schemas']['Versioning'];
 export type Vote = components['schemas']['Vote'];
 export type VoteOut = components['schemas']['VoteOut'];
 export type Whereabouts = components['schemas']['Whereabouts'];
@@ -4429,8 +4485,8 @@ export interface operations {
             path: {
                 dossier: string;
                 document: string;
-                from: number;
-                to: number;
+                from: string;
+                to: string;
             };
             cookie?: never;
         };
@@ -4462,7 +4518,7 @@ export interface operations {
             path: {
                 dossier: string;
                 document: string;
-                version: number;
+                version: string;
             };
             cookie?: never;
         };
@@ -5786,6 +5842,73 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Verified"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    named: {
+        parameters: {
+            query?: {
+                /** @description At most so many, shared out among their authors. By default, all. */
+                limit?: number;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["NamedVersion"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    change: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Versioning"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
                 };
             };
             /** @description Why it failed, and what to try */

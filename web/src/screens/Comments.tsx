@@ -6,6 +6,8 @@ import type { Thread } from "../peer/types";
 import { draftOf, keepDraft } from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
+import { MentionChoices, WithMentions } from "./Mentions";
+import type { Within } from "./Shell";
 
 export function Comments({ dossier, editor, document }: AtDesk & { document: string }) {
   const threads = dossier.threads.value
@@ -24,6 +26,7 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
         <div class="thread current">
           <blockquote dir="auto">{shorten(subject, 120)}</blockquote>
           <Remark
+            dossier={dossier}
             label="Comment"
             draft={document}
             say={({ text }) => editor.comment(text)}
@@ -66,15 +69,12 @@ function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
       >
         {shorten(thread.quote, 120) || "(The text is gone.)"}
       </button>
-      {thread.remarks.map(({ author, text, claimed_at_s }) => (
-        <div class="remark">
-          <Name person={author} /> <small>{claimedTime(claimed_at_s)}</small>
-          <p dir="auto">{text}</p>
-        </div>
+      {thread.remarks.map((remark) => (
+        <Said key={remark.id} dossier={dossier} remark={remark} />
       ))}
       <Failure message={failure} />
       {draftOf(thread.id) !== undefined ? (
-        <Remark label="Reply" draft={thread.id} say={reply} />
+        <Remark dossier={dossier} label="Reply" draft={thread.id} say={reply} />
       ) : (
         dossier.canEdit.value && (
           <div class="buttons start">
@@ -91,7 +91,36 @@ function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
   );
 }
 
-interface RemarkProps {
+function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] }) {
+  const { id, author, text, is_reworded, claimed_at_s } = remark;
+  // The first remark of a thread has the thread's id, by which the draft of a reply goes.
+  const draft = `${id} reworded`;
+  const reword = ({ text }: Fields) => dossier.post("comments", { reword: { remark: id, text } });
+  const isOpen = draftOf(draft) !== undefined;
+  return (
+    <div class="remark">
+      <Name person={author} />{" "}
+      <small>
+        {claimedTime(claimed_at_s)}
+        {is_reworded && " · edited"}
+      </small>
+      {author.key === dossier.me && dossier.canEdit.value && !isOpen && (
+        <button class="quiet" onClick={() => keepDraft(draft, text)}>
+          Edit
+        </button>
+      )}
+      {isOpen ? (
+        <Remark dossier={dossier} label="Change" draft={draft} say={reword} />
+      ) : (
+        <p dir="auto">
+          <WithMentions dossier={dossier} text={text} />
+        </p>
+      )}
+    </div>
+  );
+}
+
+interface RemarkProps extends Within {
   label: string;
   /** The id that its draft goes by. */
   draft: string;
@@ -99,7 +128,7 @@ interface RemarkProps {
   cancelled?(): void;
 }
 
-function Remark({ label, draft, say, cancelled }: RemarkProps) {
+function Remark({ dossier, label, draft, say, cancelled }: RemarkProps) {
   const box = useRef<HTMLTextAreaElement>(null);
   useEffect(() => box.current?.focus(), []);
   const discard = () => keepDraft(draft, undefined);
@@ -118,6 +147,14 @@ function Remark({ label, draft, say, cancelled }: RemarkProps) {
         required
         dir="auto"
         aria-label={`Your ${label.toLowerCase()}`}
+      />
+      <MentionChoices
+        dossier={dossier}
+        typed={draftOf(draft) ?? ""}
+        complete={(text) => {
+          keepDraft(draft, (box.current!.value = text));
+          box.current!.focus();
+        }}
       />
     </Form>
   );

@@ -1,4 +1,4 @@
-// Earlier versions of a document. A version is a number: how many edits this computer then held.
+// Earlier versions of a document.
 
 import { EditorState } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
@@ -7,11 +7,13 @@ import { reading } from "../editor/reader";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
+import { Menu } from "../parts/Menu";
 import { difference, textOf } from "../text/units";
 import { claimedTime, count, nameOf } from "../words";
 import { Evidence } from "./Evidence";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
+import { NameVersion, RestoreVersion, type Version, VersionChoice } from "./Versions";
 
 interface Of extends Within {
   document: string;
@@ -27,8 +29,14 @@ export function History({ dossier, document }: Of) {
 }
 
 function Versions({ dossier, document, latest }: Of & { latest: number }) {
-  const [version, setVersion] = useState(latest);
-  const [earlier, setEarlier] = useState<number | null>(null);
+  const [version, setVersion] = useState<Version>(latest);
+  const [earlier, setEarlier] = useState<Version | null>(null);
+  const named = dossier.versions.value.find(({ id }) => id === version);
+  const operationsOf = (it: Version) =>
+    typeof it === "number"
+      ? it
+      : (dossier.versions.value.find(({ id }) => id === it)?.operations ?? latest);
+  const operations = operationsOf(version);
   const name = dossier.document(document)?.name;
   return (
     <div class="desk">
@@ -40,14 +48,44 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
           <button
             class="quiet"
             aria-pressed={earlier !== null}
-            onClick={() => setEarlier(earlier === null ? Math.ceil(version * 0.9) - 1 || 1 : null)}
+            onClick={() =>
+              setEarlier(earlier === null ? Math.ceil(operations * 0.9) - 1 || 1 : null)
+            }
           >
             Compare
           </button>
+          {dossier.canEdit.value && (
+            <Menu
+              label="Versions"
+              description="Name or restore a version"
+              choices={[
+                [
+                  "Name the latest version…",
+                  () => openDialog("Name the latest version", <NameVersion dossier={dossier} />),
+                ],
+                version !== latest && [
+                  "Restore this version…",
+                  () =>
+                    openDialog(
+                      "Restore this version",
+                      <RestoreVersion dossier={dossier} document={document} version={version} />,
+                    ),
+                ],
+                !!named && [
+                  "Remove its name",
+                  () =>
+                    dossier.post("versions", { unname: named.name }).then(
+                      () => setVersion(latest),
+                      ({ message }) => (dossier.notices.message.value = message),
+                    ),
+                ],
+              ]}
+            />
+          )}
           <button
             class="quiet"
             onClick={() =>
-              openDialog("Export as evidence", <Evidence dossier={dossier} version={version} />)
+              openDialog("Export as evidence", <Evidence dossier={dossier} version={operations} />)
             }
           >
             Evidence…
@@ -59,54 +97,40 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
       </header>
       <div class="sliders">
         {earlier !== null && (
-          <Slider label="From" value={earlier} latest={latest} move={setEarlier} />
+          <VersionChoice
+            dossier={dossier}
+            label="From"
+            value={earlier}
+            latest={latest}
+            choose={setEarlier}
+          />
         )}
-        <Slider
+        <VersionChoice
+          dossier={dossier}
           label={earlier === null ? "Version" : "To"}
           value={version}
           latest={latest}
-          move={setVersion}
+          choose={setVersion}
         />
       </div>
       {earlier === null ? (
         <Past dossier={dossier} document={document} version={version} />
       ) : (
-        <Changes dossier={dossier} document={document} from={earlier} to={version} />
+        <Changes
+          dossier={dossier}
+          document={document}
+          from={earlier}
+          to={version}
+          isBackward={operationsOf(version) < operationsOf(earlier)}
+        />
       )}
     </div>
   );
 }
 
-function Slider({
-  label,
-  value,
-  latest,
-  move,
-}: {
-  label: string;
-  value: number;
-  latest: number;
-  move(value: number): void;
-}) {
-  return (
-    <label>
-      <span>{label}</span>
-      <input
-        type="range"
-        min={1}
-        max={latest}
-        value={value}
-        aria-label={label}
-        onInput={({ currentTarget }) => move(currentTarget.valueAsNumber)}
-      />
-      <small>{value === latest ? "latest" : `edit ${value.toLocaleString("en")}`}</small>
-    </label>
-  );
-}
-
-function Past({ dossier, document, version }: Of & { version: number }) {
+function Past({ dossier, document, version }: Of & { version: Version }) {
   const { value, failure, isStale } = useAnswer(
-    () => dossier.get("history/{document}/{version}", { document, version }),
+    () => dossier.get("history/{document}/{version}", { document, version: `${version}` }),
     [version],
   );
   const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
@@ -135,16 +159,22 @@ function Past({ dossier, document, version }: Of & { version: number }) {
   );
 }
 
-function Changes({ dossier, document, from, to }: Of & { from: number; to: number }) {
+function Changes({
+  dossier,
+  document,
+  from,
+  to,
+  isBackward,
+}: Of & { from: Version; to: Version; isBackward: boolean }) {
   const { value, failure, isStale } = useAnswer(
-    () => dossier.get("history/{document}/{from}/{to}", { document, from, to }),
+    () => dossier.get("history/{document}/{from}/{to}", { document, from: `${from}`, to: `${to}` }),
     [from, to],
   );
   return (
     <>
       <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
         <Failure message={failure} />
-        {value && <Hunks dossier={dossier} hunks={value.hunks} isBackward={to < from} />}
+        {value && <Hunks dossier={dossier} hunks={value.hunks} isBackward={isBackward} />}
         {value?.hunks.length === 0 && <p class="soft">This document is the same in both.</p>}
         {value?.is_cut_short && (
           <p class="note">

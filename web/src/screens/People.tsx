@@ -1,12 +1,13 @@
 // Who is in the dossier, and what needs an admin's attention.
 
 import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
 import { Done, openDialog } from "../parts/Dialog";
 import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Profile, Role } from "../peer/types";
-import { nameOf, STANDINGS } from "../words";
+import { contains, nameOf, STANDINGS } from "../words";
 import { Attention } from "./Attention";
 import { ChangeRole, Invite, showInvitation } from "./Invite";
 import { JoinRequests, SendLink } from "./Links";
@@ -16,8 +17,17 @@ import { remove, RemoveEverywhere, RemoveSince } from "./Removals";
 import type { Within } from "./Shell";
 import { ReplaceKey, Trustees, voteOut } from "./Trustees";
 
+/** A shorter filter is not taken for the start of a key, since "be" and "dee" are hexadecimal too. */
+const KEY_DIGITS = 6;
+
 export function People({ dossier }: Within) {
   const { people } = dossier.people.value;
+  const [filter, setFilter] = useState("");
+  const isWanted = ({ person, standing, is_trustee }: Profile) =>
+    (person.key.startsWith(filter.toLowerCase()) && filter.length >= KEY_DIGITS) ||
+    [nameOf(person), STANDINGS[standing], is_trustee ? "Trustee" : ""].some((it) =>
+      contains(it, filter),
+    );
   return (
     <div class="page">
       <header>
@@ -43,11 +53,26 @@ export function People({ dossier }: Within) {
       <p class="soft">
         Any admin can remove anyone. If two admins remove each other, the senior stays.
       </p>
+      <input
+        type="search"
+        dir="auto"
+        aria-label="Filter"
+        placeholder="Filter by name, role or key"
+        onInput={({ currentTarget }) => setFilter(currentTarget.value.trim())}
+      />
       <ul class="rows" aria-label="People">
-        {people.map((profile, index) => (
-          <Row key={profile.person.key} dossier={dossier} profile={profile} rank={index + 1} />
-        ))}
+        {people.map(
+          (profile, index) =>
+            isWanted(profile) && (
+              <Row key={profile.person.key} dossier={dossier} profile={profile} rank={index + 1} />
+            ),
+        )}
       </ul>
+      {filter && !people.some(isWanted) && (
+        <p class="soft" role="status">
+          Nobody matches.
+        </p>
+      )}
       <Trustees dossier={dossier} />
       <PermissionHistory dossier={dossier} />
     </div>

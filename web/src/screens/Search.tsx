@@ -2,7 +2,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
-import { count, fromWholeWord, toWholeWord } from "../words";
+import { contains, count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
 /** The peer lists no more, and gives no more on either side of each. */
@@ -20,13 +20,16 @@ export function Search({ dossier }: Within) {
   } = useAnswer(async () => (words ? dossier.get("search", { words }) : []), [words]);
   const remarks = dossier.threads.value.flatMap((thread) =>
     thread.remarks
-      .filter(({ text }) => words && text.toLowerCase().includes(words.toLowerCase()))
+      .filter(({ text }) => words && contains(text, words))
       .map((remark) => ({ ...thread, ...remark })),
   );
+  const titles = (dossier.documents.value ?? [])
+    .filter(({ name }) => words && contains(name, words))
+    .slice(0, MOST_HITS);
   const nameOf = (document: string) => <bdi>{dossier.document(document)?.name}</bdi>;
   const total =
     hits.length < MOST_HITS
-      ? count(hits.length + remarks.length, "result")
+      ? count(titles.length + hits.length + remarks.length, "result")
       : `The first ${MOST_HITS} results`;
   return (
     <div class="page">
@@ -36,7 +39,7 @@ export function Search({ dossier }: Within) {
         type="search"
         dir="auto"
         aria-label="Search the dossier"
-        placeholder="Words in any document or comment"
+        placeholder="Words in any title, document or comment"
         onInput={({ currentTarget }) => setWords(currentTarget.value)}
       />
       <Failure message={failure} />
@@ -44,6 +47,14 @@ export function Search({ dossier }: Within) {
         {words && (isStale ? "Searching…" : total)}
       </p>
       <ul class="cards hits">
+        {titles.map(({ id, name }) => (
+          <li>
+            <a href={dossier.link("write", { document: id })}>
+              <small>Title</small>
+              <span dir="auto">{name}</span>
+            </a>
+          </li>
+        ))}
         {hits.map(({ document, at, before, text, after }) => (
           <li>
             <a href={dossier.link("write", { document, at, length: [...text].length })}>

@@ -204,7 +204,11 @@ fn new_document(name: String, text: String) -> Result<Revision, Problem> {
 }
 
 /// The revision that gives a document this text, unless it has it already.
-fn revision_to(dossier: &Dossier, root: Char, new: &str) -> Result<Option<Revision>, Problem> {
+pub(crate) fn revision_to(
+    dossier: &Dossier,
+    root: Char,
+    new: &str,
+) -> Result<Option<Revision>, Problem> {
     let old = dossier.now().text(root);
     let length = |bytes: Range<usize>| old[bytes].chars().count() as u32;
     let (mut replacements, mut byte, mut position) = (Vec::new(), 0, 0);

@@ -8,11 +8,13 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Dossier, Edit, Setting, View};
+use tideline_core::{self as core, Dossier, Edit, Key, Setting, View};
 use utoipa::ToSchema;
 
 use super::{claimed_times::ClaimedTimes, find_document, position_after, view_after};
-use crate::{Answer, Kind, Person, Problem, Service, Signed, service::Desk, sharing::Limit};
+use crate::{
+    Answer, Kind, Person, Problem, Service, Signed, lookup, service::Desk, sharing::Limit,
+};
 
 const QUOTE_CHARS: u32 = 160;
 
@@ -30,8 +32,10 @@ pub(super) struct Thread {
 
 #[derive(Serialize, ToSchema)]
 struct Remark {
+    id: String,
     author: Person,
     text: String,
+    is_reworded: bool,
     claimed_at_s: Option<u32>,
 }
 
@@ -48,6 +52,11 @@ pub(super) enum Commentary {
     },
     Reply {
         thread: String,
+        text: String,
+    },
+    /// Changes the text of one's own comment or reply.
+    Reword {
+        remark: String,
         text: String,
     },
     Resolve {
@@ -78,7 +87,7 @@ pub(super) async fn threads(
     service.view(&dossier, list).await
 }
 
-/// Comments, replies, resolves or reopens.
+/// Comments, replies, rewords, resolves or reopens.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/comments",
     request_body = Commentary, responses((status = OK, body = Signed)))]
 pub(super) async fn remark(
@@ -90,11 +99,12 @@ pub(super) async fn remark(
         let op = desk.sign(|author| author.edit(&edit))?;
         Ok(Json(desk.signed(op)))
     };
-    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
+    let me = service.peer.key();
+    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier, me), sign).await
 }
 
 impl Commentary {
-    fn plan(self, dossier: &Dossier) -> Result<Edit, Problem> {
+    fn plan(self, dossier: &Dossier, me: Key) -> Result<Edit, Problem> {
         let view = dossier.now();
         Ok(match self {
             Self::Comment { document, operations, from, to, text } => {
@@ -109,6 +119,13 @@ impl Commentary {
             Self::Reply { thread, text } => {
                 let thread = find_thread(&view, &thread)?;
                 Edit::Reply { to: thread.remarks.last().map_or(thread.op, |last| last.op), text }
+            }
+            Self::Reword { remark, text } => {
+                let remark = view.remark(lookup::operation(view.graph(), &remark)?);
+                let not_yours =
+                    || Kind::Invalid.because("that is no comment of yours", "reply instead");
+                let remark = remark.filter(|it| it.author == me).ok_or_else(not_yours)?;
+                view.set(Setting::Remark(remark.op, text))
             }
             Self::Resolve { thread, resolved } => {
                 view.set(Setting::Resolved(find_thread(&view, &thread)?.op, resolved))
@@ -128,7 +145,9 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
     let at = dossier.position_of(thread.first);
     let positions = at..position_after(dossier, thread.last).min(at + QUOTE_CHARS);
     let remark = |remark: &core::Remark| Remark {
+        id: graph.id(remark.op).to_string(),
         author: Person::of(&view, remark.author),
+        is_reworded: remark.rewording.is_some(),
         text: remark.text.into(),
         claimed_at_s: times.of(remark.op),
     };

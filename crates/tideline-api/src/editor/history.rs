@@ -1,4 +1,4 @@
-//! Earlier versions. A version is a number: what this peer showed when it held that many operations.
+//! Reading and comparing earlier [versions](super::versions).
 
 use axum::{
     Json,
@@ -9,7 +9,7 @@ use serde::Serialize;
 use tideline_core::{Char, Deleters, Difference, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
-use super::{chars_of, claimed_times::ClaimedTimes, find_document, slice, view_after};
+use super::{chars_of, claimed_times::ClaimedTimes, find_document, slice, versions::find_version};
 use crate::{Person, Problem, Service, bundle};
 
 const CONTEXT_CHARS: usize = 120;
@@ -62,14 +62,14 @@ enum Fate {
     responses((status = OK, body = Version)))]
 pub(super) async fn version(
     State(service): State<Service>,
-    Path((dossier, document, version)): Path<(String, String, u32)>,
+    Path((dossier, document, version)): Path<(String, String, String)>,
 ) -> Result<Response, Problem> {
     let read = move |dossier: &Dossier| {
         let graph = dossier.graph();
         let root = find_document(&dossier.now(), &document)?.root;
-        let last = Op(version.clamp(1, graph.end().0) - 1);
+        let (view, last) = find_version(dossier, &version)?;
         Ok(Json(Version {
-            text: view_after(dossier, version).text(root),
+            text: view.text(root),
             author: Person::of(&dossier.now(), graph.author(last)),
             claimed_at_s: ClaimedTimes::in_graph(graph).of(last),
         }))
@@ -82,11 +82,12 @@ pub(super) async fn version(
     responses((status = OK, body = Comparison)))]
 pub(super) async fn comparison(
     State(service): State<Service>,
-    Path((dossier, document, from, to)): Path<(String, String, u32, u32)>,
+    Path((dossier, document, from, to)): Path<(String, String, String, String)>,
 ) -> Result<Response, Problem> {
     let read = move |dossier: &Dossier| {
         let root = find_document(&dossier.now(), &document)?.root;
-        Ok(Json(compare(&view_after(dossier, from), &view_after(dossier, to), root)))
+        let ((from, _), (to, _)) = (find_version(dossier, &from)?, find_version(dossier, &to)?);
+        Ok(Json(compare(&from, &to, root)))
     };
     service.view(&dossier, read).await
 }

@@ -22,6 +22,7 @@ mod search;
 mod session;
 mod stints;
 mod unread;
+mod versions;
 mod watching;
 
 use std::ops::Range;
@@ -40,6 +41,7 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(filing::deleted, filing::file))
         .routes(routes!(comments::threads, comments::remark))
         .routes(routes!(search::search))
+        .routes(routes!(versions::named, versions::change))
         .routes(routes!(history::version))
         .routes(routes!(history::comparison))
         .routes(routes!(history::evidence))

@@ -212,18 +212,14 @@ fn describe(
     let (name, former_name) = (now.document_name(root), then.document_name(root));
     let people = |keys: BTreeSet<Key>| keys.into_iter().map(|key| Person::of(now, key)).collect();
     let remark = |(op, first): (Op, Char)| {
-        let Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) =
-            graph.piece(op).effect()
-        else {
-            return None;
-        };
+        let text = now.remark(op)?.text;
         Some((!now.person_name(me).is_some_and(|name| mentions(text, name)), op, text, first))
     };
     let mut remarks = Vec::from_iter(activity.remarks.into_iter().filter_map(remark));
     remarks.sort_unstable_by_key(|&(is_for_others, op, ..)| (is_for_others, op));
-    let listed = |(is_for_others, op, text, first): (bool, Op, &String, Char)| UnreadRemark {
+    let listed = |(is_for_others, op, text, first): (bool, Op, &str, Char)| UnreadRemark {
         author: Person::of(now, graph.author(op)),
-        text: text.clone(),
+        text: text.into(),
         at: dossier.position_of(first),
         mentions_you: !is_for_others,
     };

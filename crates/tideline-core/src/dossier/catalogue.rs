@@ -22,6 +22,9 @@ pub(super) enum Subject {
     MovedTo,
     /// The id of the attachment.
     Exhibit(Digest),
+    /// A digest of the version's name.
+    Version([u8; 32]),
+    Remark(Op),
 }
 
 impl Subject {
@@ -34,6 +37,8 @@ impl Subject {
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
             Setting::Hub(ref address, _) => Self::Hub(blake3::hash(address.as_bytes()).into()),
+            Setting::Version(ref name, _) => Self::Version(blake3::hash(name.as_bytes()).into()),
+            Setting::Remark(remark, _) => Self::Remark(remark),
             Setting::MovedTo(_) => Self::MovedTo,
             Setting::Exhibit { ref attachment, .. } => Self::Exhibit(attachment.id()),
         }

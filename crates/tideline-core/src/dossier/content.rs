@@ -25,8 +25,10 @@ pub struct Remark<'a> {
     pub op: Op,
     /// Who made it.
     pub author: Key,
-    /// What it says.
+    /// What it says now.
     pub text: &'a str,
+    /// The edit that gave it that text, if its author has reworded it.
+    pub rewording: Option<Op>,
 }
 
 /// A comment with its replies.
@@ -166,12 +168,19 @@ impl<'a> View<'a> {
         })
     }
 
-    fn remark(&self, op: Op) -> Option<Remark<'a>> {
-        let Effect::Edit(edit) = self.graph().piece(op).effect() else { return None };
-        self.counts(op).then_some(Remark {
+    /// The comment or reply that this operation made, if it counts.
+    pub fn remark(&self, op: Op) -> Option<Remark<'a>> {
+        let Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) =
+            self.graph().piece(op).effect()
+        else {
+            return None;
+        };
+        let rewording = self.in_force(Subject::Remark(op));
+        self.counts(op).then(|| Remark {
             op,
             author: self.graph().author(op),
-            text: edit.text()?,
+            text: rewording.and_then(|(_, edit)| edit.text()).unwrap_or(text),
+            rewording: rewording.map(|(op, _)| op),
         })
     }
 
@@ -196,6 +205,17 @@ impl<'a> View<'a> {
             }
             _ => None,
         })
+    }
+
+    /// The names of versions, each after the edit whose [history](crate::graph::Graph::history) it names.
+    pub fn named_versions(&self) -> impl Iterator<Item = (Op, &'a str)> {
+        let named = |op| match self.graph().piece(op).effect() {
+            Effect::Edit(Edit::Set { setting: Setting::Version(name, true), .. }) => {
+                Some((op, &**name))
+            }
+            _ => None,
+        };
+        self.settings().of_versions().filter_map(named)
     }
 
     /// The edit that gives a setting a new value in place of the one in force.

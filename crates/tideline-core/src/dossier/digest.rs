@@ -32,7 +32,9 @@ impl View<'_> {
         state.put_list(&self.threads(), |thread, out| {
             out.put(&graph.id(thread.op).0);
             out.put_byte(thread.resolved.into());
-            out.put_list(&thread.remarks, |remark, out| out.put(&graph.id(remark.op).0));
+            out.put_list(&thread.remarks, |remark, out| {
+                out.put(&graph.id(remark.rewording.unwrap_or(remark.op)).0)
+            });
         });
         // A document without formatting adds nothing here.
         for document in documents.iter().filter(|document| self.has_formats(document.root)) {

@@ -42,6 +42,12 @@ impl Settings {
             .map_while(|(subject, op)| matches!(subject, Subject::Hub(_)).then_some(op))
     }
 
+    /// The setting in force for each name that a version has ever had.
+    pub fn of_versions(&self) -> impl Iterator<Item = Op> {
+        self.down_from(Subject::Version([u8::MAX; 32]))
+            .map_while(|(subject, op)| matches!(subject, Subject::Version(_)).then_some(op))
+    }
+
     /// The id of each exhibit.
     pub fn exhibits(&self) -> impl Iterator<Item = Digest> {
         self.down_from(Subject::Exhibit(Digest([u8::MAX; 32]))).map_while(|found| match found {

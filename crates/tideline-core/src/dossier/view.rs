@@ -17,7 +17,7 @@ use super::{
     settings::Settings,
 };
 use crate::{
-    Digest, Edit, Key, Log, Op,
+    Digest, Edit, Key, Log, Op, Setting,
     bits::Bits,
     graph::{Branch, BranchId, Cut, Effect, Graph},
     rule::{Entry, Ledger, Roster},
@@ -127,13 +127,17 @@ impl<'a> View<'a> {
     }
 
     /// Whether an operation [counts](View::counts), and is covered by an admin seat if it is a
-    /// setting that [needs one](crate::Setting::needs_admin). An editor's attempt at such a setting
-    /// counts like any other edit of theirs, and changes nothing.
+    /// setting that [needs one](Setting::needs_admin). An editor's attempt at such a setting
+    /// counts like any other edit of theirs, and changes nothing. So too an attempt to reword a
+    /// colleague's comment.
     pub fn takes_effect(&self, op: Op) -> bool {
         match self.graph().piece(op).effect() {
             Effect::Edit(Edit::Set { setting, .. }) if setting.needs_admin() => {
                 let (branch, seq) = self.graph().position(op);
                 self.holds(op) && self.admin_windows.get(&branch).is_some_and(|it| it.contains(seq))
+            }
+            Effect::Edit(&Edit::Set { setting: Setting::Remark(remark, _), .. }) => {
+                self.counts(op) && self.graph().author(op) == self.graph().author(remark)
             }
             _ => self.counts(op),
         }

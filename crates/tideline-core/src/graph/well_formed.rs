@@ -130,10 +130,7 @@ impl Graph {
                 self.is_text(*first) && self.is_text(*last),
                 "a comment must be anchored in text",
             ),
-            Edit::Reply { to, .. } => match self.piece(*to).effect() {
-                Effect::Edit(Edit::Reply { .. }) => Ok(()),
-                _ => self.check_comment(*to),
-            },
+            Edit::Reply { to, .. } => self.check_remark(*to),
             Edit::Moved(moved) => {
                 let is_placed = self.is_text(moved.first)
                     && self.is_text(moved.last)
@@ -175,12 +172,21 @@ impl Graph {
                     matches!(self.piece(document).effect(), Effect::NewDocument { .. });
                 require(is_document, "expected a link to a document")
             }
+            Setting::Version(..) => Ok(()),
+            Setting::Remark(remark, _) => self.check_remark(remark),
             Setting::Resolved(comment, _) => self.check_comment(comment),
         }
     }
 
     fn check_edits(&self, ops: &[Op]) -> Result<(), Malformed> {
         require(ops.iter().all(|&op| self.entry_of(op).is_none()), "expected a link to an edit")
+    }
+
+    fn check_remark(&self, op: Op) -> Result<(), Malformed> {
+        match self.piece(op).effect() {
+            Effect::Edit(Edit::Reply { .. }) => Ok(()),
+            _ => self.check_comment(op),
+        }
     }
 
     fn check_comment(&self, op: Op) -> Result<(), Malformed> {

@@ -75,6 +75,10 @@ pub enum Setting {
     Hub(String, bool),
     /// The document that this person's large change has reached, or none once it is finished.
     Unfinished(Key, Option<Op>),
+    /// Whether a version has this name. That version is the history of the edit that says so.
+    Version(String, bool),
+    /// The text of this comment or reply, which only its author can change.
+    Remark(Op, String),
     /// The dossier that this one has moved to, if any, which only an admin can say.
     MovedTo(Option<OpId>),
     /// How an attached file is listed.
@@ -304,6 +308,7 @@ impl Edit {
             | Self::Set { setting: Setting::PersonName(_, text), .. }
             | Self::Set { setting: Setting::Hub(text, _), .. }
             | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
+            | Self::Set { setting: Setting::Version(text, _) | Setting::Remark(_, text), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
             Self::Delete { .. }
             | Self::Set { .. }
@@ -320,7 +325,9 @@ impl Edit {
         let (size, limit, what) = match self {
             Self::Insert { .. } => (text_bytes, limits::INSERT_BYTES, "an insertion"),
             Self::Delete { ranges } => (ranges.len(), limits::DELETE_RANGES, "a deletion"),
-            Self::Comment { .. } | Self::Reply { .. } => {
+            Self::Comment { .. }
+            | Self::Reply { .. }
+            | Self::Set { setting: Setting::Remark(..), .. } => {
                 (text_bytes, limits::COMMENT_BYTES, "a comment")
             }
             Self::NewDocument { .. } | Self::Set { .. } => {
@@ -381,6 +388,16 @@ impl Setting {
                 out.put_bytes(address.as_bytes());
                 out.put_byte((*is_listed).into());
             }
+            Self::Version(name, is_named) => {
+                out.put_byte(9);
+                out.put_bytes(name.as_bytes());
+                out.put_byte((*is_named).into());
+            }
+            Self::Remark(remark, text) => {
+                out.put_byte(11);
+                links.op(*remark, out);
+                out.put_bytes(text.as_bytes());
+            }
             Self::MovedTo(dossier) => {
                 out.put_byte(7);
                 out.put_option(*dossier, |dossier, out| out.put(&dossier.0));
@@ -409,6 +426,8 @@ impl Setting {
                 name: name(from)?,
                 is_deleted: from.flag()?,
             },
+            9 => Self::Version(name(from)?, from.flag()?),
+            11 => Self::Remark(links.op(from)?, remark(from)?),
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }

@@ -1,0 +1,45 @@
+// An "@" before the first word of someone's name. The peer tells them of it under "What changed".
+
+import { Name } from "../parts/Name";
+import { contains } from "../words";
+import type { Within } from "./Shell";
+
+const MOST_CHOICES = 5;
+const WORD = /^[\p{L}\p{N}]*/u;
+
+const firstWord = (text: string) => WORD.exec(text)![0].toLowerCase();
+
+/** A remark, in which each mention of a member stands out. */
+export function WithMentions({ dossier, text }: Within & { text: string }) {
+  const names = dossier.people.value.people.map(({ person }) => firstWord(person.name ?? ""));
+  const isMention = (part: string) =>
+    /^@./.test(part) && names.includes(part.slice(1).toLowerCase());
+  return text.split(/(@[\p{L}\p{N}]+)/u).map((part) => (isMention(part) ? <b>{part}</b> : part));
+}
+
+/** The members whose names fit the mention with which some text ends. */
+export function MentionChoices({
+  dossier,
+  typed,
+  complete,
+}: Within & { typed: string; complete(text: string): void }) {
+  const begun = /(?<!\S)@([\p{L}\p{N}]*)$/u.exec(typed);
+  if (!begun) return null;
+  const fitting = dossier.people.value.people.filter(
+    ({ person: { name }, standing, is_you }) =>
+      name && !is_you && !["final", "contestable"].includes(standing) && contains(name, begun[1]),
+  );
+  return (
+    <div class="buttons start" role="group" aria-label="Mention">
+      {fitting.slice(0, MOST_CHOICES).map(({ person }) => (
+        <button
+          type="button"
+          class="quiet"
+          onClick={() => complete(`${typed.slice(0, begun.index)}@${person.name} `)}
+        >
+          <Name person={person} />
+        </button>
+      ))}
+    </div>
+  );
+}

@@ -1,0 +1,84 @@
+import { expect } from "@playwright/test";
+import { dialog, DOCUMENT, press, test, visit } from "./support/office";
+
+test("a named version reads alike on every laptop, and can be compared and restored", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("The pier sold for $4.2m.", { Ben: "editor" });
+  // Ben holds his own edit before Ann's version, so no count of edits gives him what she saw.
+  await office.insert(ben, 0, "Draft. ");
+  const anns = await office.open(ann);
+  await anns.getByRole("link", { name: "History" }).click();
+  await press(anns, "Name or restore a version");
+  await anns.getByRole("button", { name: "Name the latest version…" }).click();
+  await dialog(anns).getByLabel("Name").fill("As filed");
+  await press(anns, "Name it");
+  await expect(anns.getByLabel("Version, by name")).toContainText("As filed");
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 19, delete: 3, insert: "2.4" });
+  await office.sync(ben, ann);
+
+  const bens = await office.open(ben);
+  await bens.getByRole("link", { name: "History" }).click();
+  await press(bens, "Compare");
+  await bens.getByLabel("From, by name").selectOption("As filed");
+  await expect(bens.locator("ins")).toHaveText(["Draft. ", "2.4"]);
+  await expect(bens.locator("del")).toHaveText(["4.2"]);
+  await press(bens, "Compare");
+  await bens.getByLabel("Version, by name").selectOption("As filed");
+  await press(bens, "Name or restore a version");
+  await bens.getByRole("button", { name: "Restore this version…" }).click();
+  await press(bens, "Restore");
+  await expect.poll(() => office.text(ben)).toBe("The pier sold for $4.2m.");
+});
+
+test("people reword their own comments, and nobody else's, and are offered whom to mention", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("The pier was sold.", { Ben: "editor" });
+  const [{ id: document }] = await office.ask(ann, "documents");
+  const comment = { document, operations: 1e9, from: 4, to: 8, text: "Which peer?" };
+  const { op } = await office.ask(ann, "comments", { comment });
+  const page = await office.open(ann);
+  await press(page, /^Comments/);
+  await press(page, "Edit");
+  await page.getByLabel("Your change").fill("Which pier, @b");
+  await page.getByRole("group", { name: "Mention" }).getByRole("button", { name: "Ben" }).click();
+  await press(page, "Change");
+  await expect(page.locator(".remark")).toContainText("edited");
+  await expect(page.locator(".remark b")).toHaveText("@Ben");
+
+  await office.sync(ben, ann);
+  const { documents } = await office.ask(ben, "unread");
+  expect(documents[0].remarks).toMatchObject([{ text: "Which pier, @Ben ", mentions_you: true }]);
+  const reword = { remark: op, text: "I agree." };
+  await expect(office.ask(ben, "comments", { reword })).rejects.toThrow(/no comment of yours/);
+});
+
+test("documents are in natural order, search and the filter forgive accents, and colours agree", async ({
+  office,
+}) => {
+  const [ann, zoe] = await office.found("They met at the Café Müller.", {
+    Zoë: "editor",
+    Cat: "reader",
+  });
+  for (const name of ["Annex 10", "annex 2 (CAFE)"])
+    await office.ask(ann, "filing", { make: { name, text: "" } });
+  const [page, zoes] = [await office.open(ann), await office.open(zoe)];
+  const links = page.getByRole("list", { name: "Documents" }).getByRole("link");
+  await expect(links).toHaveText(["annex 2 (CAFE)", "Annex 10", DOCUMENT]);
+
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("cafè");
+  await expect(page.locator(".hits li")).toHaveText([/annex 2/, /Café Müller/]);
+
+  await Promise.all([visit(page, "People"), visit(zoes, "People")]);
+  const [here, there] = [page, zoes].map((it) => it.locator(".rows .avatar"));
+  await Promise.all([expect(here).toHaveCount(3), expect(there).toHaveCount(3)]);
+  const tints = (avatars: Element[]) => avatars.map(({ className }) => className);
+  expect(await there.evaluateAll(tints)).toEqual(await here.evaluateAll(tints));
+  expect(new Set(await here.evaluateAll(tints)).size).toBe(3);
+  await page.getByLabel("Filter").fill("zoe");
+  await expect(page.getByRole("list", { name: "People" }).getByRole("listitem")).toHaveText([
+    /Zoë/,
+  ]);
+});
