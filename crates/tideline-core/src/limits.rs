@@ -16,6 +16,10 @@ pub const NEIGHBOURING_SENTENCES: usize = 3;
 pub const DOUBTS_COMPARED: usize = 8;
 /// The most moves that are followed back from one sentence.
 pub const MOVES_FOLLOWED: usize = 8;
+/// The most rivals whose wordings are read for one sentence. A choice brings up the rest.
+pub const RIVALS: usize = 8;
+/// The most characters in the copy of one move.
+pub const COPY_CHARS: usize = 16 << 10;
 /// How much hidden text the source of a move may hold, beyond four times the sentence's length.
 pub const SOURCE_CHARS: usize = 4096;
 /// The fewest characters that are taken for a move when they are cut and pasted.

@@ -55,6 +55,25 @@ fn a_colleagues_note_stays_in_lines_that_an_import_did_not_change() -> Result<()
 }
 
 #[test]
+fn a_word_that_a_colleague_deleted_is_marked_in_a_sentence_that_an_import_moved() -> Result<()> {
+    let (short, long) = ("The tenant shall not sublet.", lines(3, "The landlord shall mend roof"));
+    for joint in ["\n", " "] {
+        let (sandbox, long) = (Sandbox::new()?, long.replace('\n', joint));
+        let ann = founder(&sandbox)?;
+        import(&sandbox, &ann, &format!("{short}{joint}{long}"))?;
+        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        ann.run("edit d transcript --at 16 --delete 4")?;
+        import(&sandbox, &dee, &format!("{long}{short}{joint}"))?;
+        ann.receive("d", &dee)?;
+        let collisions = ann.json("collisions d")?;
+        assert_eq!(collisions["total"], 1, "{joint:?}");
+        assert_eq!(collisions["listed"][0]["text"], short);
+        assert_eq!(collisions["listed"][0]["wordings"][0]["text"], "The tenant shall sublet.");
+    }
+    Ok(())
+}
+
+#[test]
 fn every_part_of_a_large_import_says_so_and_has_lost_no_text() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let (old, new) = ("old ".repeat(100_000), "NEW".repeat(700_000));

@@ -334,7 +334,7 @@ impl Edit {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
             Self::Format(_) => (text_bytes, limits::FORMAT_BYTES, "a format"),
-            Self::Moved(moved) => (moved.copy.len(), limits::INSERT_BYTES, "a move"),
+            Self::Moved(moved) => (moved.copy.len(), limits::COPY_CHARS, "a move"),
             Self::Seen { tips, forgotten } => {
                 (tips.len() + forgotten.len(), limits::SEEN_LINKS, "a record")
             }

@@ -52,11 +52,12 @@ fn moves_completed(graph: &Graph, first: Op) -> Vec<Move> {
         let matches = shelves.iter().filter_map(|it| Some((it.closest(paste)?, it.is_backward)));
         let Some(((shared, index), is_backward)) = matches.max() else { continue };
         let cut = &cuts[index];
+        let is_most = 2 * shared > cut.chars.len().max(paste.chars.len());
+        let shared = shared.min(limits::COPY_CHARS);
         let [source, copy] = [cut, paste].map(|it| match is_backward {
             true => &it.chars[it.chars.len() - shared..],
             false => &it.chars[..shared],
         });
-        let is_most = 2 * shared > cut.chars.len().max(paste.chars.len());
         if shared >= limits::MOVED_CHARS && is_most && source[0] != copy[0] {
             shelves.iter_mut().for_each(|it| it.remove(cut));
             moves.extend((cut.op.max(paste.op) >= first).then(|| Move {

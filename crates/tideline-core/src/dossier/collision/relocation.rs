@@ -55,7 +55,7 @@ impl Inquiry<'_> {
         let arrivals = self.stretch.arrivals(self.stretch.rows_in(&self.cells));
         // A copy that has been cut in two since is offered back in place of its first part.
         let here = arrivals.into_iter().filter(|it| {
-            let first = it.copy.clone().find(|&char| dossier.text.shown().contains(char));
+            let first = dossier.first_shown(&it.copy);
             first.is_some_and(|first| self.offsets_of(&(first..first + 1)).is_some())
         });
         let mut moves = Vec::from_iter(here.map(|it| (it, it.copy.clone(), BTreeSet::new())));
@@ -70,9 +70,9 @@ impl Inquiry<'_> {
             let marked = carried.iter().filter_map(|&it| dossier.sides_of(it)).flatten();
             let unseen = source.changers_unseen_by(moved.cut);
             let mut edits = Vec::from_iter(unseen.iter().chain(marked).copied());
-            edits.sort_by_cached_key(|&edit| dossier.graph.id(edit));
+            edits.sort_by_cached_key(|edit| (offered.contains(edit), dossier.graph.id(*edit)));
             edits.dedup();
-            for edit in edits.into_iter().take(limits::SIDES) {
+            for edit in edits.into_iter().take(limits::RIVALS - origins.rivals.len()) {
                 let text = String::from_iter(source.sight(edit).reading().letters);
                 let text = text.trim_matches(is_space).to_owned();
                 let is_unheard = unseen.contains(&edit)
@@ -106,12 +106,13 @@ impl Inquiry<'_> {
     /// The sources here whose text now shows in another sentence, each with the edit that cut it.
     pub fn departures(&self) -> impl Iterator<Item = (Cells, Op)> {
         let Stretch { dossier, chars, notes, .. } = self.stretch;
+        let shown = BTreeSet::from_iter(self.shown_cells().map(|cell| chars[cell]));
         notes.iter().filter_map(move |&(cell, op)| {
             let moved = dossier.move_of(op).filter(|it| it.first == chars[cell])?;
-            let length = chars[cell..].iter().take(source_limit(moved.copy.len()));
-            let length = length.into_iter().position(|&it| it == moved.last)? + 1;
-            let has_left = dossier.shows_any(&moved.copy) && self.offsets_of(&moved.copy).is_none();
-            has_left.then_some((cell..cell + length, moved.cut))
+            let is_elsewhere = !shown.contains(&dossier.first_shown(&moved.copy)?);
+            let end = dossier.text.address(moved.last);
+            let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
+            is_elsewhere.then_some((cell..cell + length, moved.cut))
         })
     }
 
@@ -141,7 +142,7 @@ impl<'a> Stretch<'a> {
     ) -> Option<Self> {
         let Move { first, last, .. } = *moved;
         let following = std::iter::once(first).chain(dossier.text.following(first).flatten());
-        following.take(source_limit(sentence_chars)).find(|&it| it == last)?;
+        following.take(limits::SOURCE_CHARS + 4 * sentence_chars).find(|&it| it == last)?;
         Self::read(dossier, dossier.root_of(first), [Some(first), Some(last)], reader)
     }
 
@@ -176,7 +177,7 @@ impl<'a> Stretch<'a> {
     /// people who move one sentence, each is the other's rival only while both copies show.
     fn has_withdrawn_move(&self, edit: Op) -> bool {
         let mut moves = self.notes.iter().filter_map(|&(_, op)| self.dossier.move_of(op));
-        moves.any(|it| it.cut == edit && !self.dossier.shows_any(&it.copy))
+        moves.any(|it| it.cut == edit && self.dossier.first_shown(&it.copy).is_none())
     }
 }
 
@@ -195,13 +196,11 @@ impl Dossier {
         counted.filter_map(|op| self.sides_of(op)).flatten().copied()
     }
 
-    pub(super) fn shows_any(&self, chars: &Range<Char>) -> bool {
-        let mut starts = chars.clone().step_by(64);
-        starts.any(|start| self.text.shown().window(start, (chars.end - start).min(64)) != 0)
+    /// The first of some characters that is shown.
+    pub(super) fn first_shown(&self, chars: &Range<Char>) -> Option<Char> {
+        chars.clone().step_by(64).find_map(|start| {
+            let shown = self.text.shown().window(start, (chars.end - start).min(64));
+            (shown != 0).then(|| start + shown.trailing_zeros())
+        })
     }
-}
-
-/// The most characters, hidden ones included, that are read for a moved sentence of some length.
-fn source_limit(sentence_chars: usize) -> usize {
-    limits::SOURCE_CHARS + 4 * sentence_chars
 }

@@ -87,7 +87,8 @@ impl Survey {
                     return Some(copy.clone());
                 }
                 // Deleting one of two copies of a sentence settles the other.
-                let is_withdrawn = is_changed(copy.start, copy.end - 1) && !dossier.shows_any(copy);
+                let is_withdrawn =
+                    is_changed(copy.start, copy.end - 1) && dossier.first_shown(copy).is_none();
                 (is_withdrawn && followed.insert((op, first))).then_some(first..first + 1)
             };
             changed = union(moves.into_iter().filter_map(other_end));
