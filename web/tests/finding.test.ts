@@ -6,7 +6,10 @@ test("a named version reads alike on every laptop, and can be compared and resto
 }) => {
   const [ann, ben] = await office.found("The pier sold for $4.2m.", { Ben: "editor" });
   // Ben holds his own edit before Ann's version, so no count of edits gives him what she saw.
+  await ann.kill();
   await office.insert(ben, 0, "Draft. ");
+  await ben.kill();
+  await ann.up();
   const anns = await office.open(ann);
   await anns.getByRole("link", { name: "History" }).click();
   await press(anns, "Name or restore a version");
@@ -15,6 +18,7 @@ test("a named version reads alike on every laptop, and can be compared and resto
   await press(anns, "Name it");
   await expect(anns.getByLabel("Version, by name")).toContainText("As filed");
   await office.ask(ann, "edit", { document: DOCUMENT, at: 19, delete: 3, insert: "2.4" });
+  await ben.up();
   await office.sync(ben, ann);
 
   const bens = await office.open(ben);
