@@ -1,191 +1,87 @@
-//! How fast a connection sends. `journal/transport.md` has the measurements.
+//! The library's CUBIC, which is not told of losses that are plainly not congestion.
 //!
-//! The usual controllers start with ten packets and take every loss for congestion. A catch-up is
-//! a hundred packets or so, often on a link that loses some at random, so they spend most of it
-//! waiting. This one follows three rules:
-//!
-//! 1. The first window is large, and is guessed from the handshake's round trip.
-//! 2. The window grows quickly while no queue is building, and by a packet a round once one is.
-//! 3. A loss means congestion only if there is a queue, or if losses are too many to be chance.
-//!    The window then shrinks toward what the path was seen to carry, as in TCP Westwood.
+//! CUBIC takes every loss for congestion, so it uses a tenth of a satellite link that loses one packet
+//! in fifty at random. But a router drops packets when its queue is full, and a queue shows in the
+//! round trip. So, as in TCP Veno, a loss is passed on only if there is a queue, or if losses are too
+//! many to be chance. On a congested link this is just CUBIC, and shares as CUBIC does.
+//! `journal/congestion.md` has the measurements.
 
 use std::{
     any::Any,
-    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::{Controller, ControllerFactory, RttEstimator};
+use noq_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory, Cubic, CubicConfig},
+};
 
-use crate::limits::ADMITTED_WINDOW_BYTES;
+/// A wait of this part of the shortest round trip is a queue.
+const QUEUE_PART: u32 = 8;
+/// Losing more than this share of the packets is not chance.
+const RANDOM_LOSS: f64 = 0.05;
+/// That share is an average over about this many packets.
+const AVERAGED_PACKETS: f64 = 200.0;
 
-const SMALLEST_WINDOW_PACKETS: u64 = 4;
-/// The first window is guessed afresh until this much is confirmed, as one sample may be slow.
-const HANDSHAKE_BYTES: u64 = 8 * 1024;
-/// A round trip this many times the shortest, plus the jitter, means a queue.
-const QUEUE_STRETCH: f64 = 1.5;
-const JITTER: Duration = Duration::from_millis(5);
-/// Losing more than one byte in this many is not chance.
-const RANDOM_LOSS_ONE_IN: u64 = 10;
-/// After a cut, the window grows by a quarter each round for this many, before it doubles again.
-const WARY_ROUNDS: u32 = 8;
-/// A cut leaves this many times what an empty path holds, so that the link stays busy,
-const KEPT_OF_EMPTY_PATH: f64 = 1.25;
-/// or, if more, this share of what it holds with its queues, which may be the other direction's.
-const KEPT_OF_FULL_PATH: f64 = 0.85;
-/// CUBIC's factor, for when the observed rate cannot be relied on.
-const BLIND_CUT: f64 = 0.7;
-const TALLIES_PER_ROUND: u32 = 16;
-
-/// Far links tend to be thin. A wrong guess costs one burst of loss, or a few doublings.
-fn first_window_bytes(round_trip: Duration) -> u64 {
-    let kib = match round_trip.as_millis() {
-        // So near that doubling takes no time, while a larger burst could overflow a socket.
-        0..40 => 256,
-        40..120 => 1024,
-        120..300 => 256,
-        300.. => 128,
-    };
-    kib * 1024
-}
-
-pub(crate) struct Factory;
+/// Makes a [`LossFilter`] for each path.
+pub(crate) struct Factory(pub Arc<CubicConfig>);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
-        Box::new(Window::new(now, packet_bytes))
+        let cubic = Cubic::new(self.0.clone(), now, packet_bytes);
+        Box::new(LossFilter { cubic, signs: Signs::default() })
     }
 }
 
-/// Running totals, as they stood at one moment.
-#[derive(Clone, Copy, Debug)]
-struct Tally {
-    at: Instant,
-    confirmed_bytes: u64,
-    lost_bytes: u64,
+/// What a path has shown of congestion.
+#[derive(Clone, Debug, Default)]
+struct Signs {
+    longest_wait: Duration,
+    has_queue: bool,
+    loss_share: f64,
+}
+
+impl Signs {
+    /// A router with a very short queue is full at a shorter wait, so half the longest counts too.
+    fn on_delivered(&mut self, round_trip: Duration, shortest: Duration) {
+        let wait = round_trip.saturating_sub(shortest);
+        self.longest_wait = self.longest_wait.max(wait);
+        self.has_queue = wait >= (shortest / QUEUE_PART).min(self.longest_wait / 2);
+        self.loss_share -= self.loss_share / AVERAGED_PACKETS;
+    }
+
+    fn on_lost(&mut self) {
+        self.loss_share += (1.0 - self.loss_share) / AVERAGED_PACKETS;
+    }
+
+    fn is_congested(&self) -> bool {
+        self.has_queue || self.loss_share > RANDOM_LOSS
+    }
 }
 
 #[derive(Clone, Debug)]
-struct Window {
-    bytes: u64,
-    packet_bytes: u64,
-    shortest_trip: Duration,
-    smoothed_trip: Duration,
-    /// The application had too little to send to fill the window.
-    is_underused: bool,
-    cut_at: Option<Instant>,
-    total: Tally,
-    /// Samples of `total` over the last round trip, oldest first.
-    recent: VecDeque<Tally>,
+struct LossFilter {
+    cubic: Cubic,
+    signs: Signs,
 }
 
-impl Window {
-    fn new(now: Instant, packet_bytes: u16) -> Self {
-        Self {
-            bytes: first_window_bytes(Duration::MAX),
-            packet_bytes: packet_bytes.into(),
-            shortest_trip: Duration::MAX,
-            smoothed_trip: Duration::ZERO,
-            is_underused: true,
-            cut_at: None,
-            total: Tally { at: now, confirmed_bytes: 0, lost_bytes: 0 },
-            recent: VecDeque::new(),
-        }
-    }
-
-    /// If the handshake's last packet is lost, the peer must discard all that follows it, which
-    /// looks like the worst congestion and is none. So losses do not count yet either.
-    fn is_starting(&self) -> bool {
-        self.total.confirmed_bytes < HANDSHAKE_BYTES
-    }
-
-    fn is_queueing(&self) -> bool {
-        let unexplained = self.smoothed_trip.saturating_sub(JITTER);
-        unexplained.as_secs_f64() > self.shortest_trip.as_secs_f64() * QUEUE_STRETCH
-    }
-
-    /// A packet sent before the last cut says nothing about the present window.
-    fn predates_cut(&self, sent: Instant) -> bool {
-        self.cut_at.is_some_and(|cut_at| sent <= cut_at)
-    }
-
-    fn smallest_bytes(&self) -> u64 {
-        SMALLEST_WINDOW_PACKETS * self.packet_bytes
-    }
-
-    fn confirm(&mut self, now: Instant, sent: Instant, bytes: u64) {
-        self.shortest_trip = self.shortest_trip.min(now - sent);
-        if self.is_starting() {
-            self.bytes = first_window_bytes(self.shortest_trip);
-        } else if !self.is_underused && !self.predates_cut(sent) {
-            self.bytes = (self.bytes + self.growth(now, bytes)).min(ADMITTED_WINDOW_BYTES.into());
-        }
-        self.total.at = now;
-        self.total.confirmed_bytes += bytes;
-        self.sample_total();
-    }
-
-    fn growth(&self, now: Instant, confirmed_bytes: u64) -> u64 {
-        if self.is_queueing() {
-            confirmed_bytes * self.packet_bytes / self.bytes
-        } else if self.cut_at.is_some_and(|cut| now - cut < self.smoothed_trip * WARY_ROUNDS) {
-            confirmed_bytes / 4
-        } else {
-            confirmed_bytes
-        }
-    }
-
-    fn sample_total(&mut self) {
-        let age = |tally: &Tally| self.total.at - tally.at;
-        if self.recent.back().is_none_or(|last| age(last) > self.smoothed_trip / TALLIES_PER_ROUND)
-        {
-            self.recent.retain(|tally| age(tally) <= self.smoothed_trip);
-            self.recent.push_back(self.total);
-        }
-    }
-
-    /// `is_marked` says that a router reported congestion, which leaves no doubt.
-    fn lose(&mut self, now: Instant, sent: Instant, bytes: u64, is_marked: bool) {
-        if self.is_starting() {
-            return;
-        }
-        let since = self.recent.front().copied().unwrap_or(self.total);
-        self.total.lost_bytes += bytes;
-        let confirmed = self.total.confirmed_bytes - since.confirmed_bytes;
-        let lost = self.total.lost_bytes - since.lost_bytes;
-        let is_certain = is_marked
-            || lost > self.smallest_bytes() && lost * RANDOM_LOSS_ONE_IN > confirmed + lost;
-        if self.predates_cut(sent) || !(is_certain || self.is_queueing()) {
-            return;
-        }
-        let window = self.bytes as f64;
-        let target = if self.is_underused {
-            window * BLIND_CUT
-        } else {
-            let rate = confirmed as f64 / (now - since.at).max(JITTER).as_secs_f64();
-            let empty_path = self.shortest_trip.as_secs_f64() * KEPT_OF_EMPTY_PATH;
-            rate * empty_path.max(self.smoothed_trip.as_secs_f64() * KEPT_OF_FULL_PATH)
-        };
-        let most = if is_certain { window * BLIND_CUT } else { window };
-        self.bytes = (target.clamp(window / 4.0, most) as u64).max(self.smallest_bytes());
-        self.cut_at = Some(now);
-    }
-}
-
-impl Controller for Window {
+impl Controller for LossFilter {
     fn on_ack(
         &mut self,
         now: Instant,
         sent: Instant,
         bytes: u64,
-        _packet_number: u64,
+        number: u64,
         is_underused: bool,
         round_trip: &RttEstimator,
     ) {
-        self.is_underused = is_underused;
-        self.smoothed_trip = round_trip.get();
-        self.confirm(now, sent, bytes);
+        self.signs.on_delivered(round_trip.get(), round_trip.min());
+        self.cubic.on_ack(now, sent, bytes, number, is_underused, round_trip);
+    }
+
+    fn on_packet_lost(&mut self, _bytes: u16, _number: u64, _now: Instant) {
+        self.signs.on_lost();
     }
 
     fn on_congestion_event(
@@ -194,27 +90,24 @@ impl Controller for Window {
         sent: Instant,
         is_persistent: bool,
         is_marked: bool,
-        lost_bytes: u64,
-        _packet_number: u64,
+        bytes: u64,
+        number: u64,
     ) {
-        self.lose(now, sent, lost_bytes, is_marked);
-        // Nothing got through for several round trips: start again, by doubling.
-        if is_persistent {
-            self.bytes = self.smallest_bytes();
-            self.cut_at = None;
+        if is_persistent || is_marked || self.signs.is_congested() {
+            self.cubic.on_congestion_event(now, sent, is_persistent, is_marked, bytes, number);
         }
     }
 
     fn on_mtu_update(&mut self, packet_bytes: u16) {
-        self.packet_bytes = packet_bytes.into();
+        self.cubic.on_mtu_update(packet_bytes);
     }
 
     fn window(&self) -> u64 {
-        self.bytes
+        self.cubic.window()
     }
 
     fn initial_window(&self) -> u64 {
-        first_window_bytes(self.shortest_trip)
+        self.cubic.initial_window()
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -230,68 +123,31 @@ impl Controller for Window {
 mod tests {
     use super::*;
 
-    const PACKET: u64 = 1000;
-    const EMPTY: Duration = Duration::from_millis(150);
-    const QUEUED: Duration = Duration::from_millis(300);
+    const EMPTY: Duration = Duration::from_millis(160);
 
-    /// A busy window, after one round of 150 packets on an empty path.
-    fn busy() -> Window {
-        let mut window = Window::new(Instant::now(), PACKET as u16);
-        window.is_underused = false;
-        round(&mut window, EMPTY, 150);
-        window
-    }
-
-    /// Confirms packets evenly over one round trip, and returns how much the window grew.
-    fn round(window: &mut Window, trip: Duration, packets: u32) -> u64 {
-        let before = window.bytes;
-        window.smoothed_trip = trip;
-        for _ in 0..packets {
-            let now = window.total.at + trip / packets;
-            window.confirm(now, now - trip, PACKET);
+    /// The signs after packets that waited so many milliseconds, and then so many losses.
+    fn is_congested(waits_ms: &[u64], losses: usize) -> bool {
+        let mut signs = Signs::default();
+        for &wait in waits_ms {
+            signs.on_delivered(EMPTY + Duration::from_millis(wait), EMPTY);
         }
-        window.bytes - before
-    }
-
-    fn lose(window: &mut Window, packets: u64) -> u64 {
-        let now = window.total.at;
-        window.lose(now, now - window.smoothed_trip, packets * PACKET, false);
-        window.bytes
+        (0..losses).for_each(|_| signs.on_lost());
+        signs.is_congested()
     }
 
     #[test]
-    fn growth_slows_to_about_a_packet_a_round_once_there_is_a_queue() {
-        let mut window = busy();
-        assert_eq!(round(&mut window, EMPTY, 150), 150 * PACKET);
-        assert!(round(&mut window, QUEUED, 300) <= PACKET);
+    fn a_few_losses_are_congestion_only_while_there_is_a_queue() {
+        assert!(is_congested(&[0, 100, 30], 1));
+        assert!(!is_congested(&[0, 100, 10], 4));
     }
 
     #[test]
-    fn a_first_flight_that_the_peer_could_not_decrypt_is_not_congestion() {
-        let mut window = Window::new(Instant::now(), PACKET as u16);
-        round(&mut window, EMPTY, 2);
-        assert_eq!(lose(&mut window, 150), first_window_bytes(EMPTY));
+    fn a_very_short_queue_counts_once_it_is_half_full() {
+        assert!(is_congested(&[0, 8, 5], 1));
     }
 
     #[test]
-    fn a_few_losses_on_an_empty_path_change_nothing() {
-        let mut window = busy();
-        let before = window.bytes;
-        assert_eq!(lose(&mut window, 5), before);
-    }
-
-    #[test]
-    fn a_loss_in_a_queue_cuts_to_just_under_what_the_path_holds() {
-        let mut window = busy();
-        round(&mut window, QUEUED, 300);
-        assert!((240..270).contains(&(lose(&mut window, 1) / PACKET)));
-    }
-
-    #[test]
-    fn heavy_loss_cuts_even_without_a_queue_but_only_once_a_round() {
-        let mut window = busy();
-        let (before, after) = (window.bytes, lose(&mut window, 50));
-        assert!(after <= before * 7 / 10);
-        assert_eq!(lose(&mut window, 50), after);
+    fn many_losses_are_congestion_with_no_queue_at_all() {
+        assert!(is_congested(&[0, 100, 0], 12));
     }
 }

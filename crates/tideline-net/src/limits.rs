@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use iroh::endpoint::{QuicTransportConfig, QuicTransportConfigBuilder, VarInt};
+use noq_proto::congestion::CubicConfig;
 
 use crate::congestion;
 
@@ -34,6 +35,9 @@ pub(crate) const ADMITTED_STREAMS: u32 = 256;
 /// Enough to fill the office link while a loss is repaired, yet well under the connection's
 /// window, so that one stalled stream does not stop the others.
 const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
+/// What a connection sends before it hears anything. The window also sets the pace, so although half
+/// of this would hold an ordinary catch-up, that would leave a few milliseconds later.
+const FIRST_CONGESTION_WINDOW_BYTES: u32 = 256 * KIB;
 
 /// How far the time in a dial's question may be from this peer's clock.
 pub(crate) const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
@@ -127,6 +131,8 @@ pub(crate) fn transport_config_for_asking() -> QuicTransportConfig {
 }
 
 fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
+    let mut cubic = CubicConfig::default();
+    cubic.initial_window(FIRST_CONGESTION_WINDOW_BYTES.into());
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())
@@ -140,5 +146,5 @@ fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
         // The probes would be a tenth of a catch-up's bytes, and larger packets save one in a hundred.
         .mtu_discovery_config(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
-        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .congestion_controller_factory(Arc::new(congestion::Factory(cubic.into())))
 }
