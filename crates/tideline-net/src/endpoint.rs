@@ -27,6 +27,7 @@ use crate::{
     changes,
     hubs::{self, Hubs},
     limits, lobby,
+    lost_handshake::HandshakeWatch,
     pinned::{self, PinnedSocket},
     port_mapping,
     question::Asked,
@@ -83,6 +84,7 @@ struct Shared {
     hubs: Arc<Hubs>,
     changes: broadcast::Sender<Change>,
     discovers: bool,
+    handshakes: HandshakeWatch,
     arrivals: Mutex<mpsc::Receiver<Connection>>,
     questions: Mutex<mpsc::Receiver<Question>>,
     /// Held so that the lobby and the watchers stop when the endpoint is dropped.
@@ -126,6 +128,7 @@ impl Endpoint {
         }
         let shared = Shared {
             discovers: config.discovers(),
+            handshakes: HandshakeWatch::default(),
             quic,
             listen,
             advertise: config.advertise,
@@ -194,13 +197,17 @@ impl Endpoint {
 
     /// As [`Endpoint::dial`], with a [`Question`] of up to 100 bytes in the first packet. Its
     /// [answer](Connection::answer) may come as soon as the connection is made.
+    ///
+    /// If the handshake's last packet is lost on a long path, the connection closes, and the caller
+    /// should dial again.
     pub async fn dial_asking(
         &self,
         key: Key,
         addresses: &[SocketAddr],
         question: &[u8],
     ) -> Result<Connection, DialError> {
-        self.dial_naming(key, addresses, &[], Some(question)).await
+        let dialled = self.dial_naming(key, addresses, &[], Some(question)).await;
+        dialled.inspect(|connection| self.shared.handshakes.watch(connection))
     }
 
     /// As [`Endpoint::dial`], but only an endpoint that knows itself to be at one of `addresses`

@@ -47,6 +47,7 @@ mod frames;
 mod hubs;
 mod limits;
 mod lobby;
+mod lost_handshake;
 mod pinned;
 mod port_mapping;
 mod question;

@@ -59,6 +59,13 @@ pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A lost first packet is sent again after three times this.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// How long a caller waits to hear that its handshake is complete. A full queue can double a round
+/// trip. On a short path there is no such limit, since QUIC's own repair costs little there.
+pub(crate) fn confirmation_patience(round_trip: Duration) -> Option<Duration> {
+    (round_trip >= Duration::from_millis(250)).then(|| 2 * round_trip + Duration::from_millis(50))
+}
+/// The least time between two dials that are given up for that, since the listener may only be busy.
+pub(crate) const GIVE_UP_REST: Duration = Duration::from_secs(10);
 
 /// How many colleagues one packet of a call seeks. That just fits IPv6's least MTU.
 pub(crate) const TAGS_PER_CALL: usize = 296;

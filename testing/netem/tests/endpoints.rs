@@ -110,3 +110,23 @@ async fn a_restarted_peer_is_reached_at_the_same_public_address() -> Result<()> 
     assert_eq!(old.closed().await, Disconnected::Silent);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_distant_dial_whose_last_handshake_packet_is_lost_ends_but_not_twice_running()
+-> Result<()> {
+    let network = Network::start(1)?;
+    let link = Link { round_trip: Duration::from_millis(300), ..Link::OFFICE };
+    let ana = Peer::join(&network, link).await?;
+    let ben = Peer::join(&network, Link::UNLIMITED).await?;
+    let (key, addresses) = (ben.endpoint.key(), ben.endpoint.addresses());
+    for (is_lost, is_given_up) in [(false, false), (true, true), (true, false)] {
+        let connection = ana.endpoint.dial_asking(key, &addresses, b"?").await?;
+        // The packet has only just left, and isolation also stops what is under way.
+        network.set_isolated(ana.host, is_lost);
+        let patience = 3 * connection.round_trip().context("no route")?;
+        let ending = timeout(patience, connection.closed()).await.ok();
+        assert_eq!(ending == Some(Disconnected::Locally), is_given_up);
+        network.set_isolated(ana.host, false);
+    }
+    Ok(())
+}
