@@ -30,7 +30,9 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [One roster for access](access-roster.md) | A notice means what its operation means, and a person settles one whose content never comes |
 | [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
 | [Hubs](hubs.md) | A peer keeps its own link to every hub, and asks who is present before it dials |
-| [Transport](transport.md) | QUIC from iroh, with a congestion controller of our own |
+| [Transport](transport.md) | QUIC from iroh, and keeping the emulator in its path |
+| [Congestion](congestion.md) | The library's CUBIC, shielded from random loss, in place of a controller that starved it |
+| [Lost packets](lost-packets.md) | What each lost packet costs a catch-up; the handshake's last costs most |
 | [Discovery](discovery.md) | A laptop calls for its colleagues under a throwaway key, and never announces itself |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [Invitations](invitations.md) | A link carries a secret and grants nothing; the admin's own peer makes it expire and work once |
@@ -56,7 +58,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Getting online](getting-online.md) | Real routers in namespaces; a laptop must notice what its system does not tell it |
 | [The baseline](baseline.md) | What the first version measured, before any tuning |
 | [Catching up](catch-up.md) | Where the time of a catch-up went, and what was done about it |
-| [The preview](preview.md) | The listener speaks during the handshake; and where the bytes of a catch-up go |
+| [The preview](preview.md) | The listener speaks during the handshake |
+| [Bytes](bytes.md) | Where the bytes of a catch-up go, and which the receiver can work out |
 | [The ledger](ledger.md) | Pasts are sets that share their structure, and a new operation is swept alone |
 | [Views](views.md) | A dossier is copied on write, so every view runs on a copy and no save waits for it |
 | [Rivals](rivals.md) | How Automerge, yrs and Loro are compared fairly, and where they win |

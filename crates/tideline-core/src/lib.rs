@@ -100,5 +100,5 @@ pub use operation::{
     verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
-pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, VerifiedPack};
+pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, Signed, VerifiedPack};
 pub use text::TextChange;

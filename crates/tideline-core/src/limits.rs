@@ -54,9 +54,16 @@ pub const PACK_BYTES: usize = PACK_WORK as usize;
 /// The most work that a pack may ask for each byte of the frame that carries it. A pack that
 /// compresses better than this is padded.
 pub const WORK_PER_FRAME_BYTE: u64 = 1024;
+/// The most short witnesses in a pack. Checking them adds up to ten milliseconds to staging it.
+pub const SHORT_WITNESSES: usize = 512;
 
 // Peers need not agree on the rest.
 
+/// With fewer signatures than this, a pack gives them in full, so that live edits are checked before
+/// they reach the dossier's thread.
+pub(crate) const SHORT_WITNESSES_FROM: usize = 4;
+/// How many short witnesses are checked between two chances to be interrupted.
+pub(crate) const SHORT_WITNESSES_A_BATCH: usize = 128;
 /// Within a run of typing, one id in so many is kept, and the others are hashed again when needed.
 pub(crate) const TYPING_STRIDE: usize = 16;
 /// The same within a run of erasing, whose ids each need the id of what they erase.

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use tideline_core::{
-    Batch, Block, Digest, Dossier, Op, Pack, Refusal, VerifiedPack,
+    Batch, Block, Digest, Dossier, Op, Pack, Refusal, Signed, VerifiedPack,
     graph::{Graph, Name},
 };
 
@@ -61,7 +61,7 @@ impl Stranded {
             position,
             digest: block.digest(),
             operations: pack.as_ref().map_or(0, Pack::operations).max(1),
-            signed: pack.iter().flat_map(Pack::signed).collect(),
+            signed: pack.iter().flat_map(Pack::signed).filter_map(Signed::name).collect(),
             pack: pack.and_then(|pack| pack.verify().ok()),
             block,
         }

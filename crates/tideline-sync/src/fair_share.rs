@@ -69,7 +69,7 @@ pub(crate) fn served_bytes(operations: usize, pack: &[u8]) -> usize {
 /// of old operations or signatures.
 pub(crate) fn is_mostly_new(graph: &Graph, pack: &Pack, delivered: &mut Cut) -> bool {
     let before = delivered.clone();
-    pack.signed().filter_map(|name| graph.locate(&name)).for_each(|op| delivered.insert(graph, op));
+    pack.signed_in(graph).for_each(|op| delivered.insert(graph, op));
     let new = delivered.count_beyond(graph, &before);
     let new_bytes: u64 = graph.pieces_between(&before, delivered).map(|piece| piece.size()).sum();
     new > 0

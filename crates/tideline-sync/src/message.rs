@@ -27,6 +27,7 @@ mod tag {
     pub const CLEAR_TO_SEND: u8 = 14;
     pub const PING: u8 = 15;
     pub const PONG: u8 = 16;
+    pub const GOT_TIPS: u8 = 48;
 }
 
 /// The first frame each way.
@@ -150,6 +151,8 @@ pub enum Message {
     Holds(u32, Vec<u8>),
     /// The sender now holds these.
     Got(Vec<Name>),
+    /// The same for tips that the receiver named in the query with this number, a bit for each.
+    GotTips(u32, Vec<u8>),
     /// Asks for these, with their past.
     Pull(Vec<Name>),
     /// Operations.
@@ -227,6 +230,10 @@ impl Message {
                 out.put_bytes(bits);
             }
             Self::Got(names) => tagged(tag::GOT, out).put_list(names, Name::encode),
+            Self::GotTips(number, bits) => {
+                tagged(tag::GOT_TIPS, out).put_number(*number);
+                out.put_bytes(bits);
+            }
             Self::Pull(names) => tagged(tag::PULL, out).put_list(names, Name::encode),
             Self::Pack { epoch, spare, bytes } => {
                 tagged(tag::PACK, out).put_number(*epoch);
@@ -269,7 +276,7 @@ impl Message {
     /// Whether a frame is of a kind that may come by a lane.
     pub fn is_for_lane(frame: &[u8]) -> bool {
         match frame.first() {
-            Some(&(tag::GOT | tag::PULL | tag::PACK | tag::CLEAR_TO_SEND)) => {
+            Some(&(tag::GOT | tag::GOT_TIPS | tag::PULL | tag::PACK | tag::CLEAR_TO_SEND)) => {
                 frame.len() <= limits::LIVE_FRAME_BYTES
             }
             tag => tag == Some(&tag::NOTICES),
@@ -280,7 +287,7 @@ impl Message {
     pub(crate) fn may_overtake(&self) -> bool {
         match self {
             Self::Got(names) | Self::Pull(names) => names.len() <= limits::NAMES_A_MESSAGE,
-            other => *other == Self::ClearToSend,
+            other => matches!(other, Self::GotTips(..) | Self::ClearToSend),
         }
     }
 
@@ -296,7 +303,7 @@ impl Message {
                 busy: from.flag()?,
                 epoch: from.number()?,
                 names: from.option(Query::decode)?,
-                same: from.bytes(limits::NAMES / 8, "an answer")?.into(),
+                same: bits(from)?,
                 summary: TipSummary { essential: digests(from)?, excluded: digests(from)? },
                 no_room_for: from.list(
                     limits::DECLINED_SPONSORS,
@@ -305,10 +312,9 @@ impl Message {
                 )?,
             }),
             tag::PROBE => Self::Probe(Query::decode(from)?),
-            tag::HOLDS => {
-                Self::Holds(from.number()?, from.bytes(limits::NAMES / 8, "an answer")?.into())
-            }
+            tag::HOLDS => Self::Holds(from.number()?, bits(from)?),
             tag::GOT => Self::Got(names(from)?),
+            tag::GOT_TIPS => Self::GotTips(from.number()?, bits(from)?),
             tag::PULL => Self::Pull(names(from)?),
             tag::PACK => Self::Pack {
                 epoch: from.number()?,
@@ -471,6 +477,10 @@ impl Decline {
             _ => Err(Malformed::Unknown("reason for declining")),
         }
     }
+}
+
+fn bits(from: &mut Reader) -> Result<Vec<u8>, Malformed> {
+    Ok(from.bytes(limits::NAMES / 8, "an answer")?.into())
 }
 
 fn digests(from: &mut Reader) -> Result<Vec<Digest>, Malformed> {

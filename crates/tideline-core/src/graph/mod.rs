@@ -36,7 +36,7 @@ pub(crate) use ids::IdCache;
 pub use ids::MOST_HASHES_FOR_AN_ID;
 pub use links::{After, Links, Salt};
 pub use name::Name;
-pub(crate) use name::ShortName;
+pub use name::ShortName;
 pub use piece::{Effect, Piece};
 
 use crate::{

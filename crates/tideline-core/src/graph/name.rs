@@ -68,7 +68,7 @@ impl Name {
 /// Points to an edit in a third of the bytes of a [`Name`]. Its author can make it point to another
 /// fork of theirs, so whoever follows it must be ready to ask again by name.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct ShortName {
+pub struct ShortName {
     pub(super) author: [u8; 4],
     pub(super) seq: u32,
     /// Enough of the id to tell apart forks that were not made to look alike.
@@ -76,18 +76,13 @@ pub(crate) struct ShortName {
 }
 
 impl ShortName {
-    /// There is none for a permission operation.
-    pub fn of(Name { author, log, seq, id }: Name) -> Option<Self> {
-        (log == Log::Edits).then_some(Self { author, seq, id: [id[0], id[1]] })
-    }
-
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.put(&self.author);
         out.put_number(self.seq);
         out.put(&self.id);
     }
 
-    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+    pub(crate) fn decode(from: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self { author: from.array()?, seq: from.number()?, id: from.array()? })
     }
 }
@@ -104,5 +99,12 @@ impl Graph {
         let (branch, seq) = self.position(op);
         let branch = self.branch(branch);
         Name::new(branch.author, branch.log, seq, self.id(op))
+    }
+
+    /// The short name of an edit, unless its log is known to be forked.
+    pub(crate) fn short_name(&self, op: Op) -> Option<ShortName> {
+        let Name { author, log, seq, id } = self.name(op);
+        let is_unforked = self.branches_of(self.author(op), log).len() == 1;
+        (log == Log::Edits && is_unforked).then_some(ShortName { author, seq, id: [id[0], id[1]] })
     }
 }

@@ -46,9 +46,7 @@ impl<'a> Confinement<'a> {
         let added = Vec::from_iter(graph.pieces_between(self.view, &self.shown));
         require(lanes.iter().all(|lane| match lane {
             LaneStart::Empty(_) => true,
-            LaneStart::At(name) => graph.locate(name).is_some_and(is_shown),
-            // What a short name finds depends on the forks that lie outside the view.
-            LaneStart::AtShort(_) => false,
+            start => start.locate(graph).is_some_and(is_shown),
         }))?;
         require(added.iter().all(|piece| piece.links().into_iter().all(is_shown)))?;
         require(proofs.keys().copied().all(is_shown))?;

@@ -23,6 +23,7 @@ mod orphans;
 mod read;
 mod scout;
 mod select;
+mod witness;
 mod work;
 mod write;
 
@@ -33,16 +34,21 @@ use std::{
 
 pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
 pub use select::PackOptions;
+use witness::ShortWitness;
+pub use witness::Signed;
+pub(crate) use witness::Witness;
 
 use crate::{
-    Digest, Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
+    Digest, Key, Malformed, Op, Proof, Refusal, Signature, Unprovable,
     codec::{Put, Reader},
     graph::{Effect, Graph, Name, Piece, ShortName},
     limits, verify_all,
 };
 
-/// The first byte of every pack.
+/// The first byte of a pack.
 pub const VERSION: u8 = 3;
+/// The first byte of a lean pack that has short witnesses.
+const VERSION_WITH_SHORT_WITNESSES: u8 = VERSION | 0x80;
 
 /// The first byte of a record: one kind, and for edits any of the flags.
 mod tag {
@@ -53,40 +59,6 @@ mod tag {
     pub const PERMISSION: u8 = 3;
     pub const HAS_AFTER: u8 = 0b0100;
     pub const HAS_CLAIMS: u8 = 0b1000;
-}
-
-/// A signature with all that is needed to check it and to find its operation.
-#[derive(Clone, Debug)]
-pub(crate) struct Witness {
-    author: Key,
-    log: Log,
-    seq: u32,
-    id: OpId,
-    proof: Proof,
-}
-
-impl Witness {
-    fn name(&self) -> Name {
-        Name::new(self.author, self.log, self.seq, self.id)
-    }
-
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.put(&self.author.0);
-        out.put_byte(self.log as u8);
-        out.put_number(self.seq);
-        out.put(&self.id.0);
-        self.proof.encode(out);
-    }
-
-    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self {
-            author: Key::decode(from)?,
-            log: Log::decode(from)?,
-            seq: from.number()?,
-            id: OpId::decode(from)?,
-            proof: Proof::decode(from)?,
-        })
-    }
 }
 
 /// Where a lane begins.
@@ -141,18 +113,24 @@ impl LaneStart {
 struct Header {
     operations: usize,
     work: u64,
-    signatures: usize,
+    short_witnesses: usize,
+    witnesses: usize,
 }
 
 impl Header {
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
-        if from.byte()? != VERSION {
-            return Err(Malformed::Unknown("version of the pack format"));
-        }
+        let short_witnesses = match from.byte()? {
+            VERSION => 0,
+            VERSION_WITH_SHORT_WITNESSES => {
+                from.count(limits::SHORT_WITNESSES, "the list of short proofs")?
+            }
+            _ => return Err(Malformed::Unknown("version of the pack format")),
+        };
         let work = from.count(limits::PACK_WORK as usize, "the work of a pack")?;
         Ok(Self {
             operations: from.count(work / work::KEYSTROKE as usize, "the number of operations")?,
-            signatures: from.count(work / work::SIGNATURE as usize, "the list of proofs")?,
+            witnesses: from.count(work / work::SIGNATURE as usize, "the list of proofs")?,
+            short_witnesses,
             work: work as u64,
         })
     }
@@ -165,6 +143,7 @@ pub struct Pack {
     /// Reading stops as soon as the records have taken more work than this.
     work: u64,
     witnesses: Vec<Witness>,
+    short_witnesses: Vec<ShortWitness>,
     lanes: Vec<LaneStart>,
     /// What the typing records type, apart from them so that it compresses as prose.
     typed: String,
@@ -179,12 +158,14 @@ impl Pack {
             return Err(Malformed::TooLarge("a pack"));
         }
         let from = &mut Reader::new(bytes);
-        let Header { operations, work, signatures } = Header::decode(from)?;
-        let witnesses = (0..signatures).map(|_| Witness::decode(from));
+        let Header { operations, work, witnesses, short_witnesses } = Header::decode(from)?;
         Ok(Self {
             operations,
             work,
-            witnesses: witnesses.collect::<Result<_, _>>()?,
+            witnesses: (0..witnesses).map(|_| Witness::decode(from)).collect::<Result<_, _>>()?,
+            short_witnesses: (0..short_witnesses)
+                .map(|_| ShortWitness::decode(from))
+                .collect::<Result<_, _>>()?,
             lanes: from.list(work as usize, "the list of lanes", LaneStart::decode)?,
             typed: from.text(work as usize, "the typed text")?.into(),
             records: from.rest().into(),
@@ -198,7 +179,7 @@ impl Pack {
     pub fn least_frame_bytes(bytes: &[u8]) -> Result<usize, Malformed> {
         let header = Header::decode(&mut Reader::new(bytes))?;
         let for_work = header.work.div_ceil(limits::WORK_PER_FRAME_BYTE) as usize;
-        Ok(for_work.max(header.signatures * size_of::<Signature>()))
+        Ok(for_work.max((header.witnesses + header.short_witnesses) * size_of::<Signature>()))
     }
 
     /// Cuts an encoded pack into its signatures and names, its typed text and its records. They
@@ -215,6 +196,17 @@ impl Pack {
         self.work
     }
 
+    /// The most work that staging it can take: that of reading it, and of checking its short witnesses.
+    fn staging_work(&self) -> u64 {
+        self.work + self.short_witnesses.len() as u64 * work::SHORT_WITNESS
+    }
+
+    /// Whether it finds any operation by a short name.
+    fn has_short_names(&self) -> bool {
+        !self.short_witnesses.is_empty()
+            || self.lanes.iter().any(|lane| matches!(lane, LaneStart::AtShort(_)))
+    }
+
     /// How many operations it says that it holds.
     pub fn operations(&self) -> usize {
         self.operations
@@ -222,7 +214,7 @@ impl Pack {
 
     /// How many signatures it carries.
     pub fn signatures(&self) -> usize {
-        self.witnesses.len()
+        self.witnesses.len() + self.short_witnesses.len()
     }
 
     /// The length of its encoding.
@@ -231,8 +223,14 @@ impl Pack {
     }
 
     /// The operations that it claims to be signed. Whoever holds them all needs nothing from it.
-    pub fn signed(&self) -> impl Iterator<Item = Name> {
-        self.witnesses.iter().map(Witness::name)
+    pub fn signed(&self) -> impl Iterator<Item = Signed> {
+        let short = self.short_witnesses.iter().map(|it| Signed::Short(it.name));
+        self.witnesses.iter().map(|it| Signed::Named(it.name())).chain(short)
+    }
+
+    /// Those of them that `graph` holds.
+    pub fn signed_in(&self, graph: &Graph) -> impl Iterator<Item = Op> {
+        self.signed().filter_map(|signed| signed.locate(graph))
     }
 
     /// The operation of each signature, if `graph` holds it. Those among `likely` are known by the
@@ -253,8 +251,8 @@ impl Pack {
         })
     }
 
-    /// Checks every signature. This is the costly part of receiving, and needs no graph, so a host
-    /// can do it with no lock held.
+    /// Checks every signature but those of short witnesses, which staging does. This is the costly
+    /// part of receiving, and needs no graph, so a host can do it with no lock held.
     pub fn verify(self) -> Result<VerifiedPack, Refusal> {
         let items = self.witnesses.iter();
         let good =
@@ -263,8 +261,8 @@ impl Pack {
     }
 }
 
-/// A pack whose signatures are good. Whether they are for its operations is seen when it is
-/// [staged](crate::Dossier::stage).
+/// A pack whose witnesses have good signatures. Whether they are for its operations, and whether its
+/// short witnesses are good, is seen when it is [staged](crate::Dossier::stage).
 #[derive(Clone, Debug)]
 pub struct VerifiedPack(Pack);
 
@@ -321,11 +319,5 @@ impl Graph {
     pub(crate) fn witnesses(&self, ops: BTreeSet<Op>) -> Result<Vec<Witness>, Unprovable> {
         let witness = |op| Ok(self.witness(op, *self.proof(op).ok_or(Unprovable)?));
         ops.into_iter().map(witness).collect()
-    }
-
-    pub(crate) fn witness(&self, op: Op, proof: Proof) -> Witness {
-        let (branch, seq) = self.position(op);
-        let branch = self.branch(branch);
-        Witness { author: branch.author, log: branch.log, seq, id: self.id(op), proof }
     }
 }

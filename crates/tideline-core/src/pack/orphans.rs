@@ -56,7 +56,7 @@ impl OrphanBuffer {
     pub fn hold(&mut self, pack: VerifiedPack) -> bool {
         let fits = self.packs.len() < self.limits.packs
             && self.size_bytes() + pack.size_bytes() <= self.limits.bytes
-            && self.work() + pack.work() <= self.limits.work;
+            && self.work() + pack.staging_work() <= self.limits.work;
         if fits {
             self.packs.push_back((pack, 0));
         }
@@ -92,7 +92,7 @@ impl OrphanBuffer {
 
     /// What offering each of the packs once can cost.
     pub fn work(&self) -> u64 {
-        self.packs().map(|pack| pack.work()).sum()
+        self.packs().map(|pack| pack.staging_work()).sum()
     }
 
     /// The bytes held.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{LaneStart, Pack, confinement::Confinement, scout::scout, tag, work};
+use super::{LaneStart, Pack, ShortWitness, confinement::Confinement, scout::scout, tag, work};
 use crate::{
     After, Anchor, Batch, Char, Draft, Edit, Key, Links, Malformed, Op, OpId, Permission, Refusal,
     Salt,
@@ -23,9 +23,8 @@ impl Pack {
     ) -> Result<Batch<'a>, Refusal> {
         // A short name may have found the wrong fork. Anything can then go wrong, through no fault of
         // the sender's, and the cure is that for a missing ancestor: a pack that is not lean.
-        let is_lean = self.lanes.iter().any(|lane| matches!(lane, LaneStart::AtShort(_)));
         self.read_and_seal(draft, view, is_interrupted).map_err(|refusal| {
-            if is_lean && refusal != Refusal::Interrupted {
+            if self.has_short_names() && refusal != Refusal::Interrupted {
                 Refusal::MissingAncestor
             } else {
                 refusal
@@ -39,6 +38,10 @@ impl Pack {
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'a>, Refusal> {
+        // What a short name finds depends on the forks that lie outside a view.
+        if view.is_some() && self.has_short_names() {
+            return Err(Refusal::MissingAncestor);
+        }
         let signed = BTreeSet::from_iter(self.witnesses.iter().map(|it| (it.author, it.id)));
         let mut confinement = view.map(Confinement::to);
         self.read_records(&mut draft, Some(&signed), confinement.as_mut(), is_interrupted)?;
@@ -51,6 +54,7 @@ impl Pack {
             }
             proofs.insert(op, witness.proof);
         }
+        proofs.extend(ShortWitness::verify_all(&self.short_witnesses, graph, is_interrupted)?);
         confinement.map_or(Ok(()), |it| it.check(graph, &self.lanes, &proofs))?;
         draft.seal(|_, op| proofs.get(&op).copied())
     }

@@ -14,7 +14,7 @@ use crate::{
 pub struct PackOptions<'a> {
     /// The receiver has the signature of the last operation of each branch in this, so the pack may
     /// be *lean* and leave those out. They are most of the signatures that a revocation needs.
-    /// A lean pack also has short names, so the sender must be ready to send it again in full.
+    /// A lean pack also has short names and witnesses, so the sender must be ready to send it again in full.
     pub signed: Option<&'a Cut>,
     /// The pack takes no more work than this, unless it cannot end sooner for want of signatures.
     /// Ordinary typing comes to about one byte for every forty units, and pasted text one for seven.
@@ -52,10 +52,17 @@ impl Graph {
         if let Some(signed) = options.signed {
             needed.retain(|&op| signed.last(self, self.position(op).0) != Some(op));
         }
-        let witnesses = self.witnesses(needed)?;
         let knows_tips = options.signed.is_some_and(|signed| signed.branches().next().is_some());
         let naming = if knows_tips { Naming::Short } else { Naming::Full };
-        let pack = self.encode_pack(&pieces, &witnesses, &|it| have.seqs(self, it).end, naming);
+        let mut short = Vec::new();
+        if naming == Naming::Short && needed.len() >= limits::SHORT_WITNESSES_FROM {
+            needed.retain(|&op| {
+                let has_room = short.len() < limits::SHORT_WITNESSES;
+                self.short_witness(op).filter(|_| has_room).map(|it| short.push(it)).is_none()
+            });
+        }
+        let (witnesses, held) = (self.witnesses(needed)?, |it| have.seqs(self, it).end);
+        let pack = self.encode_pack(&pieces, &witnesses, &short, &held, naming);
         pieces.iter().for_each(|piece| have.raise(piece.branch(), piece.seqs().end));
         Ok(Some(pack))
     }

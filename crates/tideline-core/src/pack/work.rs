@@ -32,6 +32,9 @@ const PERMISSION: u64 = 1536;
 pub(super) const BRANCH: u64 = 1024;
 /// The least work that comes with each signature in a pack.
 pub(super) const SIGNATURE: u64 = 256;
+/// Checking the signature of a short witness. It is no part of the work that a pack states, since the
+/// number of those has a limit of its own.
+pub(super) const SHORT_WITNESS: u64 = 4096;
 
 /// The work of typing `count` keystrokes in a row, the first of which has so many links.
 pub(super) fn of_typing(count: u32, links: usize) -> u64 {

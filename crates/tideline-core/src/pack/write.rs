@@ -5,11 +5,13 @@ use std::{
     ops::Range,
 };
 
-use super::{Block, LaneStart, VERSION, Witness, tag, work};
+use super::{
+    Block, LaneStart, ShortWitness, VERSION, VERSION_WITH_SHORT_WITNESSES, Witness, tag, work,
+};
 use crate::{
     Char, Log, Op, Unprovable,
     codec::Put,
-    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece, ShortName},
+    graph::{BranchId, Cut, Effect, FETCH_LINKS, Graph, Piece},
     operation::LinkWriter,
 };
 
@@ -41,6 +43,7 @@ impl Graph {
             pack: self.encode_pack(
                 &pieces,
                 witnesses,
+                &[],
                 &|id| needed.seqs(self, id).end,
                 Naming::Full,
             ),
@@ -70,6 +73,7 @@ impl Graph {
         &self,
         pieces: &[Piece],
         witnesses: &[Witness],
+        short_witnesses: &[ShortWitness],
         held: HeldEnds,
         naming: Naming,
     ) -> Vec<u8> {
@@ -84,10 +88,17 @@ impl Graph {
         let branches = BTreeSet::from_iter(pieces.iter().map(Piece::branch)).len() as u64;
         let work = branches * work::BRANCH + pieces.iter().map(Piece::work).sum::<u64>();
 
-        let mut out = vec![VERSION];
+        let mut out = Vec::new();
+        if short_witnesses.is_empty() {
+            out.put_byte(VERSION);
+        } else {
+            out.put_byte(VERSION_WITH_SHORT_WITNESSES);
+            out.put_count(short_witnesses.len());
+        }
         out.put_count(work as usize);
         out.put_number(pieces.iter().map(Piece::count).sum());
         out.put_list(witnesses, Witness::encode);
+        short_witnesses.iter().for_each(|witness| witness.encode(&mut out));
         out.put_list(&writer.lanes, |lane, out| lane.start.encode(out));
         out.put_bytes(writer.typed.as_bytes());
         out.put(&records);
@@ -105,10 +116,8 @@ fn linked_char(piece: &Piece) -> Option<Char> {
 }
 
 fn start_at(graph: &Graph, op: Op, naming: Naming) -> LaneStart {
-    let is_unforked = || graph.branches_of(graph.author(op), Log::Edits).len() == 1;
-    let name = graph.name(op);
-    let short = ShortName::of(name).filter(|_| naming == Naming::Short && is_unforked());
-    short.map_or(LaneStart::At(name), LaneStart::AtShort)
+    let short = if naming == Naming::Short { graph.short_name(op) } else { None };
+    short.map_or_else(|| LaneStart::At(graph.name(op)), LaneStart::AtShort)
 }
 
 struct Lane {

@@ -23,7 +23,7 @@ use crate::{Message, Query, limits};
 pub(super) struct Holdings {
     /// What they have said or shown that they hold.
     pub confirmed: Cut,
-    /// It ends at the tips that they last told of, whose signatures they must have had.
+    /// It ends at the tips that they last told of or sent, whose signatures they must have had.
     pub signed: Cut,
     /// What they have been sent besides.
     pub sent: Cut,
@@ -103,7 +103,7 @@ impl Holdings {
         bits
     }
 
-    /// Notes which of the tips that we named are theirs too.
+    /// Notes which of the tips that we named are theirs too, or have become so.
     pub fn note_same_tips(&mut self, graph: &Graph, ours: &[Op], bits: &[u8]) {
         for (_, &tip) in ours.iter().enumerate().filter(|&(index, _)| is_set(bits, index)) {
             self.confirmed.insert(graph, tip);
@@ -113,8 +113,11 @@ impl Holdings {
 
     /// Notes that a pack of theirs was taken, and returns the operations that it has signatures for.
     pub fn note_pack(&mut self, graph: &Graph, pack: &Pack) -> Vec<Op> {
-        let signed = Vec::from_iter(pack.signed().filter_map(|name| graph.locate(&name)));
-        signed.iter().for_each(|&op| self.confirmed.insert(graph, op));
+        let signed = Vec::from_iter(pack.signed_in(graph));
+        for &op in &signed {
+            self.confirmed.insert(graph, op);
+            self.signed.insert(graph, op);
+        }
         signed
     }
 

@@ -29,7 +29,7 @@ use phase::Phase;
 pub(crate) use phase::Timing;
 use report::Statistics;
 use tideline_core::{
-    Key, Op, OrphanBuffer, Pack,
+    Key, Op, OrphanBuffer, Pack, Signed,
     graph::{Cut, Graph, Name},
 };
 
@@ -77,7 +77,7 @@ pub(crate) struct Session {
     /// A member's packs that lack an ancestor.
     pub orphans: OrphanBuffer,
     /// What the peer's early pack was signed up to, if that lacked an ancestor.
-    early_orphan: Vec<Name>,
+    early_orphan: Vec<Signed>,
     notices: NoticeInbox,
     pub fetch: Fetch,
     pub download: Download,
@@ -258,7 +258,7 @@ impl Session {
         }
         // A lean early pack fails if we have let a signature go, and its sender cannot tell.
         let early_orphan = std::mem::take(&mut self.early_orphan);
-        if early_orphan.iter().any(|name| local.graph.locate(name).is_none()) && end.epoch == 0 {
+        if early_orphan.iter().any(|op| op.locate(local.graph).is_none()) && end.epoch == 0 {
             self.begin_epoch(local, true, Request::Everything);
             return false;
         }

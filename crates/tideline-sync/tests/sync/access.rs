@@ -1,8 +1,8 @@
 //! Removed peers, new members and strangers.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tideline_core::{
-    Deed, Log, Pack, Role,
+    Deed, Log, Pack, Role, Signed,
     rule::{Removal, Standing},
 };
 use tideline_core_tests::signer_named;
@@ -220,7 +220,10 @@ fn no_request_gets_a_removed_peer_newer_text() -> Result<()> {
         ann.handle_frame(key("bob"), Incoming::check(dossier.id(), &request.encode())?, 0)?;
         while let Some(answer) = ann.poll_message(key("bob"), 0) {
             let told = match answer {
-                Message::Pack { bytes, .. } => Vec::from_iter(Pack::decode(&bytes)?.signed()),
+                Message::Pack { bytes, .. } => {
+                    let names = Option::from_iter(Pack::decode(&bytes)?.signed().map(Signed::name));
+                    names.context("short names are for members")?
+                }
                 Message::Probe(query) => {
                     requests.push_front(Message::Holds(query.number, Vec::new()));
                     query.names
@@ -228,6 +231,7 @@ fn no_request_gets_a_removed_peer_newer_text() -> Result<()> {
                 Message::Tips(Tips { names: Some(_), .. })
                 | Message::Hello(Hello { digest: Some(_), .. })
                 | Message::Got(_)
+                | Message::GotTips(..)
                 | Message::Digest(_) => {
                     panic!("{answer:?} is for members")
                 }

@@ -4,6 +4,7 @@ mod access;
 mod bad_luck;
 mod branches;
 mod budgets;
+mod bytes;
 mod catch_up;
 mod delays;
 mod disks;

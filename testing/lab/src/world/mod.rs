@@ -191,7 +191,7 @@ impl World {
     pub fn absorb(&mut self, pack: &[u8]) -> Result<Cut> {
         let pack = Pack::decode(pack)?.verify()?;
         self.dossier.stage(&pack)?.commit();
-        Ok(self.graph().history(pack.signed().filter_map(|name| self.graph().locate(&name))))
+        Ok(self.graph().history(pack.signed_in(self.graph())))
     }
 
     fn is_everything(&self, view: &Cut) -> bool {

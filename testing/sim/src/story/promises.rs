@@ -26,15 +26,16 @@ pub(crate) fn tells_outsiders_nothing_new(
         return Ok(());
     }
     match message {
-        Message::Got(_) | Message::Presence(_) => bail!("the outsider {to:?} was sent {message:?}"),
+        Message::Got(_) | Message::GotTips(..) | Message::Presence(_) => {
+            bail!("the outsider {to:?} was sent {message:?}")
+        }
         Message::Pack { bytes, .. } => {
             let ledger = graph.ledger();
             let revocations = ledger.entries().filter(|&entry| ledger.is_revocation(entry));
             let old = graph.history(revocations.map(|entry| graph.op_of(entry)));
             let edits = Pack::decode(bytes)?
-                .signed()
-                .filter(|name| name.log == Log::Edits)
-                .filter_map(|name| graph.locate(&name))
+                .signed_in(graph)
+                .filter(|&op| graph.name(op).log == Log::Edits)
                 .all(|op| old.contains(graph, op));
             ensure!(edits, "the outsider {to:?} was sent a new edit");
             Ok(())

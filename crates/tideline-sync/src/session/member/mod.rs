@@ -18,7 +18,7 @@ use tideline_core::{
     Key, Log, Op, OpId, Pack,
     graph::{BranchId, Cut, Graph, Name},
 };
-use tips::AllTips;
+use tips::{AllTips, AwaitedTips};
 use upload::Upload;
 
 use super::{
@@ -77,8 +77,11 @@ struct Epoch {
     announced: Cut,
     /// The tips that we named, in order.
     named_tips: Vec<Op>,
+    /// The number of the query that named them.
+    tips_query: Option<u32>,
     /// The tips that they named, in order, if we hold them.
     their_tips: Vec<Option<Op>>,
+    awaited_tips: AwaitedTips,
     /// What their tips asked for, once those have come.
     their_request: Option<Request>,
     /// If their tips showed that they take us for no member: the notices that say otherwise.
@@ -133,7 +136,7 @@ impl Member {
         tips.summary = all.summary(local.graph);
         tips.no_room_for = local.no_room_for.into();
         self.epoch.announced = local.graph.whole();
-        self.epoch.named_tips = all.listed;
+        (self.epoch.named_tips, self.epoch.tips_query) = (all.listed, Some(number));
     }
 
     /// There is none if it would need a [`Preface`].
@@ -154,7 +157,7 @@ impl Member {
         backlog.is_careful |= tips.careful;
         self.unwanted.announced.clone_from(&tips.no_room_for);
         *their_request = Some(if tips.pull { Request::Everything } else { Request::Offers });
-        let Some(Query { number, names }) = &tips.names else {
+        let Some(query @ Query { number, names }) = &tips.names else {
             *standing_outbox = Some(NoticeOutbox::starting_short());
             return None;
         };
@@ -167,6 +170,7 @@ impl Member {
         holdings.listing = Listing::CompleteBut(unlisted);
         self.epoch.holdings.note_same_tips(graph, &self.epoch.named_tips, &tips.same);
         self.epoch.their_tips = names.iter().map(|name| graph.locate(name)).collect();
+        self.epoch.awaited_tips = AwaitedTips::new(query, &self.epoch.their_tips);
         Some(Message::Holds(*number, bits))
     }
 
@@ -189,7 +193,8 @@ impl Member {
 /// Hearing from the peer.
 impl Member {
     pub fn on_message(&mut self, conversation: &mut Conversation, local: Local, message: Message) {
-        let (graph, Epoch { holdings, backlog, upload, .. }) = (local.graph, &mut self.epoch);
+        let (graph, Epoch { holdings, backlog, upload, named_tips, tips_query, .. }) =
+            (local.graph, &mut self.epoch);
         let find = |name: &Name| graph.locate(name);
         match message {
             Message::Probe(Query { number, names }) => {
@@ -197,6 +202,9 @@ impl Member {
             }
             Message::Holds(number, bits) => holdings.on_holds(graph, number, &bits),
             Message::Got(names) => drop(holdings.note_tips(graph, &names, find)),
+            Message::GotTips(number, bits) if Some(number) == *tips_query => {
+                holdings.note_same_tips(graph, named_tips, &bits);
+            }
             Message::Pull(names) => {
                 let is_behind = !holdings.covers(&backlog.requested) || upload.fills_stream();
                 for op in names.iter().filter_map(find) {
@@ -494,6 +502,13 @@ impl Member {
         let (graph, whole) = (local.graph, local.graph.whole());
         let mut tips = ends_beyond(graph, &whole, &self.epoch.announced);
         self.epoch.announced = whole;
+        // The user's edits that are being pushed need no offer, which could overtake them and be pulled.
+        let Epoch { holdings, backlog, .. } = &self.epoch;
+        tips.retain(|&tip| {
+            let is_pushed =
+                [&holdings.sent, &backlog.requested].iter().any(|it| it.contains(graph, tip));
+            !is_pushed || graph.author(tip) != local.me || holdings.confirmed.contains(graph, tip)
+        });
         let is_excluded_offer = |&mut tip: &mut Op| {
             !local.essentials.cut.contains(graph, tip)
                 && !self.epoch.holdings.confirmed.contains(graph, tip)
@@ -501,9 +516,10 @@ impl Member {
         let mut excluded = Vec::from_iter(tips.extract_if(.., is_excluded_offer));
         self.unwanted.sift(local, &mut excluded);
         tips.append(&mut excluded);
-        for part in tips.chunks(limits::NAMES) {
-            conversation.say(Message::Got(part.iter().map(|&tip| graph.name(tip)).collect()));
-        }
+        let mut names = Vec::from_iter(tips.iter().map(|&tip| graph.name(tip)));
+        let receipt = self.epoch.awaited_tips.receipt(&mut names);
+        let offers = names.chunks(limits::NAMES).map(|part| Message::Got(part.into()));
+        receipt.into_iter().chain(offers).for_each(|message| conversation.say(message));
         !tips.is_empty()
     }
 }

@@ -5,14 +5,14 @@
 //! is only summarised. Its tips are asked about later, if the digests differ and there is something
 //! to send on them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Digest, Op,
-    graph::{Cut, Graph},
+    graph::{Cut, Graph, Name},
 };
 
-use crate::{TipSummary, limits};
+use crate::{Message, Query, TipSummary, limits};
 
 /// Every tip of one replica.
 pub(super) struct AllTips {
@@ -82,6 +82,36 @@ impl AllTips {
         }
         let unlisted = self.essential.iter().chain(&self.excluded).copied();
         graph.cut_of(unlisted.filter(|&tip| !confirmed.contains(graph, tip)))
+    }
+}
+
+/// The tips that a peer named and we lacked. A catch-up brings a hundred or so, and the receipt for
+/// each is a bit in place of a name.
+#[derive(Debug, Default)]
+pub(super) struct AwaitedTips {
+    /// The number of the query that named them.
+    query: u32,
+    /// The place of each in that query.
+    places: BTreeMap<Name, usize>,
+}
+
+impl AwaitedTips {
+    /// `found` has an entry for each name of the query.
+    pub fn new(query: &Query, found: &[Option<Op>]) -> Self {
+        let places = query.names.iter().copied().zip(0..).filter(|&(_, at)| found[at].is_none());
+        Self { query: query.number, places: places.collect() }
+    }
+
+    /// Takes the awaited tips out of `names`, and returns the receipt for them.
+    pub fn receipt(&mut self, names: &mut Vec<Name>) -> Option<Message> {
+        let mut bits = Vec::new();
+        names.retain(|name| {
+            let Some(place) = self.places.remove(name) else { return true };
+            bits.resize(bits.len().max(place / 8 + 1), 0);
+            bits[place / 8] |= 1 << (place % 8);
+            false
+        });
+        (!bits.is_empty()).then_some(Message::GotTips(self.query, bits))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use tideline_core::{
-    Pack,
+    Pack, Signed,
     graph::{Cut, Name},
 };
 use tideline_harness::remote::Remote;
@@ -45,7 +45,7 @@ impl Run<'_> {
         for remote in down {
             let mut tips = Vec::new();
             for pack in self.era.machines[&remote.name].packs_on_disk(id)? {
-                let signed = Vec::from_iter(Pack::decode(&pack)?.signed());
+                let signed = Vec::from_iter(Pack::decode(&pack)?.signed().filter_map(Signed::name));
                 if !self.stage.case(dossier).locate(&signed).1 {
                     self.stage.case_for(dossier, &[])?.world.absorb(&pack)?;
                 }
