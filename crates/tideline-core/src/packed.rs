@@ -127,21 +127,43 @@ impl Packed {
         self.extend(text.chars().map(u32::from));
     }
 
+    /// The length of the UTF-8 of the characters whose code points are at these indexes.
+    pub fn utf8_len(&self, indexes: Range<usize>) -> usize {
+        let length_of = |part: Range<usize>| match self.ascii(&part) {
+            Some(bytes) => bytes.len(),
+            None => self.chars(part).map(char::len_utf8).sum(),
+        };
+        by_page(indexes).map(length_of).sum()
+    }
+
     /// Appends the UTF-8 of the characters whose code points are at these indexes.
     pub fn append_utf8(&self, indexes: Range<usize>, out: &mut Vec<u8>) {
-        let offset = indexes.start % PAGE;
-        if let Some(Page::Narrow(page)) = self.full.get(indexes.start / PAGE)
-            && let Some(bytes) = page.get(offset..offset + indexes.len())
-            && bytes.is_ascii()
-        {
-            reads::record();
-            out.extend_from_slice(bytes);
-        } else {
-            for char in indexes.filter_map(|index| char::from_u32(self.get(index))) {
-                out.extend_from_slice(char.encode_utf8(&mut [0; 4]).as_bytes());
+        for part in by_page(indexes) {
+            match self.ascii(&part) {
+                Some(bytes) => out.extend_from_slice(bytes),
+                None => self.chars(part).for_each(|char| {
+                    out.extend_from_slice(char.encode_utf8(&mut [0; 4]).as_bytes());
+                }),
             }
         }
     }
+
+    fn chars(&self, indexes: Range<usize>) -> impl Iterator<Item = char> {
+        indexes.filter_map(|index| char::from_u32(self.get(index)))
+    }
+
+    /// The characters at some indexes within one page, if they are stored as ASCII.
+    fn ascii(&self, indexes: &Range<usize>) -> Option<&[u8]> {
+        let Page::Narrow(page) = self.full.get(indexes.start / PAGE)? else { return None };
+        reads::record();
+        Some(&page[indexes.start % PAGE..][..indexes.len()]).filter(|bytes| bytes.is_ascii())
+    }
+}
+
+/// Cuts a range of indexes at the ends of pages.
+fn by_page(Range { start, end }: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let pages = start / PAGE..end.div_ceil(PAGE);
+    pages.map(move |page| start.max(page * PAGE)..end.min((page + 1) * PAGE))
 }
 
 #[cfg(test)]
@@ -178,5 +200,6 @@ mod tests {
             packed.append_utf8(start..packed.len().min(start + 62), &mut back);
         }
         assert_eq!(back, text.as_bytes());
+        assert_eq!(packed.utf8_len(3..packed.len()), text.len() - 3);
     }
 }

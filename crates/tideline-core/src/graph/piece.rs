@@ -170,7 +170,7 @@ impl<'a> Piece<'a> {
     pub fn edit(&self) -> Option<Edit> {
         Some(match self.graph.piece(self.first()).effect() {
             Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
-                Edit::Insert { anchor, text: self.graph.chars(chars).collect() }
+                Edit::Insert { anchor, text: self.graph.spell([chars]) }
             }
             Effect::Erased { chars, .. } => Edit::Delete { ranges: vec![chars] },
             Effect::NewDocument { name, .. } => Edit::NewDocument { name: name.into() },

@@ -36,7 +36,7 @@ impl Piece<'_> {
         let content = match self.effect() {
             Effect::Typed { .. } | Effect::Erased { .. } => u64::from(self.count()) * KEYSTROKE,
             Effect::Pasted { chars, .. } => {
-                let bytes = self.graph.chars(chars).map(char::len_utf8).sum();
+                let bytes = self.graph.chars.utf8_len(chars.start as usize..chars.end as usize);
                 TEXT_EDIT + text_size(bytes)
             }
             Effect::Edit(Edit::Delete { ranges }) => {

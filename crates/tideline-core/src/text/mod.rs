@@ -138,20 +138,41 @@ impl Text {
     /// Shows and hides whatever [`Text::visibility`] now says to. `changed` is told of each stretch
     /// of adjacent characters as soon as it is done, and whether that was to show it.
     pub fn refresh(&mut self, mut changed: impl FnMut(&Self, Range<Char>, bool)) {
+        // Stretches are joined across words, so that a long paste is done a leaf at a time.
+        let (mut pending, mut shows_pending) = (0..0, false);
         for word in self.visibility.take_touched() {
             let old = self.order.shown().word(word);
             let new = self.visibility.word(word);
-            self.order.fetch(stretches(old ^ new, word * 64).flatten());
             for (bits, show) in [(old & !new, false), (new & !old, true)] {
-                for mut chars in stretches(bits, word * 64) {
-                    // Their handles are consecutive, but their places may not be.
-                    while !chars.is_empty() {
-                        let adjacent = self.order.toggle(chars.clone(), show);
-                        chars.start = adjacent.end;
-                        changed(self, adjacent, show);
+                for chars in stretches(bits, word * 64) {
+                    if (chars.start, show) == (pending.end, shows_pending) {
+                        pending.end = chars.end;
+                    } else {
+                        self.toggle(pending, shows_pending, &mut changed);
+                        (pending, shows_pending) = (chars, show);
                     }
                 }
             }
+        }
+        self.toggle(pending, shows_pending, &mut changed);
+    }
+
+    /// Shows or hides characters whose handles are consecutive, although their places may not be.
+    fn toggle(
+        &mut self,
+        mut chars: Range<Char>,
+        show: bool,
+        changed: &mut impl FnMut(&Self, Range<Char>, bool),
+    ) {
+        let mut fetched_to = 0;
+        while !chars.is_empty() {
+            if chars.start >= fetched_to {
+                self.order.fetch(chars.clone());
+                fetched_to = chars.start.saturating_add(FETCH_CHARS as u32);
+            }
+            let adjacent = self.order.toggle(chars.clone(), show);
+            chars.start = adjacent.end;
+            changed(self, adjacent, show);
         }
     }
 
@@ -166,11 +187,8 @@ impl Text {
         let root = self.root_of(chars.start);
         let document = graph.id(graph.origin(root).0);
         let at = self.order.rank(chars.start) - self.order.rank(root);
-        let (delete, insert) = if show {
-            (0, graph.chars(chars).collect())
-        } else {
-            (chars.len() as u32, String::new())
-        };
+        let (delete, insert) =
+            if show { (0, graph.spell([chars])) } else { (chars.len() as u32, String::new()) };
         // Counting a long insertion again for each of its spans would be quadratic.
         const JOINED_BYTES: usize = 4096;
         match changes

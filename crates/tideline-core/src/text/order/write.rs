@@ -24,16 +24,22 @@ impl Order {
     }
 
     /// Shows hidden characters or hides shown ones, from the start of `chars` for as long as they
-    /// are adjacent in reading order. Returns those that it changed.
+    /// are adjacent in one leaf. Returns those that it changed.
     pub fn toggle(&mut self, chars: Range<Char>, show: bool) -> Range<Char> {
         let (leaf, slot) = self.locate(chars.start);
-        let span = &mut self.leaves[leaf as usize].spans[slot];
-        let changed = chars.start..chars.end.min(span.chars().end);
-        let change = if show { changed.len() as i8 } else { -(changed.len() as i8) };
-        span.shown = span.shown.wrapping_add_signed(change);
+        let (mut changed, sign) = (chars.start..chars.start, if show { 1 } else { -1 });
+        for span in &mut self.leaves[leaf as usize].spans[slot..] {
+            if changed.end == chars.end || !span.holds(changed.end) {
+                break;
+            }
+            let count = chars.end.min(span.chars().end) - changed.end;
+            span.shown = span.shown.wrapping_add_signed(sign * count as i8);
+            changed.end += count;
+        }
+        let change = i32::from(sign) * changed.len() as i32;
         self.shown.fill(changed.clone(), show);
         self.update_above(leaf, |child| {
-            child.shown = child.shown.wrapping_add_signed(change.into());
+            child.shown = child.shown.wrapping_add_signed(change);
             true
         });
         changed
