@@ -34,8 +34,13 @@ pub const HEAVY_FRAME_BYTES: usize = 2048;
 pub const USER_TURN: Duration = Duration::from_millis(100);
 /// How many shorter frames of one stream may wait for the dossier's thread together.
 pub const LIGHT_FRAMES: usize = 16;
-/// A partner that is being sent long packs gets its next when the thread has no job, or after this.
-pub const BULK_PAUSE: Duration = Duration::from_millis(100);
+/// A peer that has been sent this much without a break is in the background. The standard catch-up,
+/// of 10,000 keystrokes each way, is half of it.
+pub const FOREGROUND_BYTES: usize = 128 << 10;
+/// A peer in the background gets its next pack when nobody else needs the thread, or after this.
+pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(100);
+/// For so long after its stream opens, a member's catch-up keeps the background waiting.
+pub const SHORT_CATCH_UP: Duration = Duration::from_millis(250);
 /// A dossier is told at most this often that a long frame is arriving.
 pub const ARRIVAL_PAUSE: Duration = Duration::from_millis(100);
 /// How often the reading of a heavy frame's pack is abandoned for the user's sake. Right after one

@@ -132,7 +132,7 @@ impl Delivery {
         if !is_free {
             let spent = spent + start.elapsed() + limits::FRAME_OVERHEAD;
             open.replica.charge_time(self.remote, spent, now);
-            open.just_heard = Some(self.remote);
+            open.sender.just_heard = Some(self.remote);
         }
         match outcome {
             Ok(Handled::News | Handled::NoNews) => {

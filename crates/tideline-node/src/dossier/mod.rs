@@ -6,6 +6,7 @@ pub(crate) mod disk;
 pub(crate) mod lease;
 pub(crate) mod mailboxes;
 pub(crate) mod open;
+pub(crate) mod sending;
 pub(crate) mod set_aside;
 pub(crate) mod summary;
 pub(crate) mod worker;

@@ -1,6 +1,6 @@
 //! An open dossier, as its callers see it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tideline_core::{Author, Dossier, Key, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
@@ -11,6 +11,7 @@ use super::{
     damage::DamageRecords,
     disk::LogDisk,
     mailboxes::Mailboxes,
+    sending::Sender,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
 use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
@@ -63,10 +64,7 @@ pub struct OpenDossier {
     pub(crate) peer: Peer,
     pub(crate) replica: Replica<LogDisk>,
     pub(crate) send_queues: BTreeMap<Key, SendQueues>,
-    /// Whose frame, which brought nothing new, has been handled since sessions were last polled.
-    pub(crate) just_heard: Option<Key>,
-    /// When each peer's queue was last filled, if that was only just now.
-    pub(crate) last_long_pack: BTreeMap<Key, Instant>,
+    pub(super) sender: Sender,
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
@@ -126,8 +124,7 @@ impl OpenDossier {
             was_damaged: replica.is_damaged(),
             replica,
             send_queues: BTreeMap::new(),
-            just_heard: None,
-            last_long_pack: BTreeMap::new(),
+            sender: Sender::default(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
             has_unsaved_notices: false,

@@ -7,9 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cpu_time::ThreadTime;
 use tideline_core::OpId;
-use tideline_sync::{Access, Message};
 use tokio::{runtime::Handle, sync::watch};
 
 use super::lease::Lease;
@@ -203,7 +201,7 @@ impl Worker {
             }
             open.keep_time();
             waiting.retain_mut(|job| !job(Ok(&mut open)));
-            open.pump(|| self.queue().is_empty(), || self.is_user_waiting());
+            open.send(|| self.queue().is_empty(), || self.is_user_waiting());
             open.keep_notices();
             has_had_stream |= !open.send_queues.is_empty();
             self.make_room(|| has_had_stream && waiting.is_empty() && open.is_in_sync());
@@ -274,6 +272,7 @@ impl OpenDossier {
         timeout
             .chain(tidying)
             .chain(snapshot)
+            .chain(self.sender.patience())
             .fold(limits::IDLE.saturating_sub(last_used.elapsed()), Duration::min)
     }
 
@@ -289,55 +288,6 @@ impl OpenDossier {
             self.tidy();
         }
         self.publish();
-    }
-
-    /// Sends what there is to send, a message to each peer in turn. Making one long pack after another
-    /// is the least urgent work that there is, so that goes on only while the thread `is_free`.
-    /// After the first round, nothing does while the user waits.
-    fn pump(&mut self, is_free: impl Fn() -> bool, is_user_waiting: impl Fn() -> bool) {
-        let just_heard = self.just_heard.take();
-        self.last_long_pack.retain(|_, at| at.elapsed() < limits::BULK_PAUSE);
-        loop {
-            for (&key, queues) in &self.send_queues {
-                while queues.lane.has_room()
-                    && let Some(message) = self.replica.poll_lane(key, self.peer.now())
-                {
-                    queues.lane.send(message);
-                }
-            }
-            let mut has_sent = false;
-            for (&key, queues) in
-                self.send_queues.iter().filter(|(_, queues)| queues.main.has_room())
-            {
-                if self.last_long_pack.contains_key(&key) && !is_free() {
-                    continue;
-                }
-                let now = self.peer.now();
-                let is_member = self.replica.access(key) == Access::Member;
-                let start = ThreadTime::now();
-                let message = self.replica.poll_message(key, now);
-                // A member's packs have a budget of their own, and it must not pay for being polled
-                // after other people's frames. All else is at a peer's own cost.
-                let is_uncharged = match message {
-                    Some(Message::Pack { .. }) => true,
-                    Some(_) => false,
-                    None => just_heard != Some(key),
-                };
-                if !(is_member && is_uncharged) {
-                    self.replica.charge_time(key, start.elapsed(), now);
-                }
-                if let Some(message) = message {
-                    queues.main.send(message);
-                    if !queues.main.has_room() {
-                        self.last_long_pack.insert(key, Instant::now());
-                    }
-                    has_sent = true;
-                }
-            }
-            if !has_sent || is_user_waiting() {
-                return;
-            }
-        }
     }
 
     fn do_chores(&mut self, last_used: Instant) {

@@ -1,8 +1,11 @@
 //! The queues between a dossier's thread and the task that writes to one peer.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, AtomicUsize, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
 };
 
 use tideline_net::FrameSender;
@@ -131,6 +134,7 @@ impl Shared {
 pub(crate) struct SendQueues {
     pub main: SendQueue,
     pub lane: SendQueue,
+    since: Instant,
 }
 
 impl SendQueues {
@@ -142,13 +146,18 @@ impl SendQueues {
         let shared = Arc::<Shared>::default();
         let (main, writing_main) = SendQueue::new(shared.clone(), async { Some(main) });
         let (lane, writing_lane) = SendQueue::new(shared, lane);
-        (Self { main, lane }, async {
+        (Self { main, lane, since: Instant::now() }, async {
             tokio::select! {
                 biased;
                 _ = writing_lane => {}
                 _ = writing_main => {}
             }
         })
+    }
+
+    /// How long ago the streams were opened.
+    pub fn age(&self) -> Duration {
+        self.since.elapsed()
     }
 
     /// Waits until a queue that was full has room.
