@@ -173,8 +173,10 @@ pub(crate) const LONGEST_HOLD: Millis = 15_000;
 /// How long a partner who has received an author's bulk is given to pass it on, unless
 /// uploading it took less.
 pub(crate) const RELAY_GRACE: Millis = 2000;
-/// How much of what a partner lacks is weighed, to see whether one author's work fills it.
-pub(crate) const WEIGHED_SIZE: u64 = 4 * MIB;
+/// How much of what a partner lacks is looked at in choosing its next packs.
+pub(crate) const WINDOW_SIZE: u64 = 4 * MIB;
+/// The most runs that are walked to find the past of what a partner has pulled: some five milliseconds.
+pub(crate) const WALKED_PIECES: usize = 4096;
 /// Other people's work goes ahead of an author's that has most of that, and at least this much.
 pub(crate) const HEAVY_SIZE: u64 = MIB;
 /// How long a dossier must be still before digests are compared.

@@ -19,18 +19,35 @@ impl Graph {
     /// Adds `ops` and their past to `cut`. The walk stops at what `cut` already holds, whose past is
     /// taken to be there too, so it costs only what it adds.
     pub fn add_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
+        self.add_history_within(cut, ops, usize::MAX);
+    }
+
+    /// Whether `ops` and their past have more than so many pieces beyond `cut`. No more are visited.
+    pub fn is_history_longer(&self, cut: &Cut, ops: Vec<Op>, pieces: usize) -> bool {
+        self.add_history_within(&mut cut.clone(), ops, pieces).is_none()
+    }
+
+    /// Returns `None` if it had to stop after so many pieces.
+    fn add_history_within(
+        &self,
+        cut: &mut Cut,
+        ops: impl IntoIterator<Item = Op>,
+        mut pieces: usize,
+    ) -> Option<()> {
         let mut unvisited = Vec::new();
         for op in ops {
             cut.insert_and(self, op, |branch, seqs| unvisited.push((branch, seqs)));
         }
         while let Some((branch, seqs)) = unvisited.pop() {
             for piece in self.pieces_on(branch, seqs) {
+                pieces = pieces.checked_sub(1)?;
                 let mut reach =
                     |op| cut.insert_and(self, op, |branch, seqs| unvisited.push((branch, seqs)));
                 piece.after().iter().copied().for_each(&mut reach);
                 piece.for_each_reference(reach);
             }
         }
+        Some(())
     }
 
     /// As [`Graph::add_history`], but goes on until every branch that grew ends in an operation whose

@@ -19,23 +19,32 @@ pub(super) fn bulk_mark(graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Op> {
     mark.map(|piece| piece.first())
 }
 
-/// The last weighing of what a peer lacks. It covers several packs, and is kept until those have gone.
+/// The beginning of what a peer lacks, as much as fills a pack or two. Packs are chosen from a window,
+/// so that choosing one costs no more in a long history. A window is kept until it has been sent.
 #[derive(Debug, Default)]
-pub(super) struct Weighing {
+pub(super) struct Window {
     wanted: Cut,
     /// The last operation that was weighed.
     last: Option<Op>,
-    heavy: Option<Key>,
+    /// The seam at which the window ends, unless it has all that the peer lacks.
+    end: Option<Op>,
+    /// The author whose work would take up most of the next packs, and so keep everyone else's waiting.
+    pub heavy_author: Option<Key>,
 }
 
-impl Weighing {
-    /// The author whose work would take up most of the next packs, and so keep everyone else's waiting.
-    pub fn heavy_author(&mut self, graph: &Graph, held: &Cut, wanted: &Cut) -> Option<Key> {
+impl Window {
+    /// Moves on to the beginning of what `wanted` has beyond `held`, unless some of it is unsent.
+    pub fn advance(&mut self, graph: &Graph, held: &Cut, wanted: &Cut) {
         let is_unsent = self.last.is_some_and(|last| !held.contains(graph, last));
         if !(is_unsent && self.wanted.covers(wanted) && wanted.covers(&self.wanted)) {
             *self = Self::of(graph, held, wanted);
         }
-        self.heavy
+    }
+
+    /// The part of `cut` that arrived before the window's end.
+    pub fn clip(&self, graph: &Graph, mut cut: Cut) -> Cut {
+        self.end.inspect(|&end| cut.intersect(&graph.before(end)));
+        cut
     }
 
     fn of(graph: &Graph, held: &Cut, wanted: &Cut) -> Self {
@@ -44,13 +53,15 @@ impl Weighing {
             let size = rough_size(&piece);
             *sizes.entry(graph.branch(piece.branch()).author).or_default() += size;
             (total, last) = (total + size, Some(piece.last()));
-            if total >= limits::WEIGHED_SIZE {
+            if total >= limits::WINDOW_SIZE {
                 break;
             }
         }
+        let seam_after = |op| graph.seams().get(graph.seams().partition_point(|&seam| seam <= op));
+        let end = last.filter(|_| total >= limits::WINDOW_SIZE).and_then(seam_after).copied();
         let is_heavy = |size: u64| size >= limits::HEAVY_SIZE && 2 * size > total;
-        let heavy = sizes.into_iter().find(|&(_, size)| is_heavy(size)).map(|(author, _)| author);
-        Self { wanted: wanted.clone(), last, heavy }
+        let heavy_author = sizes.into_iter().find(|it| is_heavy(it.1)).map(|(author, _)| author);
+        Self { wanted: wanted.clone(), last, end, heavy_author }
     }
 }
 

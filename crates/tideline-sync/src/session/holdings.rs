@@ -11,7 +11,7 @@ use std::{
 };
 
 use tideline_core::{
-    Op, Pack,
+    Log, Op, Pack,
     graph::{Branch, BranchId, Cut, Graph, Name},
 };
 
@@ -119,6 +119,11 @@ impl Holdings {
             self.signed.insert(graph, op);
         }
         signed
+    }
+
+    /// Whether we have asked them for a permission operation that has not come.
+    pub fn has_unknown_permissions(&self) -> bool {
+        self.asked.iter().any(|name| name.log == Log::Permissions)
     }
 
     /// Notes that we have asked for all that is on offer.

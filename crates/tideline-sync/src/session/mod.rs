@@ -333,7 +333,11 @@ impl Session {
     pub fn on_message(&mut self, local: Local, message: Message) {
         let (is_member, conversation) = (self.access() == Access::Member, &mut self.conversation);
         match (message, &mut self.treatment) {
-            (Message::RequestToSend(None), _) => self.download = Download::Idle,
+            // An author who is leaving it to a relay says this, so the relay must now be asked.
+            (Message::RequestToSend(None), _) => {
+                self.download = Download::Idle;
+                self.fetch.await_nothing();
+            }
             // The request has crossed our clearance, or else that was lost with an earlier epoch.
             (Message::RequestToSend(_), _) if matches!(self.download, Download::Cleared(_)) => {
                 conversation.say(Message::ClearToSend);

@@ -1,9 +1,9 @@
 //! Honest people who might be kept waiting: by one hostile member, or by their own bad luck.
 
 use anyhow::Result;
-use tideline_core::{Op, Role};
+use tideline_core::{Anchor, Op, Role, reads};
 use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
-use tideline_sync::{Millis, Opening};
+use tideline_sync::{Incoming, Message, Millis, Opening, Query, Tips};
 
 use crate::office::{Office, key, tips};
 
@@ -96,5 +96,47 @@ fn a_first_copy_comes_from_an_editor_who_has_written_a_great_deal() -> Result<()
     office.connect("cy", "dee")?;
     let took = office.converge(&["cy", "dee"], 100_000)?;
     assert!(took.is_some_and(|took| took < 10_000), "{took:?}");
+    Ok(())
+}
+
+/// The reads that Ann spends on the first pack for a reader who holds nothing, when her history has so
+/// many passages and an excluded edit. The reader asks for everything, and then for her last edit alone.
+fn costs_of_first_pack(passages: usize) -> Result<[u64; 2]> {
+    let mut office = Office::with(&[("cy", Role::Editor), ("mal", Role::Reader)])?;
+    office.write("cy", "This is excluded.")?;
+    office.remove("ann", "cy")?;
+    office.sync("cy", "ann")?;
+    let (now, text) = (office.fleet.now, "The tide. ".repeat(20));
+    let laptop = office.fleet.laptop(key("ann"))?;
+    let root = laptop.dossier().now().documents()[0].root;
+    for _ in 0..passages / 1000 {
+        laptop.sign(now, |author| {
+            (0..1000).try_for_each(|_| author.insert(Anchor::after(root), &text).map(drop))
+        })?;
+    }
+    let (id, graph) = (laptop.dossier().id(), laptop.dossier().graph());
+    assert!(laptop.dossier().now().excluded_count() > 0);
+    let names = Some(Query { number: 0, names: Vec::new() });
+    let requests = [
+        Message::Tips(Tips { epoch: 1, pull: true, names, ..Tips::default() }),
+        Message::Pull(vec![graph.name(Op(graph.end().0 - 1))]),
+    ];
+    let mut costs = [0; 2];
+    for (request, cost) in requests.iter().zip(&mut costs) {
+        office.dial_by_hand("mal", "ann", Opening::Accepted)?;
+        let replica = &mut office.fleet.laptop(key("ann"))?.replica;
+        let before = reads::count();
+        replica.handle_frame(key("mal"), Incoming::check(id, &request.encode())?, now)?;
+        let is_bulk = |it: Message| matches!(it, Message::Pack { .. } | Message::RequestToSend(_));
+        assert!(std::iter::from_fn(|| replica.poll_message(key("mal"), now)).any(is_bulk));
+        *cost = reads::count() - before;
+    }
+    Ok(costs)
+}
+
+#[test]
+fn choosing_a_pack_costs_no_more_in_a_longer_history() -> Result<()> {
+    let (short, long) = (costs_of_first_pack(20_000)?, costs_of_first_pack(80_000)?);
+    assert!((0..2).all(|nth| 4 * long[nth] <= 5 * short[nth]), "{short:?}, and then {long:?}");
     Ok(())
 }

@@ -159,3 +159,49 @@ fn junk_from_someone_since_removed_does_not_delay_a_catch_up_on_a_thin_line() ->
     assert!(2 * after_junk <= 3 * alone, "{after_junk} ms, against {alone}");
     Ok(())
 }
+
+#[test]
+fn junk_is_not_sent_to_a_colleague_who_has_its_authors_removal_to_bring() -> Result<()> {
+    let mut office = Office::of_editors(&["mal", "sam"])?;
+    import(&mut office, "mal", 5_000_000)?;
+    office.sync("sam", "mal")?;
+    office.remove("ann", "mal")?;
+    let record = office.record();
+    office.fleet.connect(key("sam"), key("ann"), Opening::Requested, Link::FIELD)?;
+    office.converge(&["ann", "sam"], 100_000)?.context("they never agreed")?;
+    let is_needed_pack = |message: &Message| matches!(message, Message::Pack { spare: None, .. });
+    assert!(!record.borrow().iter().any(|(to, it)| *to == key("ann") && is_needed_pack(it)));
+    Ok(())
+}
+
+#[test]
+fn two_floods_that_each_wait_for_the_others_permissions_both_arrive() -> Result<()> {
+    let mut office =
+        Office::with(&[("dee", Role::Admin), ("mal", Role::Editor), ("max", Role::Editor)])?;
+    for (admin, flooder) in [("ann", "mal"), ("dee", "max")] {
+        import(&mut office, flooder, 2_000_000)?;
+        office.sync(admin, flooder)?;
+        office.remove(admin, flooder)?;
+    }
+    office.connect("ann", "dee")?;
+    office.converge(&["ann", "dee"], 3000)?.context("they never agreed").map(drop)
+}
+
+#[test]
+fn a_laptop_that_returns_to_six_partners_uploads_its_own_work_once() -> Result<()> {
+    let cost_of_return = |partners: usize| -> Result<(Millis, usize)> {
+        let mut office = newsroom(0)?;
+        let (end, sam) = (import(&mut office, "sam", 1_000_000)?, key("sam"));
+        for name in &PARTNERS[..partners] {
+            office.fleet.connect(sam, key(name), Opening::Chosen, Link::OFFICE)?;
+        }
+        let took = arrival(&mut office, end, &PARTNERS)?;
+        office.fleet.run(60_000)?;
+        let uploads = office.fleet.sent_bytes.iter().filter(|((from, _), _)| *from == sam);
+        Ok((took, uploads.map(|(_, bytes)| bytes).sum()))
+    };
+    let (alone, six) = (cost_of_return(1)?, cost_of_return(6)?);
+    println!("{six:?} {alone:?}");
+    assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
+    Ok(())
+}

@@ -165,6 +165,9 @@ impl Member {
         if request == Request::Everything {
             holdings.ask_for_all();
         }
+        if holdings.has_unknown_permissions() {
+            upload.await_permissions(self.round_trip, local.now);
+        }
         let all = AllTips::of(graph, &local.essentials.cut);
         let unlisted = all.compare(graph, &tips.summary, &mut holdings.confirmed);
         holdings.listing = Listing::CompleteBut(unlisted);
@@ -428,6 +431,12 @@ impl Member {
         let Some(choice) = backlog.choose(conversation, holdings, &self.unwanted, local) else {
             return Next::Nothing;
         };
+        if choice.is_relayed_flood
+            && upload.awaits_permissions()
+            && holdings.has_unknown_permissions()
+        {
+            return Next::Later;
+        }
         let mark = choice.mark;
         if mark.is_some_and(|mark| !upload.may_send(conversation, local, mark, underway)) {
             return Next::Later;
@@ -532,7 +541,8 @@ impl Member {
 
     /// All that they have been sent, if a bulk of it is on its way or has only just arrived.
     pub fn recent_upload(&self) -> Option<&Cut> {
-        self.epoch.upload.is_recent().then_some(&self.epoch.holdings.sent)
+        let Epoch { holdings, backlog, upload, .. } = &self.epoch;
+        upload.is_recent().then_some(&holdings.sent).or(backlog.guessed())
     }
 
     /// Whether the user has excluded edits that they are not known to hold, and will not keep.

@@ -20,7 +20,7 @@ use crate::{
     limits,
     preview::Guessed,
     session::{
-        bulk::{Weighing, bulk_mark},
+        bulk::{Window, bulk_mark},
         conversation::Conversation,
         holdings::{Estimate, Holdings},
         local::Local,
@@ -40,7 +40,7 @@ pub(super) struct Backlog {
     /// edits that have gone since.
     chosen_from: Cut,
     closure: Closure,
-    weighing: Weighing,
+    window: Window,
     /// Our early pack, until their tips show whether it fitted.
     guess: Option<Guess>,
     /// Something went wrong, so nothing is presumed, not even that they have their tips' signatures.
@@ -103,6 +103,8 @@ pub(super) struct Choice {
     spare: Option<Key>,
     /// If they are a bulk: one of them, by which to name it.
     pub mark: Option<Op>,
+    /// Whether they are all that is left to send, and the heavy work of someone other than the user.
+    pub is_relayed_flood: bool,
 }
 
 impl Backlog {
@@ -135,7 +137,8 @@ impl Backlog {
         let (mut want, mut result) = (base.clone(), base.clone());
         let mut tips = ends_beyond(graph, needed, &base);
         // Someone else's flood may have been ended while the user was away.
-        let heavy = self.weighing.heavy_author(graph, &base, needed).filter(|&it| it != local.me);
+        self.window.advance(graph, &base, needed);
+        let heavy = self.window.heavy_author.filter(|&it| it != local.me);
         tips.retain(|&tip| Some(graph.author(tip)) != heavy);
         graph.add_provable_history(&mut want, tips);
         let options = PackOptions { signed: Some(&signed), ..PackOptions::default() };
@@ -145,6 +148,11 @@ impl Backlog {
             self.guess = Some(Guess { base, result });
             Message::Pack { epoch: Message::EARLY, spare: None, bytes }
         })
+    }
+
+    /// What the peer holds if our early pack fits, until their tips show whether it did.
+    pub fn guessed(&self) -> Option<&Cut> {
+        self.guess.as_ref().map(|guess| &guess.result)
     }
 
     /// Counts the early pack as sent, if the peer's tips and its answer to ours show that it fitted.
@@ -197,18 +205,25 @@ impl Backlog {
         let held = &estimate.held;
         if let Some(want) = self.take_live(graph, held).filter(|_| !is_in_part) {
             self.chosen_from.merge(&want);
-            return Some(Choice { estimate, want, spare: None, mark: None });
+            return Some(Choice {
+                estimate,
+                want,
+                spare: None,
+                mark: None,
+                is_relayed_flood: false,
+            });
         } else if holdings.is_probing() {
             return None;
         }
         self.chosen_from = Cut::default();
+        self.request_long_past(local, held);
         let mut needed = self.requested.clone();
         needed.intersect(&local.essentials.cut);
         if is_in_part {
             needed = independent_of(&self.delayed, graph, held, &needed);
         }
-        let heavy = self.weighing.heavy_author(graph, held, &needed);
-        let mut tips = lightest_first(graph, held, &needed, heavy);
+        self.window.advance(graph, held, &needed);
+        let mut tips = lightest_first(graph, held, &needed, self.window.heavy_author);
         let is_spare = tips.is_empty() && !is_in_part;
         if is_spare {
             tips = ends_beyond(graph, &self.requested, held);
@@ -219,14 +234,19 @@ impl Backlog {
         let mut doubts = holdings.doubts(graph, held, &graph.cut_of(tips.iter().copied()));
         if doubts.is_empty() {
             tips.retain(|&tip| spare.is_none_or(|author| graph.author(tip) == author));
-            let want = self.closure.of(graph, held, tips);
+            let flooder = self.window.heavy_author.filter(|&author| author != local.me);
+            let is_relayed_flood = tips.iter().all(|&tip| Some(graph.author(tip)) == flooder);
+            let soonest =
+                ends_beyond(graph, &self.window.clip(graph, graph.cut_of(tips.clone())), held);
+            let want =
+                self.closure.of(graph, held, if soonest.is_empty() { tips } else { soonest });
             doubts = holdings.doubts(graph, held, &want);
             if doubts.is_empty() {
                 let mark = bulk_mark(graph, held, &want);
                 if mark.is_some() {
                     self.chosen_from.clone_from(&self.requested);
                 }
-                return Some(Choice { estimate, want, spare, mark });
+                return Some(Choice { estimate, want, spare, mark, is_relayed_flood });
             }
         }
         // The answer to our tips may settle the doubts for nothing.
@@ -234,6 +254,27 @@ impl Backlog {
             holdings.probe(conversation, graph, doubts, &graph.whole());
         }
         None
+    }
+
+    /// One operation that is pulled or pushed may have most of the history in its past, and walking
+    /// that would keep the dossier busy for long. All that is needed and arrived before it is then
+    /// requested too, and so goes a [`Window`] at a time.
+    fn request_long_past(&mut self, local: Local, held: &Cut) {
+        let (graph, mut unrequested) = (local.graph, local.essentials.cut.clone());
+        let mut covered = held.clone();
+        covered.merge(&self.requested);
+        if unrequested.count_beyond(graph, &covered) <= limits::WALKED_PIECES {
+            return;
+        }
+        let tips = ends_beyond(graph, &self.requested, held);
+        if let Some(&latest) = tips.iter().max() {
+            unrequested.intersect(&graph.before(latest));
+            if !covered.covers(&unrequested)
+                && graph.is_history_longer(held, tips, limits::WALKED_PIECES)
+            {
+                self.requested.merge(&unrequested);
+            }
+        }
     }
 
     /// The message for a choice, with what it takes of the peer's budget, and its last operation.

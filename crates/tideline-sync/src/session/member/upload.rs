@@ -4,6 +4,9 @@
 //! author also holds back a bulk of their own that is already on its way to someone else, who will
 //! pass it on. They hold it for about as long as sending it would take, which a ping measures, so on
 //! a wide line nobody waits, and on a thin one a withholder costs one more upload's time.
+//!
+//! Someone else's flood waits briefly for any permission operations that the receiver has for us.
+//! They may remove its author, and a line that is full of the flood would bring them late.
 
 use tideline_core::{
     Op,
@@ -23,6 +26,8 @@ pub(super) struct Upload {
     waiting: Option<Op>,
     hold: Option<Hold>,
     flight: Flight,
+    /// Until when a flood waits for the permission operations that the receiver's tips named.
+    permissions_due: Option<Millis>,
 }
 
 /// Whether the receiver expects a bulk from us.
@@ -60,6 +65,15 @@ impl Upload {
     /// The receiver's tips allow a bulk without our asking.
     pub fn on_cleared_by_tips(&mut self) {
         self.clearance = Clearance::Given;
+    }
+
+    /// The receiver's tips name permission operations that we lack.
+    pub fn await_permissions(&mut self, round_trip: Millis, now: Millis) {
+        self.permissions_due = Some(now + limits::CATCH_UP_PATIENCE + 2 * round_trip);
+    }
+
+    pub fn awaits_permissions(&self) -> bool {
+        self.permissions_due.is_some()
     }
 
     /// A clearance that crossed our withdrawal of the request is ignored.
@@ -160,10 +174,14 @@ impl Upload {
     pub fn next_tick(&self, now: Millis) -> Option<Millis> {
         let landing = if let Flight::Landed { until } = self.flight { Some(until) } else { None };
         let release = self.hold.as_ref().map(|hold| hold.since + hold.span);
-        release.filter(|&release| release > now).into_iter().chain(landing).min()
+        [release.filter(|&release| release > now), landing, self.permissions_due]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn tick(&mut self, now: Millis) {
+        self.permissions_due.take_if(|due| *due <= now);
         if matches!(self.flight, Flight::Landed { until } if until <= now) {
             self.flight = Flight::None;
         }
