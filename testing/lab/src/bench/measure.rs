@@ -71,6 +71,11 @@ pub fn on_cores<T: Send>(
     std::thread::scope(|scope| joined(scope.spawn(confined).join()))
 }
 
+/// How many sets of `count` cores there are that do not overlap.
+pub fn sets_of_cores(count: usize) -> Result<usize> {
+    Ok(sched_getaffinity(None)?.count() as usize / count)
+}
+
 /// The outcome of a thread.
 pub fn joined<T>(outcome: std::thread::Result<Result<T>>) -> Result<T> {
     outcome.map_err(|_| anyhow!("a thread of the benchmark panicked"))?

@@ -60,6 +60,8 @@ enum Benchmark {
     Laptop(peers::shelf::LaptopArguments),
     /// One person's large import, or their million keystrokes, reaches a colleague
     Import(peers::import::Arguments),
+    /// An import crosses the thin line of a member with six partners: copies, and live edits' delay
+    ThinLine(peers::thin_line::Arguments),
     /// An editor attacks many connected peers, and is removed: what that costs them
     Siege(peers::siege::Arguments),
     /// One hub on two cores carries ten thousand clients' packets, until it cannot
@@ -92,6 +94,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
         Benchmark::Import(arguments) => peers::import::run(arguments),
+        Benchmark::ThinLine(arguments) => peers::thin_line::run(arguments),
         Benchmark::Siege(arguments) => peers::siege::run(arguments),
         Benchmark::Hub(arguments) => hub::run(arguments),
         Benchmark::Plot(arguments) => plot::run(arguments),

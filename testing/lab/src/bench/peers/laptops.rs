@@ -18,7 +18,7 @@ use tideline_store::Seed;
 
 use crate::{
     attack::{Attack, Attacker, Plan, Siege, Target},
-    bench::measure::{joined, on_cores},
+    bench::measure::{joined, on_cores, sets_of_cores},
     world::{self, World},
 };
 
@@ -36,6 +36,8 @@ pub enum Route {
     Hotel,
     /// 600 ms, 2 Mbit/s down, 0.5 up and 2% loss
     Field,
+    /// 80 ms and 1 Mbit/s
+    Thin,
 }
 
 impl Route {
@@ -45,6 +47,7 @@ impl Route {
             Self::Office => Some(Link::OFFICE),
             Self::Hotel => Some(Link::HOTEL),
             Self::Field => Some(Link::FIELD),
+            Self::Thin => Some(Link::new(80, 1000, 1000, 0.0)),
         }
     }
 }
@@ -60,6 +63,8 @@ pub struct Laptops {
     processes: Vec<Option<Process>>,
     emulated: Option<(Network, Vec<Host>)>,
     sandbox: Sandbox,
+    /// How many of the first laptops share their cores with no other, if the machine has enough.
+    pub undisturbed: usize,
 }
 
 impl Laptops {
@@ -75,7 +80,7 @@ impl Laptops {
         };
         let emulated = route.link().map(emulate).transpose()?;
         let processes = keys.iter().map(|_| None).collect();
-        Ok(Self { keys, processes, emulated, sandbox: Sandbox::new()? })
+        Ok(Self { keys, processes, emulated, sandbox: Sandbox::new()?, undisturbed: 0 })
     }
 
     pub fn home(&self, side: usize) -> PathBuf {
@@ -202,8 +207,12 @@ impl Laptops {
         if self.emulated.is_some() {
             command.args(["--advertise", &self.address(side)?.to_string()]);
         }
+        let shared_sets = sets_of_cores(CORES_EACH)?.saturating_sub(self.undisturbed).max(1);
+        let set = side
+            .checked_sub(self.undisturbed)
+            .map_or(side, |nth| self.undisturbed + nth % shared_sets);
         let process =
-            on_cores(side, CORES_EACH, || Process::start(&mut command, &log_beside(&home)))?;
+            on_cores(set, CORES_EACH, || Process::start(&mut command, &log_beside(&home)))?;
         if let Some((network, hosts)) = &self.emulated {
             network.attach(hosts[side], process.listen_address());
         }

@@ -14,3 +14,4 @@ pub mod removal;
 pub mod shelf;
 pub mod siege;
 pub mod start;
+pub mod thin_line;

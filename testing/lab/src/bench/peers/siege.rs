@@ -12,7 +12,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tideline_core::{Key, Op, OpId, Role, graph::Cut};
+use tideline_core::{
+    Key, Op, OpId, Role,
+    graph::{Cut, Name},
+};
 use tideline_harness::{
     remote::{Remote, typing},
     size_of_files,
@@ -152,9 +155,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
     let since = arguments.since.then(|| first_edit.to_string());
     let revoked = Instant::now();
-    remotes[HERE].sign(id, "revoke", &json!({"who": attacker.to_string(), "since": since}))?;
-    await_agreement(id, &remotes)?;
-    let agreed = revoked.elapsed();
+    let request = json!({"who": attacker.to_string(), "since": since});
+    let removal = remotes[HERE].sign(id, "revoke", &request)?;
+    let agreed = await_agreement(id, removal, &remotes)? - revoked;
     thread::sleep(SETTLING);
     let growth_after_removal = growth_mib();
     laptops.shut_down()?;
@@ -221,17 +224,17 @@ fn type_for(
     })
 }
 
-fn await_agreement(id: OpId, remotes: &[Remote]) -> Result<()> {
-    let began = Instant::now();
-    loop {
-        let digests = remotes.iter().map(|remote| Ok(remote.holdings(id, true)?.digest));
-        let digests = digests.collect::<Result<Vec<_>>>()?;
-        if digests.iter().all(|digest| *digest == digests[0]) {
-            return Ok(());
-        }
-        ensure!(began.elapsed() < PATIENCE, "the honest peers never agreed");
-        thread::sleep(KEYSTROKE_PAUSE);
+/// Says when every peer had applied the removal, which has all that counts in its past. Digests of so
+/// much text take seconds, so they are compared after the clock has stopped.
+fn await_agreement(id: OpId, removal: Name, remotes: &[Remote]) -> Result<Instant> {
+    for remote in remotes {
+        ensure!(remote.awaits(id, &[removal], PATIENCE)?, "the honest peers never agreed");
     }
+    let agreed_at = Instant::now();
+    let digests = remotes.iter().map(|remote| Ok(remote.holdings(id, true)?.digest));
+    let digests = digests.collect::<Result<Vec<_>>>()?;
+    ensure!(digests.iter().all(|digest| *digest == digests[0]), "they show {digests:?}");
+    Ok(agreed_at)
 }
 
 /// Restarts two peers several times. Each time, one has a little to catch up on.

@@ -107,6 +107,7 @@ fn play(scene: &Scene, world: &mut World, link: Route, seed: u64) -> Result<Tria
     let Scene { circumstance, people, difference } = scene;
     let dossier = world.dossier().id();
     let mut laptops = Laptops::new(people.clone(), link, seed)?;
+    laptops.undisturbed = if *circumstance == Circumstance::Crowd { 0 } else { 2 };
     let mut remotes = Vec::new();
     for (side, &key) in people.iter().enumerate() {
         world.write_home(key, &Cut::default(), &laptops.home(side))?;
