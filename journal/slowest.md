@@ -1,7 +1,47 @@
 # The slowest catch-ups
 
-Our benchmark had two peers, no other partner and a plain past. This page is about what it hid. Times on real peers are from a debug
-build on a machine with three times as much work as cores, so trust their ratios, the bytes, and the simulator's clock.
+Our benchmark had two peers, no other partner and a plain past. This page is about what it hid. The first two sections were timed on an optimized build and a quiet machine.
+The others were mostly timed on a debug build with three times as much work as cores, so trust their ratios, the bytes, and the simulator's clock.
+
+## One trial in twenty took a quarter of a second
+
+**How we knew.** On a quiet machine, `catch-up --flood --typing 20` had a median of 33 ms and a p99 of 242. A keystroke meanwhile took up to 230 ms, where `e437d16` had taken 68.
+Amid three newcomers a catch-up took 0.7 to 1.8 s.
+
+We suspected the index of sentence records, snapshots, and the flooder's signatures. **All three guesses were wrong.** What settled it in one run was a timeline: a build in which
+some forty functions appended their start, duration and processor time to one file for all the processes, read at the slowest trials. A profile had shown nothing, since each cause is rare.
+
+| Found in the timeline | Cause | Cure |
+|---|---|---|
+| One call to choose a pack took 190 to 290 ms | To leave out excluded work, the sender walked the whole past of what a peer lacked. The flooder holds little, and dials again twice a second. | Packs are chosen from a window of 4 MiB: 10 ms |
+| After that cure, it still took 219 ms | A revocation that is pushed is one operation, so it fitted the window, but its past is everything | A walk stops after 4,096 runs, and all that came before goes by windows |
+| The colleague made packs for 520 ms on end | It gave way only once a send queue was full. Packs of typing are smaller than a queue, and loopback drains them at once. | Whoever has been sent 128 KiB without a break is in the background |
+| Committing a removal took 456 ms | It hid 20 MB in steps of 64 characters, and measured each paste by reading it | A leaf, and a page, at a time: 55 ms |
+
+| One machine, milliseconds | Before | After |
+|---|---|---|
+| Loopback: median, worst (40 and 100 trials) | 44, 323 | 32, 50 |
+| A keystroke meanwhile, worst | 233 | 23 |
+| Amid three newcomers, against 50 without (two trials) | 1,300 and 1,800 | 58 and 58 |
+
+The last row also gained from mending the benchmark: on eight cores, one newcomer had shared the returning laptop's two.
+
+| Considered | Why not |
+|---|---|
+| Keep the past of the essentials up to date | It shrinks at each removal, so it would be walked again just when a catch-up ends, and at each start |
+| Make packs on another thread, from a copy | Choosing needs the session, and the simulator could no longer run the real code. On two cores the work would still compete. |
+| Run a keystroke ahead of saving the inventory | It gains 3 ms, but a removal could then be seen before it is listed |
+
+**What is left of a keystroke's wait** is one step that cannot be put aside. The longest are the end of taking a pack with a removal in it (admission 1 ms, encoding 1.5, fsync 1,
+deciding 1.5, and the inventory's four fsyncs 3), and a background pack at 10 ms. To reach one fsync and 3 ms, a keystroke would have to be signed on a dossier that another thread is changing.
+
+## A return that waited for a relay
+
+**How we knew.** A laptop with 50,000 keystrokes of its own took 375 to 395 ms to reach six members on loopback, of which the last 210 were silence, and 7.5 s on the field link.
+
+The author held the work back from five members, so that the sixth would pass it on. Those five had asked the author for everything, and so did not pull from the sixth. Each waited for the other until the hold
+ran out, and then the author uploaded it again. A member now stops counting on a partner who gives up its clearance. An early pack had also not counted as an upload, so the work went to two members at once.
+With both cures it takes 180 to 220 ms, and 4.9 to 5.9 s.
 
 ## A thin line got an import from everyone
 
@@ -52,18 +92,23 @@ and the thread took streams in turn, so a typist's twenty keystrokes a second we
 | The lane, and light work first | 5.8 s | 25.7 s | 59 s |
 | And short frames wait together, and get half of the thread's time | **0.15 s** | **0.49 s** | 37 s |
 
-The last column is no better, and may be worse: every peer must still take in the junk that the removal's author had seen.
 An edit that really is anchored in junk waits for as much of it as it needs.
 
+**The last column** is mostly the junk that the removal's author had seen, which every peer must take in: up to 160 MB. An optimized build took 26 s, with sixteen peers on eight cores. Several seconds of that were the
+benchmark's own, which hashed all that text on each peer in turn at every look. It now waits for the removal to be applied, and compares digests afterwards. The rest was pasted text read a character at a time,
+five or six times for each pack. It now takes about 5 s.
+
 The same order of sending cures a laptop that took junk from someone since removed: simulated on the field link, 1.4 s with 5 MB of junk and without,
-against 6.7 s in order of arrival. Our first test of this passed without the cure, because all of the honest work was in the early pack. Real peers on faster links
-still [take several times as long](../docs/PERFORMANCE.md#in-a-newsroom) with junk as without, and we have not found why.
+against 6.7 s in order of arrival. Our first test of this passed without the cure, because all of the honest work was in the early pack.
+
+Real peers still took several times as long with junk as without. One cause was the 456 ms above. The other was that the laptop began to upload the junk before the removal had reached it: 345 kB where the
+difference is 98, in front of its own acknowledgements. Someone else's flood now waits for the permission operations that the receiver's tips named. The wait is bounded, since each side's may build on the other's flood.
 
 ## A typist who shut the network out
 
 On the busy machine, `bench catch-up --flood --typing 20` timed out in 4 trials of 23. Meanwhile the peer had no session with its colleague, handled none of the
 flooder's frames, and saved only some fifteen keystrokes a second. The user's jobs always went first, and one was always waiting. They now give way after 100 ms.
-None of 30 trials then timed out, but four took 0.5 to 0.85 s against a median of 0.09, so the target of twice the median is missed there. We have not measured it on a quiet machine.
+None of 30 trials then timed out, but four took 0.5 to 0.85 s against a median of 0.09, for [another reason](#one-trial-in-twenty-took-a-quarter-of-a-second).
 
 ## A colleague who joined meanwhile
 
