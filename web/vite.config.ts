@@ -6,6 +6,14 @@ export default defineConfig({
     emptyOutDir: false,
     modulePreload: false,
     chunkSizeWarningLimit: 1000,
-    rollupOptions: { output: { entryFileNames: "editor.js", assetFileNames: "editor[extname]" } },
+    assetsInlineLimit: 0,
+    rollupOptions: {
+      output: {
+        entryFileNames: "editor.js",
+        chunkFileNames: "[name].js",
+        assetFileNames: ({ names: [name] }) =>
+          name.endsWith(".css") ? "editor.css" : name.replace(/\.mjs$/, ".js"),
+      },
+    },
   },
 });

@@ -2,11 +2,13 @@
 
 import { signal } from "@preact/signals";
 
-export type Page = "write" | "history" | "changes" | "search" | "people" | "excluded" | "sync";
+export type Page =
+  "write" | "history" | "changes" | "exhibits" | "search" | "people" | "excluded" | "sync";
 
 export interface Route {
   dossier?: string;
   page?: Page;
+  /** The id of a document, or on the page of exhibits that of an exhibit. */
   document?: string;
   /** A stretch of the document to select, in code points. */
   at?: number;

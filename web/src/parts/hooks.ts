@@ -45,3 +45,13 @@ export function useAction() {
   }
   return { isBusy, failure, run };
 }
+
+/** A number that goes up after every `periodMs`. */
+export function useTicks(periodMs: number): number {
+  const [ticks, setTicks] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setTicks((before) => before + 1), periodMs);
+    return () => clearInterval(timer);
+  }, []);
+  return ticks;
+}

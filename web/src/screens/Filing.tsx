@@ -61,25 +61,6 @@ export function importDocuments(dossier: Dossier) {
   );
 }
 
-/**
- * A browser would leave the page to show a file that is dropped beside the text. This prevents that,
- * until the returned function is called.
- */
-export function catchStrayFiles(dossier: Dossier): () => void {
-  const listening = new AbortController();
-  const refuse = (event: DragEvent) => {
-    const isTaken = event.defaultPrevented || event.target instanceof HTMLInputElement;
-    if (isTaken || !event.dataTransfer?.types.includes("Files")) return;
-    event.preventDefault();
-    if (event.type === "drop")
-      dossier.notices.message.value =
-        "Nothing was added. Drop a text file on the text itself, or use Import.";
-  };
-  for (const type of ["dragover", "drop"] as const)
-    addEventListener(type, refuse, { signal: listening.signal });
-  return () => listening.abort();
-}
-
 function freeName(dossier: Dossier, fileName: string): string {
   const taken = new Set(dossier.documents.value?.map(({ name }) => name));
   const stem = fileName.replace(/(?<=.)\.(md|markdown|txt)$/i, "");

@@ -1,6 +1,7 @@
 // One dossier: its documents and pages down the side, and the chosen one beside them.
 
 import { useEffect, useMemo, useState } from "preact/hooks";
+import { catchDroppedFiles } from "../exhibits/Attaching";
 import { Failure } from "../parts/Form";
 import { Dossier } from "../peer/dossier";
 import type { Document } from "../peer/types";
@@ -12,7 +13,8 @@ import { hasBanner, WorkWaiting } from "./Attention";
 import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
 import { Excluded } from "./Excluded";
-import { catchStrayFiles, importDocuments, newDocument } from "./Filing";
+import { Exhibits } from "./Exhibits";
+import { importDocuments, newDocument } from "./Filing";
 import { History } from "./History";
 import { MovedAway } from "./Moving";
 import { Notices, RemovalExpected, Removed } from "./Notices";
@@ -33,7 +35,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const moved = dossier.status.value?.moved;
   useEffect(() => () => dossier.close(), []);
   useEffect(() => rescueUnsaved(dossier), []);
-  useEffect(() => catchStrayFiles(dossier), []);
+  useEffect(() => catchDroppedFiles(dossier), []);
   useEffect(() => setListOpen(false), [route.value]);
   return (
     <div class={`shell ${isListOpen ? "list-open" : ""}`}>
@@ -157,6 +159,7 @@ function Pages({ dossier }: Within) {
   const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [
     ["changes", "What changed", unread > 0 && `${unread}`],
+    ["exhibits", "Exhibits", false],
     ["search", "Search", false],
     ["people", "People", alerts > 0 && `${alerts} to review`, true],
     ["excluded", "Excluded work", excluded > 0 && count(excluded, "passage")],
@@ -179,6 +182,7 @@ function Content({ dossier }: Within) {
   const { page, document: id } = route.value;
   const documents = dossier.documents.value;
   if (page === "changes") return <Unread dossier={dossier} />;
+  if (page === "exhibits") return <Exhibits dossier={dossier} id={id} />;
   if (page === "search") return <Search dossier={dossier} />;
   if (page === "people") return <People dossier={dossier} />;
   if (page === "excluded") return <Excluded dossier={dossier} />;

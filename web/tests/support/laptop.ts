@@ -59,7 +59,7 @@ export class Laptop {
   async request(path: string, body?: object): Promise<Response> {
     const response = await fetch(`${this.origin}/api/${path}`, {
       method: body ? "POST" : "GET",
-      body: JSON.stringify(body),
+      body: body instanceof Blob ? body : JSON.stringify(body),
       headers: {
         authorization: `Bearer ${this.token}`,
         "content-type": "application/json",

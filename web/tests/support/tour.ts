@@ -82,6 +82,30 @@ export async function tour(
   await press(page, "Format");
   await within("format");
 
+  const paper = await page.context().newPage();
+  await paper.setContent("<h1>Deed of sale</h1><p>The north pier, with its sheds and cranes.</p>");
+  const files = { "Deed of sale.pdf": await paper.pdf(), "Pier.png": await paper.screenshot() };
+  await paper.close();
+  for (const [name, bytes] of Object.entries(files))
+    await office.ask(
+      cat,
+      `attach?name=${encodeURIComponent(name + tail)}`,
+      new Blob([new Uint8Array(bytes)]),
+    );
+  await visit(page, "Exhibits");
+  await visit(page, "Deed of sale.pdf");
+  await expect(page.locator(".preview canvas")).toBeVisible();
+  await stop("exhibit", page);
+  await visit(page, "All exhibits");
+  await expect(page.getByText("No other copy is known")).toBeVisible();
+  await stop("exhibits", page);
+  await press(page, "Add files…");
+  await page
+    .getByLabel("Files of any kind")
+    .setInputFiles({ name: `Lease${tail}`, mimeType: "", buffer: files["Pier.png"] });
+  await within("add-exhibits");
+  await visit(page, DOCUMENT);
+
   await cat.disconnect();
   const price = [...(await office.text(ann)).split("four million")[0]].length;
   for (const [laptop, insert] of [

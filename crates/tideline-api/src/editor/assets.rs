@@ -16,8 +16,10 @@ const NOT_BUILT: &[u8] = b"<!doctype html><html lang=en><title>Tideline</title>\
 
 /// Whatever colleagues write, the page can run only its own script and talk only to its own peer.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self' 'nonce-{nonce}'; \
-    img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+    img-src 'self' blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types pdf-worker";
+/// A script that runs as a worker parses colleagues' files, and can talk to nobody but the page.
+const WORKER_POLICY: &str = "default-src 'none'; script-src 'wasm-unsafe-eval'";
 /// CodeMirror writes a style sheet of its own, and reads the leave to do so from the page.
 const NONCE: &str = "{nonce}";
 
@@ -28,9 +30,11 @@ pub(crate) fn pages() -> Router {
             Some("js") => "text/javascript; charset=utf-8",
             Some("css") => "text/css; charset=utf-8",
             Some("svg") => "image/svg+xml",
+            Some("wasm") => "application/wasm",
             _ => return router,
         };
-        router.route(&format!("/{name}"), get(async move || serve(content_type, bytes)))
+        let policy = [(header::CONTENT_SECURITY_POLICY, WORKER_POLICY)];
+        router.route(&format!("/{name}"), get(async move || (policy, serve(content_type, bytes))))
     })
 }
 

@@ -1,0 +1,73 @@
+// Showing a picture or a PDF that a colleague has attached.
+
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useAnswer } from "../parts/hooks";
+import type { Pdf } from "./pdf";
+
+const UNREADABLE = "This file cannot be shown. It may be damaged, or protected by a password.";
+
+export function Preview({ content, name }: { content: Blob; name: string }) {
+  if (content.type === "application/pdf") return <Pages content={content} />;
+  if (content.type.startsWith("image/")) return <Picture content={content} name={name} />;
+  return (
+    <p class="soft">Only PDFs and photographs are shown here. Save a copy to open this one.</p>
+  );
+}
+
+function Picture({ content, name }: { content: Blob; name: string }) {
+  const address = useMemo(() => URL.createObjectURL(content), [content]);
+  const [isBroken, setBroken] = useState(false);
+  useEffect(() => () => URL.revokeObjectURL(address), [address]);
+  if (isBroken) return <p class="soft">{UNREADABLE}</p>;
+  return <img class="preview" src={address} alt={name} onError={() => setBroken(true)} />;
+}
+
+function Pages({ content }: { content: Blob }) {
+  const pdf = useMemo<Promise<Pdf>>(
+    async () => new (await import("./pdf")).Pdf(content),
+    [content],
+  );
+  useEffect(() => () => void pdf.then((opened) => opened.close()), [pdf]);
+  const [number, setNumber] = useState(1);
+  const frame = useRef<HTMLDivElement>(null);
+  const { value, failure } = useAnswer(async () => {
+    const opened = await pdf;
+    const page = await opened.draw(number, frame.current!.clientWidth * devicePixelRatio);
+    return { ...page, number, pages: await opened.pages() };
+  }, [pdf, number]);
+  useEffect(() => frame.current!.replaceChildren(...(value ? [value.canvas] : [])), [value]);
+  const turn = (to: number) => to >= 1 && to <= value!.pages && setNumber(to);
+  return (
+    <>
+      {failure ? <p class="soft">{UNREADABLE}</p> : !value && <p class="soft">Drawing…</p>}
+      {value && value.pages > 1 && (
+        <div class="buttons start pager">
+          <button disabled={number === 1} onClick={() => turn(number - 1)}>
+            Previous
+          </button>
+          <label>
+            Page{" "}
+            <input
+              type="number"
+              value={number}
+              onChange={({ currentTarget }) => turn(Math.round(currentTarget.valueAsNumber))}
+            />{" "}
+            of {value.pages}
+          </label>
+          <button disabled={number === value.pages} onClick={() => turn(number + 1)}>
+            Next
+          </button>
+        </div>
+      )}
+      <div ref={frame} class="preview" role="img" aria-label={`Page ${value?.number ?? 1}`} />
+      {value?.text && (
+        <details>
+          <summary>The words on this page</summary>
+          <p class="page-words" dir="auto">
+            {value.text}
+          </p>
+        </details>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,53 @@
+// Getting an exhibit's bytes, and telling what they are.
+
+import type { Dossier } from "../peer/dossier";
+
+/** The peer refuses more. */
+export const LARGEST_BYTES = 16 * 2 ** 30;
+/** A larger file is fetched only when the user asks, and is saved and not shown. */
+export const PREVIEW_BYTES = 100 * 2 ** 20;
+
+/** The only kinds that are shown, by how they begin. A drawing in SVG could hold a script. */
+const SIGNATURES = {
+  "image/png": /^\x89PNG\r\n\x1a\n/,
+  "image/jpeg": /^\xff\xd8\xff/,
+  "image/gif": /^GIF8[79]a/,
+  "image/webp": /^RIFF.{4}WEBP/s,
+  "application/pdf": /^%PDF-/,
+};
+
+/** Fetches an exhibit if need be. The type of the result goes by its bytes, never by its name. */
+export async function contentOf(dossier: Dossier, exhibit: string): Promise<Blob> {
+  await dossier.post("exhibits/{exhibit}/fetch", undefined, { exhibit });
+  const content = await dossier.get("exhibits/{exhibit}/content", { exhibit });
+  const start = String.fromCharCode(...new Uint8Array(await content.slice(0, 12).arrayBuffer()));
+  const [type] = Object.entries(SIGNATURES).find(([, signature]) => signature.test(start)) ?? [];
+  return content.slice(0, content.size, type ?? "application/octet-stream");
+}
+
+/** Attaches a file under its own name, or the nearest that is free. Returns the exhibit's id. */
+export async function attachFile(dossier: Dossier, file: File): Promise<string> {
+  const failure = (reason: string) => new Error(`“${file.name}” was not added. ${reason}`);
+  if (file.size > LARGEST_BYTES) throw failure(`It is larger than ${sizeOf(LARGEST_BYTES)}.`);
+  // A folder that is dropped looks like a file until it is read.
+  await file
+    .slice(0, 1)
+    .arrayBuffer()
+    .catch(() => Promise.reject(failure("It is a folder, or cannot be read.")));
+  const { exhibits } = await dossier.get("exhibits");
+  const taken = new Set(exhibits.filter(({ deleted }) => !deleted).map(({ name }) => name));
+  let name = file.name;
+  for (let number = 2; taken.has(name); number++)
+    name = file.name.replace(/(?<=.)(\.\w+)?$/, (extension) => ` (${number})${extension}`);
+  const { exhibit } = await dossier
+    .post("attach", file, { name })
+    .catch(({ message }) => Promise.reject(failure(message)));
+  return exhibit;
+}
+
+export function sizeOf(bytes: number): string {
+  const units = ["bytes", "KB", "MB", "GB"];
+  const power = Math.min(units.length - 1, Math.floor(Math.log2(bytes || 1) / 10));
+  const amount = bytes / 2 ** (10 * power);
+  return `${amount.toLocaleString("en", { maximumFractionDigits: amount < 10 ? 1 : 0 })} ${units[power]}`;
+}

@@ -1,0 +1,64 @@
+// Drawing a PDF. It is parsed in a worker that has no network and no token, and only its pixels and
+// its words reach the page: no script, form or link of the file is ever live.
+
+import { getDocument, type PDFDocumentProxy, PDFWorker } from "pdfjs-dist/legacy/build/pdf.mjs";
+import workerUrl from "pdfjs-dist/legacy/build/pdf.worker.min.mjs?url";
+// Scanners write pictures in these two formats. Importing their decoders puts them in the build.
+import "pdfjs-dist/wasm/jbig2.wasm?url";
+import "pdfjs-dist/wasm/openjpeg.wasm?url";
+
+/** No page is drawn with more pixels, whatever size it claims to be. */
+const MOST_PIXELS = 12_000_000;
+
+declare const trustedTypes:
+  | {
+      createPolicy(name: string, rules: { createScriptURL(): string }): typeof rules;
+    }
+  | undefined;
+
+/** The page's policy allows this one source of scripts, and it gives only this one address. */
+const workerAddress =
+  typeof trustedTypes === "undefined"
+    ? workerUrl
+    : (
+        trustedTypes.createPolicy("pdf-worker", { createScriptURL: () => workerUrl }) as {
+          createScriptURL(unused: string): string;
+        }
+      ).createScriptURL("");
+
+export class Pdf {
+  private readonly thread = new Worker(workerAddress, { type: "module" });
+  private readonly document: Promise<PDFDocumentProxy>;
+
+  constructor(file: Blob) {
+    const worker = PDFWorker.create({ port: this.thread });
+    const options = { worker, wasmUrl: "/", useWorkerFetch: false, verbosity: 0 };
+    this.document = file.arrayBuffer().then((data) => getDocument({ data, ...options }).promise);
+  }
+
+  async pages(): Promise<number> {
+    return (await this.document).numPages;
+  }
+
+  /** Returns a picture of a page, as wide as is asked if that is sensible, and the page's words. */
+  async draw(
+    number: number,
+    widthPx: number,
+  ): Promise<{ canvas: HTMLCanvasElement; text: string }> {
+    const page = await (await this.document).getPage(number);
+    const { width, height } = page.getViewport({ scale: 1 });
+    const scale = Math.min(widthPx / width, Math.sqrt(MOST_PIXELS / (width * height)));
+    const viewport = page.getViewport({ scale });
+    const size = { width: viewport.width, height: viewport.height };
+    const canvas = Object.assign(document.createElement("canvas"), size);
+    await page.render({ canvas, viewport }).promise;
+    const { items } = await page.getTextContent();
+    const words = items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : ""));
+    return { canvas, text: words.join("") };
+  }
+
+  /** Stops the worker, even if a hostile file has sent it round in circles. */
+  close() {
+    this.thread.terminate();
+  }
+}
