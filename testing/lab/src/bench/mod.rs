@@ -62,6 +62,8 @@ enum Benchmark {
     Import(peers::import::Arguments),
     /// An import crosses the thin line of a member with six partners: copies, and live edits' delay
     ThinLine(peers::thin_line::Arguments),
+    /// A laptop fetches a large exhibit from a colleague who goes on typing
+    Exhibit(peers::exhibit::Arguments),
     /// An editor attacks many connected peers, and is removed: what that costs them
     Siege(peers::siege::Arguments),
     /// One hub on two cores carries ten thousand clients' packets, until it cannot
@@ -95,6 +97,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
         Benchmark::Import(arguments) => peers::import::run(arguments),
         Benchmark::ThinLine(arguments) => peers::thin_line::run(arguments),
+        Benchmark::Exhibit(arguments) => peers::exhibit::run(arguments),
         Benchmark::Siege(arguments) => peers::siege::run(arguments),
         Benchmark::Hub(arguments) => hub::run(arguments),
         Benchmark::Plot(arguments) => plot::run(arguments),

@@ -2,6 +2,7 @@
 
 pub mod catch_up;
 mod difference;
+pub mod exhibit;
 pub mod first_copy;
 mod floor;
 pub mod get_online;
