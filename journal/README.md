@@ -22,6 +22,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The slowest catch-ups](slowest.md) | A receiver clears one sender of a bulk at a time, and small work overtakes it everywhere |
 | [Opening](opening.md) | Narrow pages, an index that is built when asked, and leases on memory for dossiers that open only to catch up |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
+| [Exhibits](exhibits.md) | A setting names an encrypted file, which is fetched on demand from one holder at a time |
 | [Sealing a home](sealing.md) | Every home is encrypted from the start, so a passphrase has only the key to protect |
 | [Damage](damage.md) | One wrong byte is repaired; an inventory says what a worse loss was, and when it is mended |
 | [Phases](phases.md) | A conversation is an enum; tips summarise crowded logs; a sync is done only if digests say so |

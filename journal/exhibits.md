@@ -1,0 +1,52 @@
+# Exhibits
+
+A dossier needs its evidence beside its text: deeds, photographs and films of up to gigabytes. The graph cannot carry them. Every
+member holds all of the graph, a first copy has to fetch it, and an author's quota is 128 MiB a day.
+
+## What is in the graph
+
+The plan was a new kind of edit. A **setting** turned out to need no new machinery: its subject is the file, and its value the name
+and whether it is deleted. Renaming, deleting, exclusion with its author and past versions then work as they do for a document's name.
+
+| The subject | What goes wrong |
+|---|---|
+| The name | Two people who attach `scan.pdf` while apart hide one another's file |
+| The hash | Any editor can replace the key or the size of a colleague's file. A false size would also make a holder misread its own good copy, and set it aside as damaged. |
+| **A hash of the hash, key and size** | Nothing that we have found. A changed field names another exhibit, which cannot be opened. |
+
+The second row was found on paper, while writing the code that handles damage. For the same reason a blob's file is named by its size
+as well as its hash. Who attached a file is the author of its earliest setting that counts, and not of the first in the chain of
+replacements, since an editor can claim to replace anyone's.
+
+## What travels
+
+A file is encrypted once, so every disk holds the same bytes, and none holds it in the clear. `bao-tree` proves each segment against
+the hash. A plain list of hashes would have been about as short to write, but it would have been ours to get right.
+
+- **Segments are 256 KiB, not 64.** Each is one hop to a thread that may wait for the disk, and still leaves the field link in four seconds.
+- **One holder sends at a time, in order.** The receiver's own link is usually the limit, and a prefix needs no record of ranges: a fetch
+  that resumes verifies what is on the disk, so a power cut cannot make it believe in bytes that were never written. The price is that one
+  damaged segment is mended by fetching all that follows it.
+- **Holders are found by asking.** Notes in the graph would have left out readers, who sign nothing, and gossip would have been one more
+  thing to spread and to trust. A search asks whoever is connected, the last known holders and the attacher, and then dials everyone else.
+- **Nothing is fetched unasked**, unless the user has chosen to keep the dossier's files, so an editor cannot fill 300 disks. The last
+  256 MiB of a disk is left for edits.
+
+## Showing a file
+
+| Way to show a PDF | For | Against |
+|---|---|---|
+| The browser's own viewer | No code, and it is updated with the browser | Its links and forms are live, so a planted file can tell its author who has read it |
+| **pdf.js, in a worker** | Only pixels and words reach the page, and the worker's policy allows it no network | 2.1 MB in the program, loaded only when a PDF is opened |
+
+A file's kind goes by its first bytes. Four formats of photograph are shown, and SVG is not among them.
+
+## What is missing
+
+- **Hubs hold no exhibits**, so two laptops that are never online together cannot pass one. The blob would suit a hub, but a hub knows no
+  roster, and a removed member knows the hash and key of every older file. Someone would have to tell the hub whom to refuse while the
+  file's poster sleeps. An always-on reader with `exhibits --keep-all true` does the job meanwhile.
+- Bundles and `export` carry no files.
+- Who holds a file is only what they say. One who lies can make a colleague think it safe to free the last real copy.
+- A holder who sends just over 40 kB a second is not replaced by a quicker one.
+- The blob of an excluded exhibit stays on the disks that have it, as does that of an `attach` that was killed before it signed.
