@@ -89,8 +89,16 @@ pub const fn partners(members: usize) -> usize {
 pub const ENOUGH_STREAMS: usize = 16;
 /// The most dials under way at once to peers that are not likely to answer.
 pub const DIALS: usize = 32;
-/// A dial that has taken this long is probably to a closed laptop, so another is begun beside it.
-pub const DIAL_HOPE: Duration = Duration::from_millis(400);
+/// How long a dial may take before another is begun beside it. A slow dial is probably to a closed
+/// laptop, unless its member has just answered at a hub. Then a machine or a line is busy, and more
+/// dials would only make that worse, so a dossier that has a partner already waits.
+pub const fn dial_hope(is_present: bool, partners: usize) -> Duration {
+    match (is_present, partners) {
+        (false, _) => Duration::from_millis(400),
+        (true, 0) => Duration::from_secs(1),
+        (true, _) => Duration::MAX,
+    }
+}
 /// The time before each batch of a sweep, in which a peer with nobody dials every member.
 pub const SWEEP_PAUSE: Duration = Duration::from_millis(190);
 /// The time before its first batch while a hub may yet find someone.

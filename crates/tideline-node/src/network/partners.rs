@@ -174,8 +174,8 @@ impl Company {
         };
         let is_promising = |key: &&Key| {
             let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
-            review.chosen.contains_key(key)
-                || since.is_some_and(|it| it.elapsed() < limits::DIAL_HOPE)
+            let hope = limits::dial_hope((review.is_present)(**key), slot.streams.len());
+            review.chosen.contains_key(key) || since.is_some_and(|it| it.elapsed() < hope)
         };
         let (members, removed) = findable.into_iter().partition(|&key| summary.is_member(key));
         let (members, removed): (Vec<Key>, Vec<Key>) = (members, removed);
