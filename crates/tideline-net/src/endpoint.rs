@@ -24,7 +24,7 @@ use tokio::{
 use crate::{
     BindError, Change, Connection, DialError, Discovery, Hub, HubState, Key, Question,
     addressee::{self, Addressee},
-    changes,
+    changes, ciphers,
     hubs::{self, Hubs},
     limits, lobby,
     lost_handshake::HandshakeWatch,
@@ -345,6 +345,7 @@ fn connect_options(named: &[SocketAddr], asked: Option<&Asked>) -> ConnectOption
 fn builder(config: &Config) -> Builder {
     let builder = iroh::Endpoint::builder(presets::Minimal)
         .secret_key(SecretKey::from_bytes(&config.secret))
+        .crypto_provider(ciphers::provider())
         .alpns(vec![PROTOCOL.to_vec()])
         .transport_config(limits::transport_config(limits::WIDE_WINDOW_BYTES))
         // Resuming a session with a narrower first window than it began with is a protocol error,

@@ -38,6 +38,7 @@
 
 mod addressee;
 mod changes;
+mod ciphers;
 mod congestion;
 mod connection;
 mod discovery;

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use iroh_relay::tls::{CaTlsConfig, default_provider};
+use iroh_relay::tls::CaTlsConfig;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -20,6 +20,7 @@ use rustls::{
 use tokio::sync::watch;
 
 use super::Hub;
+use crate::ciphers;
 
 /// Believes the certificates of some hubs, which may change.
 #[derive(Debug)]
@@ -40,7 +41,7 @@ impl Hub {
     /// The TLS settings that accept this hub and nothing else.
     pub fn tls(&self) -> io::Result<ClientConfig> {
         let (_, only_this) = watch::channel(BTreeSet::from([self.clone()]));
-        trusting(only_this).client_config(default_provider())
+        trusting(only_this).client_config(ciphers::provider())
     }
 }
 
@@ -49,7 +50,7 @@ fn authorities() -> Result<&'static dyn ServerCertVerifier, Error> {
     static AUTHORITIES: OnceLock<io::Result<Arc<dyn ServerCertVerifier>>> = OnceLock::new();
     let load = || {
         let system = rustls_native_certs::load_native_certs().certs;
-        CaTlsConfig::embedded().with_extra_roots(system).server_cert_verifier(default_provider())
+        CaTlsConfig::embedded().with_extra_roots(system).server_cert_verifier(ciphers::provider())
     };
     AUTHORITIES.get_or_init(load).as_deref().map_err(|error| Error::General(error.to_string()))
 }
