@@ -1,12 +1,13 @@
 //! News that makes it worth dialling again.
 
-use std::time::SystemTime;
+use std::{fmt::Display, sync::Arc, time::SystemTime};
 
-use futures_util::{StreamExt, future::OptionFuture};
+use futures_util::future::OptionFuture;
 use n0_watcher::Watcher;
 use netwatch::{interfaces::State, netmon::Monitor};
+use netwatcher::WatchHandle;
 use tokio::{
-    sync::broadcast::{self, error::RecvError},
+    sync::{Notify, broadcast::{self, error::RecvError}},
     time::sleep,
 };
 
@@ -45,15 +46,34 @@ impl Change {
 pub(crate) async fn watch_network<F: Fn(Change)>(
     on_change: F,
 ) -> impl Future<Output = ()> + use<F> {
-    let monitor = Monitor::new().await;
-    let monitor = monitor
-        .inspect_err(|error| tracing::warn!(%error, "changes of network will be noticed late"));
-    let start = monitor.ok().map(|monitor| (monitor.interface_state().get(), monitor));
+    let alarm = Alarm::set().await;
+    let first = State::new().await;
     async move {
-        let interfaces = OptionFuture::from(
-            start.map(|(first, monitor)| watch_interfaces(monitor, first, &on_change)),
-        );
-        tokio::join!(interfaces, watch_clock(&on_change));
+        tokio::join!(watch_interfaces(alarm, first, &on_change), watch_clock(&on_change));
+    }
+}
+
+/// Rings when the system says that its network may have changed.
+///
+/// It has two sources. One reports addresses at once, and knows nothing of routes. The other reports
+/// both, but only after a quarter of a second of calm, which is a fourth of a whole catch-up.
+struct Alarm {
+    rings: Arc<Notify>,
+    _addresses: Option<WatchHandle>,
+    routes: Option<Monitor>,
+}
+
+impl Alarm {
+    async fn set() -> Self {
+        let warn = |error: &dyn Display| tracing::warn!(%error, "a new network may be noticed late");
+        let rings = Arc::new(Notify::new());
+        let bell = rings.clone();
+        let addresses = netwatcher::watch_interfaces_with_callback(move |_| bell.notify_one());
+        Self {
+            rings,
+            _addresses: addresses.inspect_err(|error| warn(error)).ok(),
+            routes: Monitor::new().await.inspect_err(|error| warn(error)).ok(),
+        }
     }
 }
 
@@ -69,9 +89,14 @@ async fn watch_clock(on_change: impl Fn(Change)) {
     }
 }
 
-async fn watch_interfaces(monitor: Monitor, mut last: State, on_change: impl Fn(Change)) {
-    let mut states = monitor.interface_state().stream();
-    while let Some(state) = states.next().await {
+async fn watch_interfaces(alarm: Alarm, mut last: State, on_change: impl Fn(Change)) {
+    let mut routes = alarm.routes.as_ref().map(Monitor::interface_state);
+    loop {
+        tokio::select! {
+            () = alarm.rings.notified() => sleep(limits::ROUTE_AFTER_ADDRESS).await,
+            Some(Ok(_)) = OptionFuture::from(routes.as_mut().map(Watcher::updated)) => {}
+        }
+        let state = State::new().await;
         difference(&last, &state).into_iter().for_each(&on_change);
         last = state;
     }

@@ -85,6 +85,8 @@ pub(crate) const WAITING_CALLS: usize = 256;
 pub(crate) const NETWORK_REVIEW: Duration = Duration::from_millis(200);
 /// A gap of this long between two such looks means that the laptop slept, and may have moved.
 pub(crate) const SLEEP_NOTICED: Duration = Duration::from_secs(5);
+/// How long a new address is given to be joined by its route, so that the two count as one change.
+pub(crate) const ROUTE_AFTER_ADDRESS: Duration = Duration::from_millis(10);
 
 /// The most sockets in a hub's address.
 pub(crate) const HUB_SOCKETS: usize = 4;
