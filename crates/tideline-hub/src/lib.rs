@@ -1,8 +1,8 @@
 //! A hub: the public machine through which laptops behind routers find each other.
 //!
-//! It listens on one port. Over TCP it is an iroh relay, which carries packets between the peers that
-//! are connected to it, and that alone is enough for a hotel that passes nothing but HTTPS. Over UDP
-//! it tells each peer its public address, so that most pairs can punch holes and leave the relay.
+//! It listens on one port. Over TCP it speaks iroh's relay protocol, and carries packets between the
+//! peers that are connected to it. That alone is enough for a hotel that passes nothing but HTTPS. Over
+//! UDP it tells each peer its public address, so that most pairs can punch holes and leave the relay.
 //!
 //! It also keeps [mailboxes](Store), where laptops leave sealed work for colleagues who are asleep.
 //!
@@ -29,11 +29,9 @@
 //! # }
 //! ```
 
-mod clients;
 mod error;
 mod identity;
 mod limits;
-mod lobby;
 mod mailbox;
 mod metrics;
 mod observer;

@@ -1,13 +1,13 @@
 //! Every limit and timer of a hub. `journal/hubs.md` has the measurements behind them.
 
-use std::{num::NonZeroU32, time::Duration};
+use std::{ops::Range, time::Duration};
 
 /// How many callers may be shaking hands at once, before they have shown the password.
 pub const LOBBY_PLACES: usize = 512;
 /// How long a caller has for that: three round trips, on a link that loses packets.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
-/// The most that is read of a caller's HTTP request. It is the least that hyper allows.
-pub const REQUEST_BYTES: usize = 8192;
+/// The most that is read of a caller's HTTP request.
+pub const REQUEST_BYTES: u64 = 8192;
 /// How many connections the kernel holds until they are accepted, as when all return after a restart.
 pub const BACKLOG: i32 = 4096;
 /// The pause after a failure to accept, which usually means that no file can be opened.
@@ -20,9 +20,28 @@ pub const CLIENTS: usize = 100_000;
 /// Files that clients may not take: the lobby's, and some for the hub itself.
 pub const RESERVED_FILES: usize = LOBBY_PLACES + 64;
 /// What one client may send in a second, on average: 32 Mbit/s.
-pub const CLIENT_BYTES_PER_SECOND: NonZeroU32 = NonZeroU32::new(4 << 20).expect("it is not zero");
-/// What it may send at once: a first copy of the largest dossier.
-pub const CLIENT_BURST_BYTES: NonZeroU32 = NonZeroU32::new(16 << 20).expect("it is not zero");
+pub const CLIENT_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// It may send this many seconds' worth at once: a first copy of the largest dossier.
+pub const CLIENT_BURST: Duration = Duration::from_secs(4);
+/// How many reads the connections of one host may make in each round of the scheduler.
+pub const TURNS_PER_HOST: usize = 16;
+/// A client is pinged when it has said nothing for about this long.
+pub const CLIENT_QUIET: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(20);
+/// It is disconnected if it then says nothing for this long.
+pub const PING_PATIENCE: Duration = Duration::from_secs(5);
+/// The largest batch of packets that is passed on. With its header it fits the protocol's 64 KiB.
+pub const FORWARDED_BYTES: usize = 63 << 10;
+/// What a queued message is charged besides its packets.
+pub const MESSAGE_OVERHEAD_BYTES: usize = 128;
+/// What may wait for a client whose host has this many. They share 64 MiB, but each has room for the
+/// largest batch, and none needs more than a second of a fast line.
+pub fn queue_bytes(clients_at_host: usize) -> usize {
+    ((64 << 20) / clients_at_host.max(1)).clamp(64 << 10, 4 << 20)
+}
+/// What TLS, and again the kernel, may hold for a client beyond its queue.
+pub const UNSENT_BYTES: usize = 16 << 10;
+/// How many of those whom a client has called are told when it leaves.
+pub const REMEMBERED_RECEIVERS: usize = 4096;
 /// How many clients' keys are kept parsed. Parsing one costs more than relaying a packet.
 pub const PARSED_KEYS: usize = 1 << 16;
 

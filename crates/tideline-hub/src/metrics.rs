@@ -13,25 +13,44 @@ use prometheus_client::{
 };
 use tokio::net::TcpListener;
 
-use crate::clients::Clients;
+use crate::relay::clients::Clients;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What the hub counts as it runs.
 pub(crate) struct Metrics {
     pub clients: Arc<Clients>,
-    pub relay: Arc<iroh_relay::server::Metrics>,
+    pub received: Traffic,
+    pub sent: Traffic,
+    pub slowed: Counter,
     pub turned_away: Counter,
     pub addresses_told: Counter,
     pub mailbox_requests: Counter,
     pub mailbox_bytes: Gauge,
 }
 
+/// What passes through the relay in one direction.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    packets: Counter,
+    bytes: Counter,
+}
+
+impl Traffic {
+    /// Counts a packet of this size.
+    pub fn count(&self, bytes: usize) {
+        self.packets.inc();
+        self.bytes.inc_by(bytes as u64);
+    }
+}
+
 impl Metrics {
     pub fn new(clients: Clients) -> Self {
         Self {
             clients: Arc::new(clients),
-            relay: Arc::default(),
+            received: Traffic::default(),
+            sent: Traffic::default(),
+            slowed: Counter::default(),
             turned_away: Counter::default(),
             addresses_told: Counter::default(),
             mailbox_requests: Counter::default(),
@@ -49,15 +68,15 @@ impl Metrics {
             registry.register(name, help, ConstGauge::new(value as i64));
         }
         registry.register("mailbox_bytes", "The size of the mailboxes", self.mailbox_bytes.clone());
-        let relay = &self.relay;
         for (name, help, value) in [
             ("connections", "Connections that were admitted", self.clients.admitted.get()),
             ("turned_away", "Callers that showed no password in time", self.turned_away.get()),
-            ("received_bytes", "Bytes that peers sent for others", relay.bytes_recv.get()),
-            ("sent_bytes", "Bytes that were passed on", relay.bytes_sent.get()),
-            ("received_packets", "Packets that peers sent", relay.send_packets_recv.get()),
-            ("sent_packets", "Packets that were passed on", relay.send_packets_sent.get()),
-            ("slowed", "Connections that sent too fast", relay.conns_rx_ratelimited_total.get()),
+            ("received_bytes", "Bytes that peers sent for others", self.received.bytes.get()),
+            ("sent_bytes", "Bytes that were passed on", self.sent.bytes.get()),
+            ("received_packets", "Packets that peers sent", self.received.packets.get()),
+            ("sent_packets", "Packets that were passed on", self.sent.packets.get()),
+            ("dropped_packets", "Packets that found a full queue", self.clients.dropped.get()),
+            ("slowed", "Connections that sent too fast", self.slowed.get()),
             ("addresses_told", "Peers told their public address", self.addresses_told.get()),
             ("mailbox_requests", "Requests to the mailboxes", self.mailbox_requests.get()),
         ] {

@@ -7,13 +7,12 @@ use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::{
     StartError,
-    clients::Clients,
     identity::Identity,
     limits,
     mailbox::{Service, Store},
     metrics::{self, Metrics},
     observer,
-    relay::Relay,
+    relay::{Relay, clients::Clients},
     sockets,
 };
 
@@ -45,12 +44,11 @@ impl Config {
     }
 }
 
-/// A running hub. Call [`Server::stop`] before dropping it, or its clients stay connected.
+/// A running hub. Call [`Server::stop`] before dropping it, so that its clients hear of it.
 pub struct Server {
     address: Hub,
     listen: SocketAddr,
     is_private: bool,
-    relay: Arc<Relay>,
     observer: noq::Endpoint,
     mailboxes: Arc<Service>,
     metrics: Arc<Metrics>,
@@ -75,16 +73,16 @@ impl Server {
             .map_err(|_| StartError::Advertise)?;
 
         let metrics = Arc::new(Metrics::new(Clients::new(identity.key())));
-        let relay = Arc::new(Relay::new(tls, identity.password, metrics.clone()));
+        let relay = Relay::new(tls, identity.password, metrics.clone());
         let mut tasks = JoinSet::new();
-        tasks.spawn(relay.clone().serve(tcp));
+        tasks.spawn(relay.serve(tcp));
         tasks.spawn(observer::serve(observer.clone(), metrics.clone()));
         let store = Store::open(mailboxes.as_deref(), capacity_bytes)?;
         let mailboxes =
             Arc::new(Service::bind(&identity, &address, listen, store, metrics.clone()).await?);
         tasks.spawn(mailboxes.clone().serve());
         tasks.spawn(mailboxes.clone().expire());
-        Ok(Self { address, listen, is_private, relay, observer, mailboxes, metrics, tasks })
+        Ok(Self { address, listen, is_private, observer, mailboxes, metrics, tasks })
     }
 
     /// All that a peer needs to use this hub. It holds the password.
@@ -120,6 +118,5 @@ impl Server {
         self.mailboxes.endpoint.close().await;
         self.tasks.shutdown().await;
         self.observer.close(0_u8.into(), b"stopping");
-        self.relay.service.shutdown().await;
     }
 }

@@ -71,14 +71,15 @@ pub(crate) fn is_private(ip: IpAddr) -> bool {
     }
 }
 
-/// What counts as one machine or router: an IPv4 address, or the 64 bits that one IPv6 network shares.
+/// What counts as one machine or router: an IPv4 address, or the 48 bits that one IPv6 site shares.
+/// A single subscriber is often given that much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Host(pub IpAddr);
 
 impl Host {
     pub fn of(socket: SocketAddr) -> Self {
         Self(match socket.ip().to_canonical() {
-            IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 64 << 64).into()),
+            IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 80 << 80).into()),
             ipv4 => ipv4,
         })
     }

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::{limits, sockets::Host};
 
 #[derive(Default)]
-pub(crate) struct Lobby {
+pub(super) struct Lobby {
     /// Oldest first.
     places: Vec<Place>,
 }
@@ -30,7 +30,7 @@ struct Place {
 
 /// Whether a caller's first message had the right [knock](tideline_net::Password::knock).
 #[derive(Clone, Default)]
-pub(crate) struct Knocked(Arc<AtomicBool>);
+pub(super) struct Knocked(Arc<AtomicBool>);
 
 impl Knocked {
     pub fn set(&self) {

@@ -1,0 +1,213 @@
+//! Who is connected to the relay, and from where.
+//!
+//! A full hub does not turn a newcomer away while some other host has more clients than theirs. It
+//! disconnects the newest client of the host that has the most.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use iroh_base::PublicKey;
+use iroh_relay::protos::relay::RelayToClientMsg;
+use prometheus_client::metrics::counter::Counter;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tideline_net::Key;
+use tokio::sync::Notify;
+
+use super::fair_queue::FairQueue;
+use crate::{limits, sockets::Host};
+
+pub(crate) struct Clients {
+    /// The most that are served at once.
+    pub capacity: usize,
+    /// How many connections have been admitted.
+    pub admitted: Counter,
+    /// How many messages found no room in a queue.
+    pub dropped: Counter,
+    /// The key of the hub's own mailboxes, which connect like a client but are not counted as one.
+    own_key: Key,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// The connections under each key. Only the last, which is the newest, is sent anything.
+    by_key: HashMap<PublicKey, Vec<Arc<Client>>>,
+    /// The counted connections of each host, by their numbers.
+    by_host: HashMap<Host, BTreeMap<u64, Arc<Client>>>,
+    count: usize,
+}
+
+/// One connection.
+pub(super) struct Client {
+    pub key: PublicKey,
+    host: Host,
+    number: u64,
+    queue: Mutex<FairQueue<RelayToClientMsg>>,
+    /// Says that the queue has grown.
+    pub has_queued: Notify,
+    /// Says that the client's place has gone to another.
+    pub is_evicted: Notify,
+}
+
+/// A client's place, which is given up when this is dropped.
+pub(super) struct Registration {
+    pub client: Arc<Client>,
+    clients: Arc<Clients>,
+}
+
+impl Clients {
+    /// Raises this process's limit on open files as far as it may, since each client takes one.
+    pub fn new(own_key: Key) -> Self {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let capacity = files.saturating_sub(limits::RESERVED_FILES).max(files / 2);
+        Self {
+            capacity: capacity.min(limits::CLIENTS),
+            admitted: Counter::default(),
+            dropped: Counter::default(),
+            own_key,
+            table: Mutex::default(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.table().count
+    }
+
+    pub fn count_at(&self, host: Host) -> usize {
+        self.table().count_at(host)
+    }
+
+    /// Gives a place to a caller who has proved its key, unless none can be had.
+    pub(super) fn register(self: &Arc<Self>, key: PublicKey, host: Host) -> Option<Registration> {
+        let (mut table, is_counted) = (self.table(), *key.as_bytes() != self.own_key);
+        if is_counted && table.count >= self.capacity {
+            table.evict_in_favour_of(host)?;
+        }
+        let client = Arc::new(Client {
+            key,
+            host,
+            number: if is_counted { self.admitted.inc() } else { u64::MAX },
+            queue: Mutex::new(FairQueue::new()),
+            has_queued: Notify::new(),
+            is_evicted: Notify::new(),
+        });
+        table.by_key.entry(key).or_default().push(client.clone());
+        if is_counted {
+            table.by_host.entry(host).or_default().insert(client.number, client.clone());
+            table.count += 1;
+        }
+        Some(Registration { client, clients: self.clone() })
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Table {
+    fn count_at(&self, host: Host) -> usize {
+        self.by_host.get(&host).map_or(0, BTreeMap::len)
+    }
+
+    fn evict_in_favour_of(&mut self, host: Host) -> Option<()> {
+        let most = self.by_host.values().max_by_key(|clients| clients.len())?;
+        let newest = most.values().next_back().filter(|_| most.len() > self.count_at(host) + 1)?;
+        let evicted = newest.clone();
+        self.remove(&evicted);
+        evicted.is_evicted.notify_one();
+        Some(())
+    }
+
+    /// Does nothing to a client that has been removed already.
+    fn remove(&mut self, client: &Arc<Client>) {
+        if let Some(namesakes) = self.by_key.get_mut(&client.key) {
+            namesakes.retain(|other| !Arc::ptr_eq(other, client));
+            if namesakes.is_empty() {
+                self.by_key.remove(&client.key);
+            }
+        }
+        if let Some(neighbours) = self.by_host.get_mut(&client.host) {
+            self.count -= usize::from(neighbours.remove(&client.number).is_some());
+            if neighbours.is_empty() {
+                self.by_host.remove(&client.host);
+            }
+        }
+    }
+}
+
+impl Client {
+    /// The next message to send this client.
+    pub fn dequeue(&self) -> Option<RelayToClientMsg> {
+        self.queue().pop()
+    }
+
+    fn queue(&self) -> MutexGuard<'_, FairQueue<RelayToClientMsg>> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Registration {
+    /// Queues a message from this client for the holder of `key`. Says whether they are connected.
+    pub fn send(&self, key: &PublicKey, message: RelayToClientMsg) -> bool {
+        let receiver = self.clients.table().by_key.get(key).and_then(|it| it.last().cloned());
+        receiver.map(|receiver| self.enqueue(&receiver, message)).is_some()
+    }
+
+    /// Queues a message for this client itself.
+    pub fn reply(&self, message: RelayToClientMsg) {
+        self.enqueue(&self.client, message);
+    }
+
+    /// Whether this is the only connection under its key.
+    pub fn is_the_last(&self) -> bool {
+        let table = self.clients.table();
+        let mut namesakes = table.by_key.get(&self.client.key).into_iter().flatten();
+        namesakes.all(|other| Arc::ptr_eq(other, &self.client))
+    }
+
+    fn enqueue(&self, receiver: &Client, message: RelayToClientMsg) {
+        let bytes = limits::MESSAGE_OVERHEAD_BYTES
+            + match &message {
+                RelayToClientMsg::Datagrams { datagrams, .. } => datagrams.contents.len(),
+                _ => 0,
+            };
+        let limit_bytes = limits::queue_bytes(self.clients.count_at(receiver.host));
+        let sender = (self.client.host, *self.client.key.as_bytes());
+        self.clients.dropped.inc_by(receiver.queue().push(sender, message, bytes, limit_bytes));
+        receiver.has_queued.notify_one();
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.clients.table().remove(&self.client);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use iroh_base::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_host_that_has_filled_the_hub_gives_way_until_it_has_only_its_share() {
+        let clients = Arc::new(Clients { capacity: 10, ..Clients::new([0; 32]) });
+        let fill = |host: u8| {
+            let key = || SecretKey::from_bytes(&rand::random()).public();
+            let register = || clients.register(key(), Host([192, 0, 2, host].into()));
+            Vec::from_iter(std::iter::from_fn(register).take(20))
+        };
+        let (first, second) = (fill(1), fill(2));
+        let is_evicted = |it: &Registration| it.client.is_evicted.notified().now_or_never().is_some();
+        assert!(first.iter().map(is_evicted).eq((0..10).map(|nth| nth >= 5)));
+        assert_eq!((second.len(), clients.count()), (5, 10));
+        drop((first, second));
+        assert!(clients.count() == 0 && clients.table().by_key.is_empty());
+    }
+}

@@ -1,0 +1,136 @@
+//! The hub's TCP port, where it passes packets between its clients by iroh's relay protocol.
+//!
+//! A caller proves twice that it was given the hub's address. Its first TLS message must hold the
+//! knock, or it is dropped before the hub has signed or sent anything. Its HTTP request, inside TLS,
+//! must hold the token.
+//!
+//! A removed member still has that address, and keys cost nothing, so whatever can run short is
+//! shared out by [`Host`] first, and only then by client:
+//!
+//! | What | Shared out by |
+//! |---|---|
+//! | Places for handshakes | [`lobby`] |
+//! | Places for clients, and memory for their queues | [`clients`] |
+//! | The processor | [`throttle`] |
+//! | The line to each client | [`fair_queue`] |
+//!
+//! The handshake and the frames are iroh's. Its server is not used, since that gives each client a
+//! single queue, which any other client can keep full.
+
+pub(crate) mod clients;
+mod fair_queue;
+mod lobby;
+mod session;
+mod throttle;
+mod websocket;
+
+use std::sync::Arc;
+
+use iroh_relay::{
+    KeyCache,
+    http::CLIENT_AUTH_HEADER,
+    protos::handshake,
+    server::{Access, streams::RelayedStream},
+};
+use rustls::{ServerConfig, server::Acceptor};
+use tideline_net::{Cause, Password};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::LazyConfigAcceptor;
+
+use self::{
+    clients::Registration,
+    lobby::{Knocked, Lobby},
+    throttle::{Throttled, Throttles},
+    websocket::WebSocket,
+};
+use crate::{limits, metrics::Metrics, sockets::Host};
+
+pub(crate) struct Relay {
+    tls: Arc<ServerConfig>,
+    knock: Vec<u8>,
+    /// A digest of the right `Authorization` header. Digests are compared in constant time.
+    authorization: blake3::Hash,
+    parsed_keys: KeyCache,
+    metrics: Arc<Metrics>,
+}
+
+impl Relay {
+    pub fn new(tls: ServerConfig, password: Password, metrics: Arc<Metrics>) -> Self {
+        Self {
+            tls: Arc::new(tls),
+            knock: password.knock(),
+            authorization: blake3::hash(format!("Bearer {}", password.token()).as_bytes()),
+            parsed_keys: KeyCache::new(limits::PARSED_KEYS),
+            metrics,
+        }
+    }
+
+    /// Serves callers side by side, for ever. Dropping this future disconnects them all.
+    pub async fn serve(self, listener: TcpListener) {
+        let (relay, mut callers) = (Arc::new(self), JoinSet::new());
+        let (mut lobby, mut throttles) = (Lobby::default(), Throttles::default());
+        loop {
+            while callers.try_join_next().is_some() {}
+            let Ok((stream, source)) = listener.accept().await else {
+                sleep(limits::ACCEPT_PAUSE).await;
+                continue;
+            };
+            let (relay, host) = (relay.clone(), Host::of(source));
+            let (knocked, eviction) = lobby.enter(host);
+            send_promptly(&stream);
+            let stream = throttles.apply(stream, host, relay.metrics.slowed.clone());
+            callers.spawn(async move {
+                // The handshake's state is large, and a client must not hold it for as long as it stays.
+                let admission = Box::pin(relay.admit(stream, host, knocked));
+                let admitted = tokio::select! {
+                    admission = timeout(limits::HANDSHAKE_TIMEOUT, admission) => admission.ok(),
+                    _ = eviction => None,
+                };
+                match admitted {
+                    Some(Ok((registration, socket))) => {
+                        let frames = RelayedStream::new(socket, relay.parsed_keys.clone());
+                        session::run(registration, frames, &relay.metrics).await;
+                    }
+                    _ => _ = relay.metrics.turned_away.inc(),
+                }
+            });
+        }
+    }
+
+    /// Makes a caller a client, if it shows the password, proves a key and finds a place.
+    async fn admit(
+        &self,
+        stream: Throttled,
+        host: Host,
+        knocked: Knocked,
+    ) -> Result<(Registration, Box<WebSocket>), Cause> {
+        let opening = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        if !opening.client_hello().alpn().into_iter().flatten().any(|name| name == self.knock) {
+            return Err("it did not knock".into());
+        }
+        knocked.set();
+        let stream = opening.into_stream(self.tls.clone()).await?;
+        let (headers, mut socket) = WebSocket::accept(stream, self.authorization).await?;
+        let proof = headers.get(CLIENT_AUTH_HEADER).cloned();
+        let proven = handshake::serverside(&mut socket, proof).await?;
+        let registration = self.metrics.clients.register(proven.client_key, host);
+        let access = match registration {
+            Some(_) => Access::Allow,
+            None => Access::Deny { reason: Some("the hub is full".into()) },
+        };
+        proven.authorize_if(access, &mut socket).await?;
+        Ok((registration.ok_or("the hub is full")?, Box::new(socket)))
+    }
+}
+
+/// Keeps what waits for a slow client in its fair queue, and out of the kernel's, which is first come,
+/// first served. A system that refuses is less fair, but works.
+fn send_promptly(stream: &TcpStream) {
+    _ = stream.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(limits::UNSENT_BYTES as u32).ok();
+}

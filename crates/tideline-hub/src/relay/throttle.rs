@@ -1,0 +1,125 @@
+//! Sharing the processor between hosts, and limiting what each connection sends.
+//!
+//! All the work that a caller causes begins with a read of a few kilobytes from its socket, and each
+//! read takes a turn. A host has only a few turns in each round of the scheduler, however many
+//! connections it has, and they go to those connections in order. So one that floods the hub from
+//! thousands of connections delays others by a few reads. On an idle hub a round takes no time, and
+//! a newsroom behind one router can have the whole processor.
+
+use std::{
+    collections::HashMap,
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use prometheus_client::metrics::counter::Counter;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    sync::Semaphore,
+    task::{JoinHandle, yield_now},
+    time::{Instant, sleep_until},
+};
+
+use crate::{limits, sockets::Host};
+
+/// The turns of every host that has a connection.
+#[derive(Default)]
+pub(super) struct Throttles(HashMap<Host, Arc<Semaphore>>);
+
+impl Throttles {
+    /// Makes a connection wait for its host's turns. `slowed` is raised if it ever sends too fast.
+    pub fn apply(&mut self, stream: TcpStream, host: Host, slowed: Counter) -> Throttled {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, turns| Arc::strong_count(turns) > 1);
+            self.0.reserve(self.0.len());
+        }
+        let new = || Arc::new(Semaphore::new(limits::TURNS_PER_HOST));
+        let turns = self.0.entry(host).or_insert_with(new).clone();
+        let turn = Some(next_turn(turns.clone(), None));
+        Throttled { stream, turns, turn, refilled_at: Instant::now(), slowed: Some(slowed) }
+    }
+}
+
+pub(super) struct Throttled {
+    stream: TcpStream,
+    turns: Arc<Semaphore>,
+    /// What the next read waits for. It is sought as soon as the last read is done, so a client that
+    /// seldom sends never waits.
+    turn: Option<JoinHandle<()>>,
+    /// When the connection's token bucket will be full again.
+    refilled_at: Instant,
+    slowed: Option<Counter>,
+}
+
+impl Throttled {
+    /// Takes bytes from the token bucket. If that leaves it in debt, returns when the debt is paid.
+    fn spend(&mut self, bytes: usize) -> Option<Instant> {
+        let now = Instant::now();
+        let cost = Duration::from_secs_f64(bytes as f64 / limits::CLIENT_BYTES_PER_SECOND);
+        self.refilled_at = self.refilled_at.max(now) + cost;
+        let debt = (self.refilled_at - now).checked_sub(limits::CLIENT_BURST)?;
+        if let Some(slowed) = self.slowed.take() {
+            slowed.inc();
+        }
+        Some(now + debt)
+    }
+}
+
+/// A turn is a task of its own, since a reader that polled twice in a row would cut its yield short.
+fn next_turn(turns: Arc<Semaphore>, not_before: Option<Instant>) -> JoinHandle<()> {
+    tokio::spawn(async move {
+        if let Some(time) = not_before {
+            sleep_until(time).await;
+        }
+        let _turn = turns.acquire().await;
+        yield_now().await;
+    })
+}
+
+impl AsyncRead for Throttled {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if let Some(turn) = &mut self.turn {
+            ready!(Pin::new(turn).poll(context))?;
+            self.turn = None;
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let not_before = self.spend(buffer.filled().len() - before);
+        self.turn = Some(next_turn(self.turns.clone(), not_before));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Throttled {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
