@@ -7,7 +7,10 @@ use n0_watcher::Watcher;
 use netwatch::{interfaces::State, netmon::Monitor};
 use netwatcher::WatchHandle;
 use tokio::{
-    sync::{Notify, broadcast::{self, error::RecvError}},
+    sync::{
+        Notify,
+        broadcast::{self, error::RecvError},
+    },
     time::sleep,
 };
 
@@ -30,7 +33,7 @@ pub enum Change {
 
 impl Change {
     /// Waits for a [`Change::Network`] or a [`Change::NewAddress`], passing over the rest. Cancel-safe.
-    pub async fn next_network(changes: &mut broadcast::Receiver<Self>) {
+    pub(crate) async fn next_network(changes: &mut broadcast::Receiver<Self>) {
         loop {
             match changes.recv().await {
                 Ok(Self::Network | Self::NewAddress) => return,
@@ -42,14 +45,16 @@ impl Change {
 }
 
 /// Notes the machine's addresses and routes. The future that is returned calls `on_change` whenever
-/// they change from then on, or the machine wakes from sleep.
-pub(crate) async fn watch_network<F: Fn(Change)>(
+/// they change from then on, or the machine wakes from sleep. After a pause that is too short to be
+/// sure of, it calls `on_pause`.
+pub(crate) async fn watch_network<F: Fn(Change), P: Fn()>(
     on_change: F,
-) -> impl Future<Output = ()> + use<F> {
+    on_pause: P,
+) -> impl Future<Output = ()> + use<F, P> {
     let alarm = Alarm::set().await;
     let first = State::new().await;
     async move {
-        tokio::join!(watch_interfaces(alarm, first, &on_change), watch_clock(&on_change));
+        tokio::join!(watch_interfaces(alarm, first, &on_change), watch_clock(&on_change, on_pause));
     }
 }
 
@@ -65,7 +70,8 @@ struct Alarm {
 
 impl Alarm {
     async fn set() -> Self {
-        let warn = |error: &dyn Display| tracing::warn!(%error, "a new network may be noticed late");
+        let warn =
+            |error: &dyn Display| tracing::warn!(%error, "a new network may be noticed late");
         let rings = Arc::new(Notify::new());
         let bell = rings.clone();
         let addresses = netwatcher::watch_interfaces_with_callback(move |_| bell.notify_one());
@@ -79,12 +85,14 @@ impl Alarm {
 
 /// A laptop may wake on a network that looks just like the last. Only the wall clock shows that
 /// it slept, since `Instant` stands still while the lid is closed.
-async fn watch_clock(on_change: impl Fn(Change)) {
+async fn watch_clock(on_change: impl Fn(Change), on_pause: impl Fn()) {
     loop {
         let before = SystemTime::now();
         sleep(limits::NETWORK_REVIEW).await;
-        if before.elapsed().is_ok_and(|gap| gap > limits::SLEEP_NOTICED) {
-            on_change(Change::Network);
+        match before.elapsed() {
+            Ok(gap) if gap > limits::SLEEP_NOTICED => on_change(Change::Network),
+            Ok(gap) if gap > limits::PAUSE_NOTICED => on_pause(),
+            _ => {}
         }
     }
 }

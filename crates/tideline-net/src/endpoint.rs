@@ -114,14 +114,14 @@ impl Endpoint {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }
         if !listen.ip().is_loopback() {
-            let (hubs, changes) = (hubs.clone(), changes.clone());
+            let (hubs, doubted, changes) = (hubs.clone(), hubs.clone(), changes.clone());
             let on_change = move |change| {
                 if change == Change::Network {
                     hubs.reconnect();
                 }
                 _ = changes.send(change);
             };
-            tasks.spawn(changes::watch_network(on_change).await);
+            tasks.spawn(changes::watch_network(on_change, move || doubted.check()).await);
         }
         if config.port_mapping && config.roams() {
             tasks.spawn(port_mapping::keep_forwarded(quic.clone(), changes.subscribe()));

@@ -85,6 +85,8 @@ pub(crate) const WAITING_CALLS: usize = 256;
 pub(crate) const NETWORK_REVIEW: Duration = Duration::from_millis(200);
 /// A gap of this long between two such looks means that the laptop slept, and may have moved.
 pub(crate) const SLEEP_NOTICED: Duration = Duration::from_secs(5);
+/// A shorter gap may be a nap or only a busy machine, so the hubs are asked whether they still hear us.
+pub(crate) const PAUSE_NOTICED: Duration = Duration::from_secs(1);
 /// How long a new address is given to be joined by its route, so that the two count as one change.
 pub(crate) const ROUTE_AFTER_ADDRESS: Duration = Duration::from_millis(10);
 
@@ -104,6 +106,10 @@ pub(crate) const HUB_QUIET_BUSY: Duration = Duration::from_millis(500);
 /// before it resends than a new link takes to make.
 pub(crate) fn hub_ping_patience(round_trip: Duration) -> Duration {
     (6 * round_trip).clamp(Duration::from_secs(2), HUB_CONNECT_TIMEOUT)
+}
+/// The same after a pause of this process, when a dead link is far likelier than a lost packet.
+pub(crate) fn hub_ping_patience_after_pause(round_trip: Duration) -> Duration {
+    round_trip * 2 + Duration::from_millis(150)
 }
 /// How many times each of a hub's addresses is tried in one attempt, a quarter of a second apart.
 /// The kernel repeats an unanswered try only after a second, which is half the time that we have.

@@ -204,7 +204,8 @@ mod tests {
             Vec::from_iter(std::iter::from_fn(register).take(20))
         };
         let (first, second) = (fill(1), fill(2));
-        let is_evicted = |it: &Registration| it.client.is_evicted.notified().now_or_never().is_some();
+        let is_evicted =
+            |it: &Registration| it.client.is_evicted.notified().now_or_never().is_some();
         assert!(first.iter().map(is_evicted).eq((0..10).map(|nth| nth >= 5)));
         assert_eq!((second.len(), clients.count()), (5, 10));
         drop((first, second));

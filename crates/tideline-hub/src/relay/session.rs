@@ -57,7 +57,9 @@ impl Session<'_> {
                 ClientToRelayMsg::Datagrams { dst_endpoint_id, datagrams } => {
                     self.forward(dst_endpoint_id, datagrams);
                 }
-                ClientToRelayMsg::Ping(data) => self.registration.reply(RelayToClientMsg::Pong(data)),
+                ClientToRelayMsg::Ping(data) => {
+                    self.registration.reply(RelayToClientMsg::Pong(data))
+                }
                 _ => {}
             }
         }

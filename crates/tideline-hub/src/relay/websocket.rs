@@ -60,7 +60,10 @@ impl Stream for WebSocket {
 impl Sink<Bytes> for WebSocket {
     type Error = StreamError;
 
-    fn poll_ready(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<(), StreamError>> {
+    fn poll_ready(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Result<(), StreamError>> {
         self.0.poll_ready_unpin(context).map_err(StreamError::from_std)
     }
 
@@ -68,11 +71,17 @@ impl Sink<Bytes> for WebSocket {
         self.0.start_send_unpin(Message::binary(bytes)).map_err(StreamError::from_std)
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<(), StreamError>> {
+    fn poll_flush(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Result<(), StreamError>> {
         self.0.poll_flush_unpin(context).map_err(StreamError::from_std)
     }
 
-    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<(), StreamError>> {
+    fn poll_close(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Result<(), StreamError>> {
         self.0.poll_close_unpin(context).map_err(StreamError::from_std)
     }
 }

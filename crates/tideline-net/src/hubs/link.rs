@@ -19,7 +19,7 @@ use iroh_relay::{
 };
 use tokio::{
     sync::{Notify, broadcast, mpsc},
-    time::{Instant, interval, sleep_until},
+    time::{Instant, interval, sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -35,6 +35,7 @@ const ANSWER: &[u8] = b"!";
 /// What pings carry, and the hub repeats.
 const FIRST_PING: [u8; 8] = [1; 8];
 const LATER_PING: [u8; 8] = [0; 8];
+const PING_AFTER_PAUSE: [u8; 8] = [2; 8];
 
 /// How things stand between this peer and a hub.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,6 +61,8 @@ pub(super) struct Link {
     has_calls: Notify,
     /// Says that the network has changed, so that the connection is probably dead.
     pub has_moved: Notify,
+    /// Says that this process has stood still for a moment, so that the connection may be dead.
+    pub has_paused: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -89,6 +92,7 @@ impl Link {
             changes,
             has_calls: Notify::new(),
             has_moved: Notify::new(),
+            has_paused: Notify::new(),
         });
         (link.clone(), link.stay_connected(secret, outgoing))
     }
@@ -229,20 +233,31 @@ impl Link {
     /// or after a short one if packets have been sent, so a dead one is noticed when that matters.
     async fn read(&self, mut stream: ClientStream, has_sent: &Notify) -> Result<Infallible, Cause> {
         // The first ping measures the round trip, so that a slow line is given more time.
-        let (began, mut patience) = (Instant::now(), limits::HUB_CONNECT_TIMEOUT);
-        _ = self.outbox.try_send(ClientToRelayMsg::Ping(FIRST_PING));
+        let (began, mut round_trip) = (Instant::now(), limits::HUB_CONNECT_TIMEOUT);
+        self.ping(FIRST_PING);
+        // After a pause, what is read may have come before it. Only the answer to a new ping ends the doubt.
+        let mut is_doubted = false;
         loop {
             let silence = async {
-                if tokio::time::timeout(limits::HUB_QUIET_IDLE, has_sent.notified()).await.is_ok() {
-                    tokio::time::sleep(limits::HUB_QUIET_BUSY).await;
+                if is_doubted {
+                    return sleep(limits::hub_ping_patience_after_pause(round_trip)).await;
                 }
-                _ = self.outbox.try_send(ClientToRelayMsg::Ping(LATER_PING));
-                tokio::time::sleep(patience).await;
+                if timeout(limits::HUB_QUIET_IDLE, has_sent.notified()).await.is_ok() {
+                    sleep(limits::HUB_QUIET_BUSY).await;
+                }
+                self.ping(LATER_PING);
+                sleep(limits::hub_ping_patience(round_trip)).await;
             };
             let message = tokio::select! {
                 biased;
-                message = stream.next() => message,
+                message = stream.next() => Some(message),
+                () = self.has_paused.notified() => None,
                 () = silence => return Err("it stopped answering".into()),
+            };
+            let Some(message) = message else {
+                self.ping(PING_AFTER_PAUSE);
+                is_doubted = true;
+                continue;
             };
             match message.ok_or_else(|| io::Error::from(io::ErrorKind::ConnectionAborted))?? {
                 RelayToClientMsg::Datagrams { remote_endpoint_id: from, datagrams } => {
@@ -254,12 +269,15 @@ impl Link {
                 RelayToClientMsg::Ping(data) => {
                     _ = self.outbox.try_send(ClientToRelayMsg::Pong(data))
                 }
-                RelayToClientMsg::Pong(FIRST_PING) => {
-                    patience = limits::hub_ping_patience(began.elapsed());
-                }
+                RelayToClientMsg::Pong(FIRST_PING) => round_trip = began.elapsed(),
+                RelayToClientMsg::Pong(PING_AFTER_PAUSE) => is_doubted = false,
                 _ => {}
             }
         }
+    }
+
+    fn ping(&self, data: [u8; 8]) {
+        _ = self.outbox.try_send(ClientToRelayMsg::Ping(data));
     }
 
     async fn hear(&self, from: PublicKey, datagrams: Datagrams) {

@@ -156,6 +156,11 @@ impl Hubs {
         })
     }
 
+    /// Pings every hub, and connects afresh to those that do not answer promptly.
+    pub fn check(&self) {
+        self.links.borrow().values().for_each(|link| link.has_paused.notify_one());
+    }
+
     /// Connects to every hub afresh, as the network has changed.
     pub fn reconnect(&self) {
         self.links.borrow().values().for_each(|link| link.has_moved.notify_one());
