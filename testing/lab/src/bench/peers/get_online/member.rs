@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rustix::process::nice;
 use tideline_core::Key;
 use tideline_harness::{Process, Sandbox, process, remote::Remote};
 use tideline_netns::Namespace;
@@ -17,6 +18,7 @@ use crate::bench::measure::on_cores;
 /// The port on which a peer listens unless it is told otherwise.
 pub const USUAL_PORT: u16 = 7433;
 const CORES_EACH: usize = 2;
+const BACKGROUND_NICENESS: i32 = 19;
 
 /// One person's machine, which is a `P`.
 pub struct Member<P> {
@@ -28,6 +30,8 @@ pub struct Member<P> {
     process: Option<Process>,
     /// Which pair of cores its process runs on.
     pub cores: usize,
+    /// How readily its process gives way to others on those cores.
+    niceness: i32,
 }
 
 impl<P: Deref<Target = Namespace>> Member<P> {
@@ -36,7 +40,13 @@ impl<P: Deref<Target = Namespace>> Member<P> {
         let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let name = key.to_string()[..8].to_owned();
         let (home, remote) = (sandbox.path().join(&name), Remote::new(&name, key, nowhere));
-        Self { place, home, proxy: None, remote, process: None, cores }
+        Self { place, home, proxy: None, remote, process: None, cores, niceness: 0 }
+    }
+
+    /// Has it give way to the hubs and the backbone. They serve everybody, and would have machines of
+    /// their own, but the kernel gives each only the share of one among hundreds of colleagues.
+    pub fn in_the_background(self) -> Self {
+        Self { niceness: BACKGROUND_NICENESS, ..self }
     }
 
     pub fn key(&self) -> Key {
@@ -55,7 +65,12 @@ impl<P: Deref<Target = Namespace>> Member<P> {
         }
         command.envs(self.proxy.iter().map(|url| ("HTTPS_PROXY", url)));
         let (log, cores) = (self.log(), self.cores);
-        let start = || on_cores(cores, CORES_EACH, || Process::start(&mut command, &log));
+        let niceness = self.niceness;
+        let start = || {
+            // A thread's niceness passes to whatever it starts, and this thread ends with that.
+            nice(niceness)?;
+            on_cores(cores, CORES_EACH, || Process::start(&mut command, &log))
+        };
         let process = self.place.enter(start)?;
         self.remote.reach_through(Some(process.api()));
         self.process = Some(process);

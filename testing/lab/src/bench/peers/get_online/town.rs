@@ -125,7 +125,7 @@ impl Town {
                 false if network == Network::Local => Place::on(premises.clone())?,
                 false => Place::on(layout.colleagues.build(&internet, Link::OFFICE)?)?,
             };
-            Ok(Member::new(key, place, &sandbox, cores(nth + 1)))
+            Ok(Member::new(key, place, &sandbox, cores(nth + 1)).in_the_background())
         })?;
 
         let mut town = Self {
@@ -177,7 +177,7 @@ impl Town {
                 _ => self.layout.colleagues.build(&self.internet, Link::OFFICE)?,
             };
             let next = Member::new(key, Place::on(premises)?, &self.sandbox, colleague.cores);
-            let mut last = std::mem::replace(colleague, next);
+            let mut last = std::mem::replace(colleague, next.in_the_background());
             last.stop()?;
             newsroom.world.write_home(key, &everything, &colleague.home)?;
             self.template.write(&colleague.home)?;
