@@ -52,6 +52,7 @@ mod lost_handshake;
 mod pinned;
 mod port_mapping;
 mod question;
+mod received;
 
 pub use changes::Change;
 pub use connection::{Connection, Traffic};

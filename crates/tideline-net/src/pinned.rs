@@ -21,7 +21,7 @@ use n0_watcher::Watchable;
 use noq_udp::{RecvMeta, UdpSocketState};
 use tokio::{io::Interest, net::UdpSocket};
 
-use crate::limits;
+use crate::{limits, received};
 
 /// Tells this transport's addresses from those of others. It never leaves the process.
 const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"tideline");
@@ -153,19 +153,10 @@ impl CustomEndpoint for Reader {
         infos: &mut [RecvInfo],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_batch(context))?;
-        let datagrams = self.batch[self.consumed_bytes..self.meta.len].chunks(self.meta.stride);
-        let mut count = 0;
-        for (datagram, buffer) in datagrams.zip(buffers) {
-            // An oversized datagram is cut short, and then fails to decrypt.
-            let length = datagram.len().min(buffer.len());
-            buffer[..length].copy_from_slice(&datagram[..length]);
-            metas[count] = RecvMeta::default();
-            metas[count].len = length;
-            metas[count].stride = length;
-            infos[count] = RecvInfo::new(encode(self.meta.addr), None);
-            self.consumed_bytes += datagram.len();
-            count += 1;
-        }
+        let RecvMeta { addr: source, len: length, stride, .. } = self.meta;
+        let datagrams = self.batch[self.consumed_bytes..length].chunks(stride);
+        let count = received::fill(buffers, metas, infos, datagrams.map(|it| (encode(source), it)));
+        self.consumed_bytes += count * stride;
         Poll::Ready(Ok(count))
     }
 

@@ -20,7 +20,7 @@ use noq_udp::RecvMeta;
 use tokio::sync::{mpsc, watch};
 
 use super::{Hub, leaving::Leaving, link::Link};
-use crate::{Key, limits};
+use crate::{Key, limits, received};
 
 /// Tells this transport's addresses from those of others. It never leaves the process.
 const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"tide-hub");
@@ -151,19 +151,8 @@ impl CustomEndpoint for Reader {
         metas: &mut [RecvMeta],
         infos: &mut [RecvInfo],
     ) -> Poll<io::Result<usize>> {
-        let mut count = 0;
-        while count < buffers.len()
-            && let Some((source, datagram)) = self.poll_datagram(context)
-        {
-            // An oversized datagram is cut short, and then fails to decrypt.
-            let length = datagram.len().min(buffers[count].len());
-            buffers[count][..length].copy_from_slice(&datagram[..length]);
-            metas[count] = RecvMeta::default();
-            metas[count].len = length;
-            metas[count].stride = length;
-            infos[count] = RecvInfo::new(source, None);
-            count += 1;
-        }
+        let datagrams = std::iter::from_fn(|| self.poll_datagram(context));
+        let count = received::fill(buffers, metas, infos, datagrams);
         if count == 0 { Poll::Pending } else { Poll::Ready(Ok(count)) }
     }
 
