@@ -109,7 +109,7 @@ impl Endpoint {
             .create_server_config_builder(vec![PROTOCOL.to_vec()])
             .set_transport_config(limits::transport_config(limits::NARROW_WINDOW_BYTES));
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
-        tasks.spawn(lobby::run(own, Arc::new(narrow.build()), arrived, asked));
+        tasks.spawn(lobby::run(own, hubs.clone(), Arc::new(narrow.build()), arrived, asked));
         if config.advertise.is_none() {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }

@@ -11,7 +11,10 @@
 
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Instant};
 
-use iroh::endpoint::{self, Accepting, ConnectingError, ServerConfig};
+use iroh::{
+    TransportAddr,
+    endpoint::{self, Accepting, ConnectingError, ServerConfig},
+};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     task::JoinSet,
@@ -19,7 +22,11 @@ use tokio::{
 };
 
 use crate::{
-    Connection, Question, addressee::Addressee, connection::socket_address, limits,
+    Connection, Key, Question,
+    addressee::Addressee,
+    connection::socket_address,
+    hubs::{self, Hubs},
+    limits,
     question::PendingAnswer,
 };
 
@@ -27,6 +34,7 @@ use crate::{
 /// endpoint's own configuration but for a narrow first window.
 pub(crate) async fn run(
     own: Addressee,
+    hubs: Arc<Hubs>,
     narrow: Arc<ServerConfig>,
     arrivals: mpsc::Sender<Connection>,
     questions: mpsc::Sender<Question>,
@@ -43,7 +51,7 @@ pub(crate) async fn run(
         while let Some(ended) = visits.try_join_next() {
             ended.ok().flatten().into_iter().for_each(|stranger| lobby.remember(stranger));
         }
-        let source = socket_address(&incoming.remote_addr().into());
+        let source = Source::of(&incoming.remote_addr().into(), &hubs);
         let wide_window = wide_windows.clone().try_acquire_owned().ok();
         if wide_window.is_none() && lobby.is_known_stranger(source) {
             incoming.ignore();
@@ -81,20 +89,20 @@ enum Departure {
     Unproven,
 }
 
-/// Takes back a caller's wide window, at once only if it was admitted, and returns its socket if it
+/// Takes back a caller's wide window, at once only if it was admitted, and returns its source if it
 /// proved to be a stranger.
 fn settle(
     departure: Departure,
-    source: Option<SocketAddr>,
+    source: Source,
     wide_window: Option<OwnedSemaphorePermit>,
-) -> Option<SocketAddr> {
+) -> Option<Source> {
     if let Some(wasted) = wide_window.filter(|_| departure != Departure::Admitted) {
         tokio::spawn(async move {
             sleep(limits::WASTED_WINDOW_REST).await;
             drop(wasted);
         });
     }
-    source.filter(|_| departure == Departure::Stranger)
+    (departure == Departure::Stranger).then_some(source)
 }
 
 /// Finishes a handshake. If the caller asked a question, the answer goes as soon as it is ready.
@@ -152,9 +160,37 @@ async fn attend(
 /// Resolves when the stranger's place has been taken away.
 type Eviction = oneshot::Receiver<()>;
 
+/// Where a call comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Source {
+    Socket(SocketAddr),
+    /// Through a hub, which says that it has this key. This peer seeks that key there.
+    Colleague(Key),
+    /// Through a hub, under some other key.
+    Relayed(Key),
+}
+
+impl Source {
+    fn of(route: &TransportAddr, hubs: &Hubs) -> Self {
+        match (socket_address(route), hubs::peer_at(route).unwrap_or_default()) {
+            (Some(socket), _) => Self::Socket(socket),
+            (None, key) if hubs.seeks(&key) => Self::Colleague(key),
+            (None, key) => Self::Relayed(key),
+        }
+    }
+
+    /// What is left of it without the part that costs an attacker nothing: a port, or a fresh key.
+    fn host(self) -> Self {
+        match self {
+            Self::Socket(socket) => Self::Socket((socket.ip(), 0).into()),
+            Self::Colleague(_) => self,
+            Self::Relayed(_) => Self::Relayed(Key::default()),
+        }
+    }
+}
+
 struct Place {
-    /// `None` for the hubs, whose clients all count as one source.
-    source: Option<SocketAddr>,
+    source: Source,
     held: oneshot::Sender<()>,
 }
 
@@ -162,20 +198,20 @@ struct Place {
 struct Lobby {
     /// Oldest first.
     places: Vec<Place>,
-    /// The sockets that proved to be strangers, and when.
-    strangers: HashMap<SocketAddr, Instant>,
+    /// The sources that proved to be strangers, and when.
+    strangers: HashMap<Source, Instant>,
 }
 
 impl Lobby {
-    fn remember(&mut self, stranger: SocketAddr) {
+    fn remember(&mut self, stranger: Source) {
         if self.strangers.len() >= limits::REMEMBERED_STRANGERS {
             self.strangers.clear();
         }
         self.strangers.insert(stranger, Instant::now());
     }
 
-    fn is_known_stranger(&self, source: Option<SocketAddr>) -> bool {
-        let proven_at = source.and_then(|source| self.strangers.get(&source));
+    fn is_known_stranger(&self, source: Source) -> bool {
+        let proven_at = self.strangers.get(&source);
         proven_at.is_some_and(|proven_at| proven_at.elapsed() < limits::STRANGER_IGNORED)
     }
 
@@ -184,7 +220,7 @@ impl Lobby {
         self.places.len()
     }
 
-    fn enter(&mut self, source: Option<SocketAddr>) -> Eviction {
+    fn enter(&mut self, source: Source) -> Eviction {
         if self.occupancy() >= limits::LOBBY_PLACES {
             self.evict_the_greediest();
         }
@@ -193,19 +229,35 @@ impl Lobby {
         eviction
     }
 
-    /// Ports cost an attacker nothing, so hosts are compared first, and then sockets within a host.
+    /// Hosts are compared first, and then the sources within a host.
     fn evict_the_greediest(&mut self) {
-        let host = |place: &Place| place.source.map(|source| source.ip());
         let mut by_host = HashMap::<_, usize>::new();
-        let mut by_socket = HashMap::<_, usize>::new();
+        let mut by_source = HashMap::<_, usize>::new();
         for place in &self.places {
-            *by_host.entry(host(place)).or_default() += 1;
-            *by_socket.entry(place.source).or_default() += 1;
+            *by_host.entry(place.source.host()).or_default() += 1;
+            *by_source.entry(place.source).or_default() += 1;
         }
-        let greed = |place: &Place| (by_host[&host(place)], by_socket[&place.source]);
+        let greed = |place: &Place| (by_host[&place.source.host()], by_source[&place.source]);
         let oldest_last = self.places.iter().enumerate().rev();
         if let Some((index, _)) = oldest_last.max_by_key(|(_, place)| greed(place)) {
             self.places.remove(index);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    #[test]
+    fn fresh_keys_that_flood_through_a_hub_do_not_push_out_a_colleague_who_came_that_way() {
+        let mut lobby = Lobby::default();
+        let mut colleague = lobby.enter(Source::Colleague([1; 32]));
+        let mut flood =
+            Vec::from_iter((0..500).map(|_| lobby.enter(Source::Relayed(rand::random()))));
+        assert_eq!(flood[0].try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(colleague.try_recv(), Err(TryRecvError::Empty));
     }
 }

@@ -166,3 +166,9 @@ impl Hubs {
         self.links.borrow().values().for_each(|link| link.has_moved.notify_one());
     }
 }
+
+/// The key to which a route leads, if it goes through a hub.
+pub(crate) fn peer_at(route: &TransportAddr) -> Option<Key> {
+    let TransportAddr::Custom(address) = route else { return None };
+    transport::decode(address).map(|(_, peer)| peer)
+}
