@@ -340,9 +340,6 @@ impl Task {
             if frame == REFUSAL {
                 self.ending = Ending::Refused;
                 return None;
-            } else if !self.has_heard {
-                self.has_heard = true;
-                self.peer.state().contacts.entry(self.remote).or_default().failures = None;
             } else if Gossip::is_gossip(&frame) {
                 // Answers must not pile up for a peer that asks and never reads.
                 if let Some(answer) = self.gossip.hear(&frame).ok()?
@@ -351,6 +348,9 @@ impl Task {
                     self.queues.main.send_frame(answer);
                 }
                 continue;
+            } else if !self.has_heard {
+                self.has_heard = true;
+                self.peer.state().contacts.entry(self.remote).or_default().failures = None;
             }
             return Some(frame);
         }
@@ -386,8 +386,7 @@ mod tests {
         }
     }
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_stream_that_comes_while_a_dossier_is_closing_does_not_open_it_again() {
+    async fn two_admins() -> ([tempfile::TempDir; 2], [Peer; 2], OpId) {
         let homes = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let lock = |home| Home::open(home).unwrap().lock(Duration::ZERO).unwrap();
         let [ann, dee] = homes.each_ref().map(|home| Peer::open(lock(home)).unwrap());
@@ -399,6 +398,12 @@ mod tests {
         founding.admins.push(dee.key());
         let id = ann.create(founding, Vec::new()).await.unwrap();
         dee.join(&ann.ticket(id), |_| {}).await.unwrap();
+        (homes, [ann, dee], id)
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stream_that_comes_while_a_dossier_is_closing_does_not_open_it_again() {
+        let (_homes, [ann, dee], id) = two_admins().await;
 
         // A job that waits keeps the dossier closing for as long as it takes a new stream to come.
         let worker = ann.worker(id, ()).unwrap();
@@ -418,5 +423,15 @@ mod tests {
         };
         dee.until(id, is_answered).await.unwrap();
         assert_eq!(ann.open_dossiers(), []);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stream_outlives_gossip_that_overtakes_a_busy_peers_hello() {
+        let (_homes, [ann, dee], id) = two_admins().await;
+        ann.announce_addresses();
+        ann.worker(id, ()).unwrap().post(|_| std::thread::sleep(2 * limits::GOSSIP_PAUSE));
+        let link = dee.connect(ann.key(), None).await.unwrap();
+        let stream = open(dee.clone(), link, id, Opening::Chosen);
+        assert!(timeout(3 * limits::GOSSIP_PAUSE, stream).await.is_err());
     }
 }
