@@ -34,6 +34,8 @@ use crate::{
 const BUSY_AUTHORS: usize = 30;
 /// How long the peers have to meet before the first trial.
 const SETTLING: Duration = Duration::from_secs(3);
+/// They have this much longer for each colleague, as they all start at once on one machine.
+const SETTLING_EACH: Duration = Duration::from_millis(200);
 
 /// Who else is on the network.
 #[derive(Clone, Copy, Debug, Serialize, clap::Args)]
@@ -142,7 +144,7 @@ impl Town {
             template: Template::of(&mut newsroom.world)?,
         };
         town.start_everybody(newsroom)?;
-        thread::sleep(SETTLING);
+        thread::sleep(SETTLING + SETTLING_EACH * layout.online as u32);
         Ok(town)
     }
 
