@@ -4,6 +4,8 @@
 //! peers: each sends small packets, evenly paced, to a few partners. Every packet says when it was due,
 //! so a client that the hub holds back adds to the delay rather than hiding it.
 
+mod flood;
+
 use std::{
     net::SocketAddr,
     sync::Arc,
@@ -24,6 +26,7 @@ use tideline_net::Hub;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    runtime::Builder,
     sync::watch,
     task::JoinSet,
     time::{sleep, sleep_until},
@@ -60,6 +63,9 @@ pub struct Arguments {
     /// How many strangers meanwhile connect, send junk and connect again, as fast as they can
     #[arg(long, default_value_t = 0)]
     strangers: usize,
+    /// How many connections that have the password meanwhile flood the hub, all from one host
+    #[arg(long, default_value_t = 0)]
+    flooders: usize,
     /// The threads that play the clients
     #[arg(long, default_value_t = 4)]
     threads: usize,
@@ -84,8 +90,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let sandbox = Sandbox::new()?;
     let hub = on_cores(0, 2, || HubProcess::start(&sandbox, "hub"))?;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(arguments.threads).enable_all().build()?.block_on(load(arguments, &hub))
+    let runtime =
+        |threads| Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+    let flooding = runtime(2)?;
+    let _flood = flooding.block_on(flood::start(&hub, arguments.flooders))?;
+    runtime(arguments.threads)?.block_on(load(arguments, &hub))
 }
 
 async fn load(arguments: &Arguments, hub: &HubProcess) -> Result<()> {
@@ -124,7 +133,7 @@ async fn load(arguments: &Arguments, hub: &HubProcess) -> Result<()> {
         let is_carried = lost <= TOLERATED_LOSS
             && delay.p99 <= TOLERATED_DELAY_MS
             && sent as f64 >= (1.0 - TOLERATED_LOSS) * (offered * arguments.step_s).floor()
-            && hub.metric("clients")? == arguments.clients as u64;
+            && hub.metric("clients")? == (arguments.clients + arguments.flooders) as u64;
         report! {
             "packets_per_second": offered,
             "cores_busy": rounded(busy.as_secs_f64() / arguments.step_s),
@@ -142,6 +151,8 @@ async fn load(arguments: &Arguments, hub: &HubProcess) -> Result<()> {
         "clients": arguments.clients,
         "all_connected_ms": connected_ms,
         "strangers_turned_away": hub.metric("turned_away_total")?,
+        "flooders": arguments.flooders,
+        "packets_received": hub.metric("received_packets_total")?,
         "peak_mb": megabytes(memory(hub.id())?.peak_bytes),
         "packets_per_second": carried,
     }
