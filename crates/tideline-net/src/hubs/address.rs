@@ -88,7 +88,7 @@ impl Hub {
             Kind::Tideline { sockets, .. } => {
                 Vec::from_iter(sockets.iter().map(SocketAddr::to_string)).join(",")
             }
-            Kind::Relay(url) => url.to_string(),
+            Kind::Relay(url) => format!("{}{}", url.origin().ascii_serialization(), url.path()),
         }
     }
 
@@ -149,5 +149,11 @@ mod tests {
         for wrong in [&text.replacen("0202", "0203", 1), &text[..text.len() - 1], "relay:443", ""] {
             assert_eq!(wrong.parse::<Hub>(), Err(BadHub), "{wrong}");
         }
+    }
+
+    #[test]
+    fn a_relays_password_is_not_shown() {
+        let relay: Hub = "https://ann:secret@relay.example:8443/?token=secret".parse().unwrap();
+        assert_eq!(relay.place(), "https://relay.example:8443/");
     }
 }
