@@ -50,6 +50,8 @@ pub enum IsolationCause {
     Connecting,
     /// Every hub has failed.
     HubsUnreachable,
+    /// A colleague is connected to a hub, but not yet to this peer.
+    ColleagueAtHub,
     /// A hub answers, and no colleague is connected to it.
     NobodyOnline,
 }
@@ -118,6 +120,10 @@ impl Reachability<'_> {
                 format!("{} cannot be reached from this network.", self.unreachable_hubs()),
                 "If this network has a sign-in page, open it in a browser. If other sites work, tell an admin. If the hub has been replaced, `tideline join` with a fresh ticket.",
             ),
+            IsolationCause::ColleagueAtHub => (
+                "A colleague has been heard at the hub, but is not connected to you.".into(),
+                "This should pass in a few seconds. If it lasts, they may run another version of Tideline, or not yet know that you are a member.",
+            ),
             IsolationCause::NobodyOnline if self.deposits.is_empty() => (
                 "The relay answers, but no colleague is online.".into(),
                 "Your work goes out when one is. A Tideline hub, unlike a plain relay, would keep it for them meanwhile.",
@@ -131,14 +137,16 @@ impl Reachability<'_> {
     }
 
     fn cause(&self) -> IsolationCause {
+        let members = || self.view.permissions().roster.members();
         let is_colleague = |(key, _): (Key, _)| key != self.peer.key();
         let states = Vec::from_iter(self.hubs_in_use().into_iter().map(|(_, state)| state));
         match () {
             () if !self.is_online => IsolationCause::NotRunning,
-            () if !self.view.permissions().roster.members().any(is_colleague) => {
-                IsolationCause::Alone
-            }
+            () if !members().any(is_colleague) => IsolationCause::Alone,
             () if !self.peer.is_roaming() => IsolationCause::Manual,
+            () if members().any(|(key, _)| self.peer.is_at_a_hub(key)) => {
+                IsolationCause::ColleagueAtHub
+            }
             () if states.contains(&HubState::Connected) => IsolationCause::NobodyOnline,
             () if self.peer.addresses().is_empty() => IsolationCause::NoNetwork,
             () if states.is_empty() => IsolationCause::NoHub,

@@ -2230,7 +2230,7 @@ export interface components {
          * @description The first reason that applies.
          * @enum {string}
          */
-        IsolationCause: "not_running" | "alone" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "nobody_online";
+        IsolationCause: "not_running" | "alone" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "colleague_at_hub" | "nobody_online";
         /** @description Someone who has an invitation's link. */
         JoinRequest: {
             /** @description Why to take particular care, if there is a reason. */

@@ -340,6 +340,9 @@ fn status_says_how_each_peer_is_reached_or_why_none_is() -> Result<()> {
     }
     await_status(&ann, "/peers/0/relayed", &json!(true))?;
     assert!(ann.run("status d")?.contains("(relayed)"));
+    ben.process()?.pause()?;
+    cause(&ann, "colleague_at_hub")?;
+    ben.process()?.resume()?;
     ben.down()?;
     cause(&ann, "nobody_online")?;
     drop(hub);

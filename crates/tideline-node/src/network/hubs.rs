@@ -36,6 +36,11 @@ impl Peer {
         hubs
     }
 
+    /// Whether some hub says that the holder of `key` is connected to it.
+    pub fn is_at_a_hub(&self, key: Key) -> bool {
+        self.0.endpoint.get().is_some_and(|endpoint| endpoint.is_present(&key.0))
+    }
+
     /// Chooses a hub of the user's own, or none, for this run and later ones. It serves all their
     /// dossiers, and their tickets and address records name it.
     pub fn set_relay(&self, relay: Option<Hub>) {
