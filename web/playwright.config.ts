@@ -15,7 +15,10 @@ export default defineConfig({
     actionTimeout: 20_000,
   },
   projects: [
-    { name: "tests", testMatch: chromium ? "*.test.ts" : ["queue.test.ts", "types.test.ts"] },
+    {
+      name: "tests",
+      testMatch: chromium ? "*.test.ts" : ["conversion.test.ts", "queue.test.ts", "types.test.ts"],
+    },
     { name: "60 Hz", testMatch: "bench.ts", timeout: 900_000 },
     {
       // At 60 Hz a key waits up to 16.7 ms for the next frame, whatever the page does.

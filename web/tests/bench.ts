@@ -239,7 +239,7 @@ test("two million operations", async ({ office }) => {
   const text = await office.text(writer, "notes");
   expect(text.includes(`🌊${SENTENCE.repeat(5)}${typedMeanwhile}${SENTENCE.repeat(3)}`)).toBe(true);
   await press(page, "File");
-  expect(String(await downloaded(page, "Export as Markdown")) === text).toBe(true);
+  expect(String(await downloaded(page, "Export as plain text")) === text).toBe(true);
 
   await visit(page, "History");
   await measureSlider(page, "slider moved to version shown", "Version");

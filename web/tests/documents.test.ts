@@ -99,14 +99,16 @@ test("a file is imported, found by search, and exported in each form", async ({ 
   await expect.poll(() => page.evaluate(() => String(getSelection()))).toBe("Bold");
 
   await press(page, "File");
-  expect(String(await downloaded(page, "Export as Markdown"))).toBe(text);
+  expect(String(await downloaded(page, "Export as Markdown"))).toBe(
+    text.replace(/[<>[\]]/g, "\\$&"),
+  );
   await press(page, "File");
   const word = strFromU8(unzipSync(await downloaded(page, "Export for Word"))["word/document.xml"]);
   expect(word).toMatch(
-    /Heading1.*>Title<.*<w:b\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*- one/s,
+    /Heading1.*>Title<.*<w:b\/><\/w:rPr><w:t [^>]*>Bold<.*&#60;claim&#62;.*\[sic\].*numPr.*>one</s,
   );
   await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
-  await expect(page.locator("#printed strong")).toHaveText(["**", "Bold", "**"]);
+  await expect(page.locator("#printed strong")).toHaveText("Bold");
 });
 
 test("history shows and compares versions, and its evidence verifies on a stranger's machine", async ({

@@ -2,7 +2,7 @@
 
 import { expect, type Page } from "@playwright/test";
 import { strFromU8, unzipSync } from "fflate";
-import { agree, dialog, downloaded, press, sheet, test } from "./support/office";
+import { agree, dialog, downloaded, press, sheet, test, transfer } from "./support/office";
 
 const AWKWARD = [
   "Account 12**34**56, and 2*3*4, **REDACTED**, _a_b_ and ~~this~~",
@@ -25,30 +25,7 @@ const AWKWARD = [
   "```",
 ].join("\n");
 
-interface Carried {
-  text?: string;
-  file?: { name: string; type: string; bytes: number[] };
-}
-
-/** Pastes at the selection, or drops at the end of the text. */
-function transfer(page: Page, how: "paste" | "drop", carried: Carried) {
-  return sheet(page).evaluate(
-    (sheet, { how, text, file }) => {
-      const data = new DataTransfer();
-      if (text) data.setData("text/plain", text);
-      if (file)
-        data.items.add(new File([new Uint8Array(file.bytes)], file.name, { type: file.type }));
-      const { right: clientX, top } = sheet.lastElementChild!.getBoundingClientRect();
-      const options = { bubbles: true, cancelable: true };
-      sheet.dispatchEvent(
-        how === "paste"
-          ? new ClipboardEvent(how, { ...options, clipboardData: data })
-          : new DragEvent(how, { ...options, dataTransfer: data, clientX, clientY: top + 10 }),
-      );
-    },
-    { how, ...carried },
-  );
-}
+const FORMATTED = "strong, em, s, code, .link, .heading, .quoted, .item, .row";
 
 const file = (name: string, type: string, bytes: Buffer) => ({
   file: { name, type, bytes: [...bytes] },
@@ -84,24 +61,43 @@ test("pasted text is saved, shown, printed and exported with every character", a
     [...sheet.querySelectorAll("span")].filter((it) => !it.offsetWidth).map((it) => it.textContent),
   );
   expect(unseen).toEqual([]);
-  await expect(page.locator(".md-strong")).toHaveText(["**REDACTED**"]);
+  await expect(sheet(page).locator(FORMATTED)).toHaveCount(0);
   expect(await wordText(page, "Export for Word")).toBe(AWKWARD);
   await page.evaluate(() => dispatchEvent(new Event("beforeprint")));
   expect((await page.locator("#printed > *").allTextContents()).join("\n")).toBe(AWKWARD);
 });
 
-test("marks are left out of a Word file only where the user has seen and ticked them", async ({
+test("an export as Markdown escapes every character, and is imported as it was", async ({
   office,
 }) => {
-  const evidence = "a *2*3*4\n\n> 50%\n\n> $4m\n\n# 5 on the list\n**REDACTED**";
-  const [ann] = await office.found(`# Title\n**Account** 12**34**56\x0c\n\n${evidence}`);
+  const [ann] = await office.found(AWKWARD);
   const page = await office.open(ann);
   await press(page, "File");
-  await press(page, "Export for Word, without * and # marks…");
-  await page.getByRole("checkbox", { name: "REDACTED" }).uncheck();
-  expect(textOfWord(await downloaded(page, "Export"))).toBe(
-    `Title\nAccount 12**34**56␌\n\n${evidence}`,
-  );
+  const buffer = await downloaded(page, "Export as Markdown");
+  await press(page, "Import");
+  await page
+    .getByLabel("Markdown or text files")
+    .setInputFiles({ name: "back.md", mimeType: "text/markdown", buffer });
+  await agree(page, "Import");
+  // Markdown has no empty paragraphs.
+  expect(await office.text(ann, "back")).toBe(AWKWARD.replaceAll("\n\n", "\n"));
+  await expect(sheet(page).locator(FORMATTED)).toHaveCount(0);
+});
+
+test("a text file is never read as Markdown, and a Markdown file need not be", async ({
+  office,
+}) => {
+  const [ann] = await office.found("");
+  const page = await office.open(ann);
+  for (const name of ["one.txt", "two.md"]) {
+    await press(page, "Import");
+    await page
+      .getByLabel("Markdown or text files")
+      .setInputFiles({ name, mimeType: "text/plain", buffer: Buffer.from(AWKWARD) });
+    await page.getByRole("checkbox").setChecked(name === "one.txt");
+    await agree(page, "Import");
+    expect(await office.text(ann, name.split(".")[0])).toBe(AWKWARD);
+  }
 });
 
 test("a dropped PDF and a pasted picture are explained, and change nothing", async ({ office }) => {

@@ -45,10 +45,13 @@ test("however edits cross, the peer ends with the text on screen", () => {
     const carryOut = (step: Step) => (peers.splice(step.at, step.delete, ...step.insert), step);
     const queue = new Queue(textOf(peers.join("")));
     let screen = queue.shown;
-    const save = () => (queue.first?.toReversed().forEach(carryOut), queue.confirm(1));
+    const save = () => (queue.first?.steps.toReversed().forEach(carryOut), queue.confirm(1));
     const moves = [
       save,
-      () => (queue.pushSteps([randomStep([...String(screen)].length)], 0), (screen = queue.shown)),
+      () => (
+        queue.pushSteps([randomStep([...String(screen)].length)], null, 0),
+        (screen = queue.shown)
+      ),
       () => {
         const steps = [0, 1].map(() => carryOut(randomStep(peers.length)));
         screen = queue.rebase(compose(queue.confirmed, steps)).apply(screen);

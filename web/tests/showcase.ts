@@ -1,10 +1,11 @@
 // The pictures in docs/images, taken of real peers.
 
 import { expect, type Page } from "@playwright/test";
+import { fromMarkdown } from "../src/import/markdown";
 import type { Laptop } from "./support/laptop";
 import { DOCUMENT, manage, type Office, press, sheet, test, truth, visit } from "./support/office";
 
-const STORY = `# Who sold the harbour?
+const { text, spans } = fromMarkdown(`# Who sold the harbour?
 
 The north pier changed hands in March, **without a public tender**. The buyer, Meridian Quay Holdings, had been registered eleven days earlier.
 
@@ -14,8 +15,8 @@ The north pier changed hands in March, **without a public tender**. The buyer, M
 
 - The deed is dated 14 March.
 - The council met to approve it on the 16th.
-
-`;
+`);
+const STORY = `${text}\n`;
 const PRICE = "The price was four million, about a third of the last valuation. ";
 const NAMES = ["Ann Okafor", "Ben Larsen", "Cat Moreno", "Dee Whitlock"];
 
@@ -23,7 +24,7 @@ test.use({ viewport: { width: 1200, height: 720 }, deviceScaleFactor: 1.5 });
 
 async function newsroom(office: Office): Promise<Laptop[]> {
   const roles = { Ben: "admin", Cat: "admin", Dee: "editor" };
-  const laptops = await office.found(STORY, roles, ["Ann", "Ben", "Cat"]);
+  const laptops = await office.found({ text: STORY, spans }, roles, ["Ann", "Ben", "Cat"]);
   const [ann, , cat] = laptops;
   for (const name of ["Interview notes", "Legal review", "Timeline"])
     await office.ask(ann, "filing", { make: { name, text: "" } });
@@ -68,9 +69,9 @@ test("writing together", async ({ office }) => {
     await office.open(ben),
     await office.open(cat),
   ];
-  await cats.keyboard.type("\n\nTwo councillors say that they never saw");
+  await cats.keyboard.type("\nTwo councillors say that they never saw");
   await bens.keyboard.press("Control+Home");
-  for (let line = 0; line < 9; line++) await bens.keyboard.press("ArrowDown");
+  for (let line = 0; line < 5; line++) await bens.keyboard.press("ArrowDown");
   await bens.keyboard.press("End");
   await anns.keyboard.press("ArrowUp");
   await press(anns, /^Comments/);

@@ -112,29 +112,6 @@ test("two windows on one peer, and a colleague, edit the same few words at rando
   await expect.poll(async () => new Set(await texts()).size).toBe(1);
 });
 
-test("formatting needs no knowledge of Markdown, and its marks always show", async ({ office }) => {
-  const [ann] = await office.found("");
-  const page = await office.open(ann);
-  const format = async (choice: string) => {
-    await press(page, "Format");
-    await press(page, choice);
-  };
-  await format("Title");
-  await page.keyboard.type("Pier\n");
-  await format("List");
-  await page.keyboard.type("deed\nprice");
-  await page.keyboard.press("Control+Shift+ArrowLeft");
-  await format("Bold");
-  await page.keyboard.press("End");
-  await page.keyboard.type("\n\nEnd");
-  await expect.poll(() => office.text(ann)).toBe("# Pier\n- deed\n- **price**\nEnd");
-
-  await expect(sheet(page)).toHaveText("# Pier - deed - **price** End", { useInnerText: true });
-  await expect(page.locator(".md-mark:visible")).toHaveText([/^#/, "**", "**"]);
-  await page.getByText("price").click();
-  expect(await page.evaluate(() => getSelection()!.isCollapsed)).toBe(true);
-});
-
 test("a word being composed is not doubled by a colleague's typing on either side of it", async ({
   office,
 }) => {

@@ -1,74 +1,167 @@
-// Writing Markdown for someone who does not know it.
+// What the toolbar and the shortcuts do to characters and paragraphs.
 
-import { insertNewline } from "@codemirror/commands";
-import { EditorSelection, type StateCommand } from "@codemirror/state";
+import type { EditorState, Line, StateCommand, TransactionSpec } from "@codemirror/state";
+import { EMPHASES, type Emphasis, ON, type Span } from "../format/formatting";
+import { DEEPEST, isItem, nextStyle, PLAIN, type Style } from "../format/styles";
+import {
+  emphasisAt,
+  formatted,
+  formattingOf,
+  styleOf,
+  styleSpan,
+  wantFormats,
+  wantNext,
+} from "./state";
 
-const LINE_MARK = /^(#{1,6} |> |[-*+] |\d+\. )?/;
-const ITEM = /^( *)(?:([-*+] )|(\d+)\. )/;
-
-/** Puts `mark` on both sides of the selection, or takes it away if it is there. */
-function toggleMark(mark: string): StateCommand {
+/** A command that does what `plan` returns, if it returns anything and the text may be changed. */
+export function command(plan: (state: EditorState) => TransactionSpec | undefined): StateCommand {
   return ({ state, dispatch }) => {
-    if (state.readOnly) return false;
-    const size = mark.length;
-    const toggled = state.changeByRange(({ from, to }) => {
-      const isMarked =
-        from >= size &&
-        state.sliceDoc(from - size, from) === mark &&
-        state.sliceDoc(to, to + size) === mark;
-      const shift = isMarked ? -size : size;
-      const changes = isMarked
-        ? [
-            { from: from - size, to: from },
-            { from: to, to: to + size },
-          ]
-        : [
-            { from, insert: mark },
-            { from: to, insert: mark },
-          ];
-      return { changes, range: EditorSelection.range(from + shift, to + shift) };
+    const planned = state.readOnly ? undefined : plan(state);
+    if (planned) dispatch(state.update({ scrollIntoView: true, ...planned }));
+    return !!planned;
+  };
+}
+
+export function formatting(spans: Span[]): TransactionSpec {
+  return { effects: wantFormats.of(spans) };
+}
+
+/** Whether all of the selection has an emphasis, or else whatever is typed next will. */
+export function hasEmphasis(state: EditorState, emphasis: Emphasis): boolean {
+  const { from, to, empty } = state.selection.main;
+  if (empty) return !!emphasisAt(state, emphasis, from, to);
+  const stretches = formattingOf(state).runs[emphasis].between(from + 1, to + 1);
+  const isBreak = (from: number, to: number) => /^\n+$/.test(state.sliceDoc(from - 1, to - 1));
+  return (
+    stretches.some((it) => it.value) && stretches.every((it) => it.value || isBreak(it.from, it.to))
+  );
+}
+
+export function toggleEmphasis(attribute: Emphasis): StateCommand {
+  return command((state) => {
+    const [{ from, to, empty }, value] = [
+      state.selection.main,
+      hasEmphasis(state, attribute) ? "" : ON,
+    ];
+    return empty
+      ? { effects: wantNext.of({ ...state.field(formatted).next, [attribute]: value }) }
+      : formatting([{ attribute, from: from + 1, to: to + 1, value }]);
+  });
+}
+
+export const clearFormatting = command((state) => {
+  const { from, to, empty } = state.selection.main;
+  if (empty) return { effects: wantNext.of(Object.fromEntries(EMPHASES.map((it) => [it, ""]))) };
+  const attributes = [...EMPHASES, "link"] as const;
+  return formatting(
+    attributes.map((attribute) => ({ attribute, from: from + 1, to: to + 1, value: "" })),
+  );
+});
+
+/** The link at the cursor or around the selection, or else the selection with no address. */
+export function linkAt(state: EditorState): { from: number; to: number; address: string } {
+  const { from, to } = state.selection.main;
+  const line = state.doc.lineAt(from);
+  const link = formattingOf(state)
+    .runs.link.between(line.from + 1, line.to + 1)
+    .find((it) => it.value && it.from <= from + 1 && to + 1 <= it.to);
+  return link
+    ? { from: link.from - 1, to: link.to - 1, address: link.value }
+    : { from, to, address: "" };
+}
+
+/** An empty address removes the link. With nothing selected, the address is also the text. */
+export function setLink(address: string): StateCommand {
+  return command((state) => {
+    const { from, to } = linkAt(state);
+    const insert = from === to ? address : "";
+    const end = to + insert.length;
+    const link: Span = { attribute: "link", from: from + 1, to: end + 1, value: address };
+    return { changes: { from, insert }, selection: { anchor: end }, ...formatting([link]) };
+  });
+}
+
+/** The line in which the selection starts. */
+export function currentLine(state: EditorState): Line {
+  return state.doc.lineAt(state.selection.main.from);
+}
+
+/** Gives each selected paragraph a style. Rows and footnotes keep theirs unless they are selected alone. */
+function restyle(state: EditorState, change: (style: Style, index: number) => Style) {
+  const { from, to } = state.selection.main;
+  const [first, last] = [from, Math.max(from, to - 1)].map((it) => state.doc.lineAt(it).number);
+  const lines = Array.from({ length: last - first + 1 }, (_, index) =>
+    state.doc.line(first + index),
+  );
+  const prose = lines.filter((line) => !["row", "note"].includes(styleOf(state, line).kind));
+  const changed = prose.length ? prose : lines;
+  return formatting(
+    changed.map((line, index) => styleSpan(line.from, change(styleOf(state, line), index))),
+  );
+}
+
+export function setStyle(style: Style): StateCommand {
+  return command((state) => restyle(state, () => style));
+}
+
+export function toggleStyle(kind: "bullet" | "number" | "quote"): StateCommand {
+  return command((state) => {
+    const isOn = styleOf(state, currentLine(state)).kind === kind;
+    return restyle(state, (old) => {
+      if (isOn) return PLAIN;
+      return kind === "quote" ? { kind } : { kind, depth: isItem(old) ? old.depth : 0 };
     });
-    dispatch(state.update(toggled, { userEvent: "input" }));
-    return true;
-  };
+  });
 }
 
-/** Starts each selected line with `mark` in place of any other, or takes it away if it is there. */
-export function toggleLineMark(mark: string): StateCommand {
-  return ({ state, dispatch }) => {
-    if (state.readOnly) return false;
-    const { from, to } = state.selection.main;
-    const [first, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
-    const insert = first.text.startsWith(mark) ? "" : mark;
-    const replacements = [];
-    for (let number = first.number; number <= last.number; number++) {
-      const line = state.doc.line(number);
-      const [old] = LINE_MARK.exec(line.text)!;
-      replacements.push({ from: line.from, to: line.from + old.length, insert });
-    }
-    const changes = state.changes(replacements);
-    const selection = state.selection.map(changes, 1);
-    dispatch(state.update({ changes, selection, userEvent: "input" }));
-    return true;
+/** Moves list items in or out. An outermost item that is moved out leaves its list. */
+export function indent(by: 1 | -1): StateCommand {
+  const move = (style: Style): Style => {
+    if (!isItem(style)) return style;
+    const depth = Math.min(DEEPEST, style.depth + by);
+    return depth < 0 ? PLAIN : { kind: style.kind, depth };
   };
+  return command((state) =>
+    isItem(styleOf(state, currentLine(state))) ? restyle(state, move) : undefined,
+  );
 }
 
-/** In a list it starts the next item, and on an empty item it ends the list. */
-export const newLine: StateCommand = (target) => {
-  const { state, dispatch } = target;
-  if (state.readOnly) return false;
-  const { empty, head } = state.selection.main;
-  const line = state.doc.lineAt(head);
-  const item = empty && ITEM.exec(line.text.slice(0, head - line.from));
-  if (!item) return insertNewline(target);
-  const [whole, indent, bullet, number] = item;
-  const edit =
-    line.text === whole
-      ? { changes: { from: line.from, to: line.to } }
-      : state.replaceSelection(`\n${indent}${bullet ?? `${Number(number) + 1}. `}`);
-  dispatch(state.update(edit, { scrollIntoView: true, userEvent: "input" }));
-  return true;
-};
+/** Has the first selected item start at a number, or carry on from the list before. */
+export function startNumbering(start: number | "+"): StateCommand {
+  return command((state) =>
+    restyle(state, (style, index) =>
+      style.kind === "number" && !index ? { ...style, start } : style,
+    ),
+  );
+}
 
-export const bold = toggleMark("**");
-export const italic = toggleMark("_");
+/** Splits a paragraph. On an empty item or quotation it ends that instead. */
+export const newParagraph = command((state) => {
+  const [{ from, to }, line] = [state.selection.main, currentLine(state)];
+  const style = styleOf(state, line);
+  if (from === to && !line.length && style.kind !== "plain") return stepOut(line, style);
+  const keepsText = to < state.doc.lineAt(to).to;
+  const spans = [
+    styleSpan(from + 1, style.kind === "heading" && keepsText ? style : nextStyle(style)),
+  ];
+  if (style.kind === "heading" && from === line.from && keepsText)
+    spans.push(styleSpan(from, PLAIN));
+  const split = { changes: { from, to, insert: "\n" }, selection: { anchor: from + 1 } };
+  return { ...split, ...formatting(spans), userEvent: "input" };
+});
+
+/** Backspace at the start of an item or a quotation removes its style before any text. */
+export const removeStyle = command((state) => {
+  const [{ from, empty }, line] = [state.selection.main, currentLine(state)];
+  const style = styleOf(state, line);
+  const isIndented = isItem(style) || style.kind === "quote";
+  const isDue = empty && from === line.from && (isIndented || (!from && style.kind !== "plain"));
+  return isDue ? stepOut(line, style) : undefined;
+});
+
+function stepOut(line: Line, style: Style): TransactionSpec {
+  const isNested = isItem(style) && style.depth > 0;
+  return formatting([
+    styleSpan(line.from, isNested ? { kind: style.kind, depth: style.depth - 1 } : PLAIN),
+  ]);
+}

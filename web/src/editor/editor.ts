@@ -1,6 +1,6 @@
 // CodeMirror, joined to a writer: local changes go to the peer, and the peer's come here.
 
-import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
+import { standardKeymap } from "@codemirror/commands";
 import {
   Annotation,
   type ChangeSet,
@@ -9,19 +9,21 @@ import {
   type Extension,
   type StateCommand,
   type Text,
-  Transaction,
+  type Transaction,
 } from "@codemirror/state";
 import { Decoration, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import { effect, type Signal, signal } from "@preact/signals";
+import { type Paragraph, paragraphsOf } from "../export/paragraphs";
+import type { Formatting } from "../format/formatting";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Collision, Marks, Reach } from "../peer/types";
+import type { Collision, Marks, Moment, Reach } from "../peer/types";
 import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
-import { choices, recordChoice } from "./choices";
-import { bold, italic, newLine } from "./commands";
 import { composition, disturbsComposition } from "./composition";
+import { type AtCursor, formattingAtCursor } from "./cursor";
+import { History } from "./history";
 import {
   authorship,
   drawCollisions,
@@ -32,14 +34,19 @@ import {
   unsaved,
 } from "./marks";
 import { reading } from "./reader";
+import { shortcuts } from "./shortcuts";
+import { formatted, formattingOf, showFormatting } from "./state";
 import { transfers } from "./transfers";
 
 /** The line being typed is kept clear of a notice. */
 const NOTICE_HEIGHT_PX = 200;
 
+/** How many documents that are not open keep their undo history. */
+const REMEMBERED_DOCUMENTS = 20;
+
 const fromPeer = Annotation.define<true>();
-/** Undo takes back only what was typed here. */
-const notTyped = [fromPeer.of(true), Transaction.addToHistory.of(false)];
+/** The history of each document that was left, with the text that it fits, from the oldest. */
+const left = new Map<string, { history: History; text: Text; version?: Moment }>();
 
 export class Editor implements Screen {
   readonly isOpen = signal(false);
@@ -55,8 +62,12 @@ export class Editor implements Screen {
   readonly thread = signal<string | undefined>(undefined);
   /** The text that a comment is being written about. */
   readonly subject = signal<string | null>(null);
+  readonly atCursor = signal<AtCursor | null>(null);
+  /** What the shortcut for a link does. */
+  askForLink?: () => void;
   readonly writer: Writer;
 
+  private history = new History();
   private collisions: Collision[] = [];
   private view?: EditorView;
   private stopFollowingMode?: () => void;
@@ -68,11 +79,21 @@ export class Editor implements Screen {
     outbox: Outbox,
     private readonly parent: HTMLElement,
   ) {
-    this.writer = new Writer({ dossier: dossier.id, document }, outbox, this);
+    this.writer = new Writer(
+      { dossier: dossier.id, document },
+      outbox,
+      this,
+      left.get(document)?.version,
+    );
   }
 
   close() {
     this.stopFollowingMode?.();
+    if (this.view) {
+      const { history, writer, view } = this;
+      left.set(this.document, { history, text: view.state.doc, version: writer.savedVersion });
+      if (left.size > REMEMBERED_DOCUMENTS) left.delete(left.keys().next().value!);
+    }
     this.writer.leave();
     this.view?.destroy();
   }
@@ -80,6 +101,15 @@ export class Editor implements Screen {
   get text(): string {
     return this.view?.state.doc.toString() ?? "";
   }
+
+  get paragraphs(): Paragraph[] {
+    return this.view ? paragraphsOf(this.view.state.doc, formattingOf(this.view.state)) : [];
+  }
+
+  readonly undo: StateCommand = ({ state, dispatch }) =>
+    this.history.replay("undo", state, dispatch);
+  readonly redo: StateCommand = ({ state, dispatch }) =>
+    this.history.replay("redo", state, dispatch);
 
   run(command: StateCommand) {
     if (!this.view) return;
@@ -132,11 +162,14 @@ export class Editor implements Screen {
     this.view?.focus();
   }
 
-  open(text: Text, leftUnsaved: ChangeSet) {
+  open(text: Text, leftUnsaved: ChangeSet, formatting: Formatting) {
     const mode = new Compartment();
     const state = EditorState.create({ doc: text, extensions: [this.extensions(), mode.of([])] });
     const view = (this.view = new EditorView({ state, parent: this.parent }));
-    view.dispatch({ changes: leftUnsaved, annotations: notTyped, filter: false });
+    this.change(leftUnsaved, formatting);
+    const earlier = left.get(this.document);
+    if (earlier?.text.eq(view.state.doc)) this.history = earlier.history;
+    left.delete(this.document);
     this.stalled(leftUnsaved);
     const invitation = placeholder("Start writing. Every keystroke is saved.");
     this.stopFollowingMode = effect(() => {
@@ -153,8 +186,10 @@ export class Editor implements Screen {
     return !!this.view && disturbsComposition(this.view, changes);
   }
 
-  change(changes: ChangeSet) {
-    this.view?.dispatch({ changes, annotations: notTyped, filter: false });
+  change(changes: ChangeSet, formatting: Formatting) {
+    const [effects, annotations] = [showFormatting.of(formatting), fromPeer.of(true)];
+    this.view?.dispatch({ changes, effects, annotations, filter: false });
+    this.history.map(changes);
     // A collision can be heard of before the last of its text.
     if (this.collisions.length) this.markCollisions(this.collisions);
   }
@@ -178,7 +213,7 @@ export class Editor implements Screen {
   }
 
   recordChoice(takeBack: () => void) {
-    this.view?.dispatch(recordChoice(takeBack));
+    if (this.view) this.history.recordChoice(this.view.state, takeBack);
     this.view?.focus();
   }
 
@@ -197,25 +232,26 @@ export class Editor implements Screen {
   private extensions(): Extension {
     return [
       reading("Document text"),
-      history(),
-      choices,
       composition,
       keymap.of([
-        { key: "Mod-b", run: bold },
-        { key: "Mod-i", run: italic, preventDefault: true },
+        { key: "Mod-z", run: this.undo },
+        { key: "Mod-y", run: this.redo },
+        { key: "Mod-Shift-z", run: this.redo },
+        { key: "Mod-k", run: () => (this.askForLink?.(), true) },
         { key: "Mod-Alt-m", run: () => this.beginComment() },
-        { key: "Enter", run: newLine },
-        ...historyKeymap,
-        ...defaultKeymap,
+        ...shortcuts,
+        ...standardKeymap,
       ]),
+      EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
       transfers((message) => (this.dossier.notices.message.value = message)),
       EditorState.transactionFilter.of((typed) => {
         const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);
-        return changes ? { changes, selection: typed.selection, scrollIntoView: true } : typed;
+        const { selection, effects } = typed;
+        return changes ? { changes, selection, effects, scrollIntoView: true } : typed;
       }),
       EditorState.transactionExtender.of((typed) =>
-        isTyped(typed) && this.writer.obstacle.peek()
+        typed.docChanged && !typed.annotation(fromPeer) && this.writer.obstacle.peek()
           ? { effects: markUnsaved(typed.startState.field(unsaved.field), typed.changes) }
           : null,
       ),
@@ -227,6 +263,18 @@ export class Editor implements Screen {
     ];
   }
 
+  /** Carries out what the browser is about to do, where it would do that badly. */
+  private intercept({ inputType, data }: InputEvent, view: EditorView): boolean {
+    if (inputType === "historyUndo") return this.undo(view);
+    if (inputType === "historyRedo") return this.redo(view);
+    // Typing over a selection, the browser would try to keep its look with markup of its own.
+    const { state } = view;
+    if (inputType !== "insertText" || !data || view.compositionStarted) return false;
+    if (state.selection.main.empty || state.readOnly) return false;
+    view.dispatch(state.replaceSelection(data), { scrollIntoView: true, userEvent: "input.type" });
+    return true;
+  }
+
   private follow({
     transactions,
     changes,
@@ -235,7 +283,13 @@ export class Editor implements Screen {
     viewportChanged,
     docChanged,
   }: ViewUpdate) {
-    for (const typed of transactions.filter(isTyped)) this.writer.edit(typed.changes);
+    for (const edit of transactions.filter(isEdit)) {
+      this.history.record(edit);
+      this.writer.edit(edit.changes, edit.state.field(formatted).set);
+    }
+    const atCursor = formattingAtCursor(state);
+    if (JSON.stringify(atCursor) !== JSON.stringify(this.atCursor.peek()))
+      this.atCursor.value = atCursor;
     const { from, to } = this.subjectRange;
     this.subjectRange = { from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) };
     const { head } = state.selection.main;
@@ -250,6 +304,8 @@ function setKeys(list: Signal<string[]>, keys: string[]) {
   if (keys.join() !== list.peek().join()) list.value = keys;
 }
 
-function isTyped(transaction: Transaction): boolean {
-  return transaction.docChanged && !transaction.annotation(fromPeer);
+/** Whether the user has changed the text or its formatting. */
+function isEdit(transaction: Transaction): boolean {
+  const [before, after] = [transaction.startState, transaction.state].map(formattingOf);
+  return before !== after && !transaction.annotation(fromPeer);
 }

@@ -3,7 +3,10 @@
 import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, highlightSpecialChars, keymap } from "@codemirror/view";
-import { formatting } from "./formatting";
+import { drawing } from "./drawing";
+import { followingReferences } from "./footnotes";
+import { pointingInTables } from "./pointing";
+import { copying } from "./transfers";
 
 /**
  * An override of direction makes "009" read as 900. No script needs one, so it is drawn as a dot,
@@ -20,6 +23,9 @@ export function reading(label: string): Extension {
     highlightSpecialChars({ specialChars: DECEPTIVE }),
     search({ top: true }),
     keymap.of(searchKeymap),
-    formatting,
+    drawing,
+    followingReferences,
+    pointingInTables,
+    copying,
   ];
 }

@@ -1,74 +1,167 @@
-// A Word document: a zip of the few XML parts that Word requires.
+// A Word document: a zip of XML parts, with Word's own headings, lists, tables, links and footnotes.
 
 import { strToU8, zipSync } from "fflate";
-import type { Style } from "../text/markdown";
-import type { Paragraph, Run } from "./paragraphs";
+import type { Emphasis } from "../format/formatting";
+import type { Item } from "../format/styles";
+import { numberingPart, stylesPart, TABLE_TWIPS } from "./docx-styles";
+import { blocksOf, cellsOf, type Paragraph, type Run, visible, withoutNotes } from "./paragraphs";
 
 const SCHEMAS = "http://schemas.openxmlformats.org";
-const WORD = `xmlns:w="${SCHEMAS}/wordprocessingml/2006/main"`;
+const RELATIONS = `${SCHEMAS}/officeDocument/2006/relationships`;
+const NAMESPACES = `xmlns:w="${SCHEMAS}/wordprocessingml/2006/main" xmlns:r="${RELATIONS}"`;
 const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml";
-const INDENT_TWIPS = 400;
-const HEADING_HALF_POINTS = [40, 32, 28, 24, 24, 24];
+const SIDE_PARTS = ["styles", "numbering", "footnotes"];
 
 /** In the order that the schema demands. */
-const RUN_PROPERTIES: [Style, string][] = [
+const RUN_PROPERTIES: [Emphasis, string][] = [
   ["code", '<w:rFonts w:ascii="Courier New" w:hAnsi="Courier New"/>'],
-  ["strong", "<w:b/>"],
-  ["em", "<w:i/>"],
-  ["s", "<w:strike/>"],
+  ["bold", "<w:b/>"],
+  ["italic", "<w:i/>"],
+  ["strike", "<w:strike/>"],
+  ["underline", '<w:u w:val="single"/>'],
 ];
+const NOTE_NUMBER = '<w:rPr><w:rStyle w:val="FootnoteReference"/></w:rPr>';
 
 export function toDocx(paragraphs: Paragraph[]): Uint8Array<ArrayBuffer> {
+  const { body, notes } = withoutNotes(paragraphs);
+  const writer = new Writer(new Set(notes.keys()));
+  const main = blocksOf(body).map((block) => writer.block(block));
+  const footnotes = [...notes].map(([number, texts]) => writer.footnote(number, texts));
+  const links = [...writer.links].map(([address, id]) => relation(id, "hyperlink", address));
+  const override = (name: string, type: string) =>
+    `<Override PartName="/word/${name}.xml" ContentType="${WORD_TYPE}.${type}+xml"/>`;
+  const part = (tag: string, content: string) => `<w:${tag} ${NAMESPACES}>${content}</w:${tag}>`;
   const parts = {
     "[Content_Types].xml":
       `<Types xmlns="${SCHEMAS}/package/2006/content-types">` +
       `<Default Extension="rels" ContentType="application/vnd.openxmlformats-package.relationships+xml"/>` +
-      `<Override PartName="/word/document.xml" ContentType="${WORD_TYPE}.document.main+xml"/>` +
-      `<Override PartName="/word/styles.xml" ContentType="${WORD_TYPE}.styles+xml"/></Types>`,
-    "_rels/.rels": relationship("officeDocument", "word/document.xml"),
-    "word/_rels/document.xml.rels": relationship("styles", "styles.xml"),
-    "word/styles.xml": `<w:styles ${WORD}>${styles()}</w:styles>`,
-    "word/document.xml": `<w:document ${WORD}><w:body>${paragraphs.map(paragraph).join("")}</w:body></w:document>`,
+      `${override("document", "document.main")}${SIDE_PARTS.map((it) => override(it, it)).join("")}</Types>`,
+    "_rels/.rels": relations([relation("main", "officeDocument", "word/document.xml")]),
+    "word/_rels/document.xml.rels": relations([
+      ...SIDE_PARTS.map((it) => relation(it, it, `${it}.xml`)),
+      ...links,
+    ]),
+    "word/_rels/footnotes.xml.rels": relations(links),
+    "word/document.xml": part("document", `<w:body>${main.join("")}</w:body>`),
+    "word/styles.xml": part("styles", stylesPart()),
+    "word/numbering.xml": part("numbering", numberingPart(writer.lists)),
+    "word/footnotes.xml": part("footnotes", SEPARATORS + footnotes.join("")),
   };
   const declaration = '<?xml version="1.0" encoding="UTF-8" standalone="yes"?>';
   const files = Object.entries(parts).map(([name, xml]) => [name, strToU8(declaration + xml)]);
   return new Uint8Array(zipSync(Object.fromEntries(files)));
 }
 
-function relationship(type: string, target: string): string {
-  return (
-    `<Relationships xmlns="${SCHEMAS}/package/2006/relationships"><Relationship Id="rId1" ` +
-    `Type="${SCHEMAS}/officeDocument/2006/relationships/${type}" Target="${target}"/></Relationships>`
-  );
+const SEPARATORS = ["separator", "continuationSeparator"]
+  .map(
+    (type, index) =>
+      `<w:footnote w:type="${type}" w:id="${index - 1}"><w:p><w:r><w:${type}/></w:r></w:p></w:footnote>`,
+  )
+  .join("");
+
+/** Writes content, and collects what the other parts must then define. */
+class Writer {
+  /** The id of each address. */
+  readonly links = new Map<string, string>();
+  /** Where each numbered list starts. The list at index `n` has the id `n + 2`, and bullets have 1. */
+  readonly lists: { depth: number; start: number }[] = [];
+  /** For each depth, the list in use and the number that Word would give its next item. */
+  private counters: { id: number; next: number }[] = [];
+
+  /** Word lets only one reference own a footnote, so `unclaimed` loses each at its first. */
+  constructor(private readonly unclaimed: Set<number>) {}
+
+  block(paragraphs: Paragraph[]): string {
+    if (paragraphs[0].style.kind === "row") return this.table(paragraphs.map(cellsOf));
+    return paragraphs.map((it) => paragraph(this.properties(it), this.runs(it.runs))).join("");
+  }
+
+  footnote(number: number, texts: Paragraph[]): string {
+    const opening = `<w:r>${NOTE_NUMBER}<w:footnoteRef/></w:r><w:r>${text(" ")}</w:r>`;
+    const contents = texts.length ? texts.map(({ runs }) => this.runs(runs)) : [""];
+    const paragraphs = contents.map((it, index) =>
+      paragraph(named("FootnoteText"), (index ? "" : opening) + it),
+    );
+    return `<w:footnote w:id="${number}">${paragraphs.join("")}</w:footnote>`;
+  }
+
+  private properties({ style, number }: Paragraph): string {
+    if (style.kind === "heading") return named(`Heading${style.level}`);
+    if (style.kind === "quote") return named("Quote");
+    if (!("depth" in style)) return "";
+    return `<w:numPr><w:ilvl w:val="${style.depth}"/><w:numId w:val="${this.listOf(style, number)}"/></w:numPr>`;
+  }
+
+  /** A new list is begun wherever Word's own counting would not give the number on screen. */
+  private listOf({ depth }: Item, number?: number): number {
+    this.counters.length = Math.min(this.counters.length, depth + 1);
+    if (number === undefined) return 1;
+    const [own, outer] = [this.counters[depth], this.counters[depth - 1]];
+    const expected =
+      own ?? (outer && this.lists[outer.id - 2].depth < depth && { ...outer, next: 1 });
+    const id =
+      expected && expected.next === number
+        ? expected.id
+        : this.lists.push({ depth, start: number }) + 1;
+    this.counters[depth] = { id, next: number + 1 };
+    return id;
+  }
+
+  private table(rows: Run[][][]): string {
+    const width = rows.reduce((most, { length }) => Math.max(most, length), 0);
+    const twips = Math.floor(TABLE_TWIPS / width);
+    const cell = (runs: Run[] = []) =>
+      `<w:tc><w:tcPr><w:tcW w:w="${twips}" w:type="dxa"/></w:tcPr>${paragraph("", this.runs(runs))}</w:tc>`;
+    const row = (cells: Run[][]) =>
+      `<w:tr>${Array.from({ length: width }, (_, index) => cell(cells[index])).join("")}</w:tr>`;
+    return (
+      `<w:tbl><w:tblPr><w:tblStyle w:val="TableGrid"/><w:tblW w:w="${TABLE_TWIPS}" w:type="dxa"/></w:tblPr>` +
+      `<w:tblGrid>${`<w:gridCol w:w="${twips}"/>`.repeat(width)}</w:tblGrid>${rows.map(row).join("")}</w:tbl>`
+    );
+  }
+
+  private runs(runs: Run[]): string {
+    return runs.map((run) => this.run(run)).join("");
+  }
+
+  private run({ text: characters, emphases, link, note }: Run): string {
+    if (note) {
+      const isFirst = this.unclaimed.delete(note.number);
+      return `<w:r>${NOTE_NUMBER}${isFirst ? `<w:footnoteReference w:id="${note.number}"/>` : text(String(note.number))}</w:r>`;
+    }
+    const properties = RUN_PROPERTIES.map(([emphasis, xml]) =>
+      emphases.includes(emphasis) ? xml : "",
+    );
+    const style = link ? '<w:rStyle w:val="Hyperlink"/>' : "";
+    const run = `<w:r><w:rPr>${style}${properties.join("")}</w:rPr>${text(characters)}</w:r>`;
+    if (!link) return run;
+    if (!this.links.has(link)) this.links.set(link, `link${this.links.size}`);
+    return `<w:hyperlink r:id="${this.links.get(link)}">${run}</w:hyperlink>`;
+  }
 }
 
-function styles(): string {
-  const headings = HEADING_HALF_POINTS.map(
-    (size, index) =>
-      `<w:style w:type="paragraph" w:styleId="Heading${index + 1}"><w:name w:val="heading ${index + 1}"/>` +
-      `<w:pPr><w:keepNext/><w:spacing w:before="240" w:after="120"/><w:outlineLvl w:val="${index}"/></w:pPr>` +
-      `<w:rPr><w:b/><w:sz w:val="${size}"/></w:rPr></w:style>`,
-  );
-  const defaults =
-    '<w:docDefaults><w:rPrDefault><w:rPr><w:rFonts w:ascii="Georgia" w:hAnsi="Georgia"/><w:sz w:val="22"/></w:rPr></w:rPrDefault>' +
-    '<w:pPrDefault><w:pPr><w:spacing w:after="0"/></w:pPr></w:pPrDefault></w:docDefaults>';
-  return defaults + headings.join("");
+function paragraph(properties: string, content: string): string {
+  return `<w:p><w:pPr>${properties}</w:pPr>${content}</w:p>`;
 }
 
-function paragraph({ level, isQuoted, runs }: Paragraph): string {
-  const properties = [
-    level > 0 && `<w:pStyle w:val="Heading${level}"/>`,
-    isQuoted && `<w:ind w:left="${INDENT_TWIPS}"/>`,
-  ];
-  return `<w:p><w:pPr>${properties.filter(Boolean).join("")}</w:pPr>${runs.map(run).join("")}</w:p>`;
+function named(style: string): string {
+  return `<w:pStyle w:val="${style}"/>`;
 }
 
-function run({ text, styles }: Run): string {
-  const properties = RUN_PROPERTIES.map(([style, xml]) => (styles.includes(style) ? xml : ""));
-  const parts = text.split("\t").map((part) => `<w:t xml:space="preserve">${escape(part)}</w:t>`);
-  return `<w:r><w:rPr>${properties.join("")}</w:rPr>${parts.join("<w:tab/>")}</w:r>`;
+function text(characters: string): string {
+  const parts = visible(characters).split("\t");
+  return parts.map((part) => `<w:t xml:space="preserve">${escape(part)}</w:t>`).join("<w:tab/>");
+}
+
+function relations(all: string[]): string {
+  return `<Relationships xmlns="${SCHEMAS}/package/2006/relationships">${all.join("")}</Relationships>`;
+}
+
+function relation(id: string, type: string, target: string): string {
+  const mode = type === "hyperlink" ? ' TargetMode="External"' : "";
+  return `<Relationship Id="${id}" Type="${RELATIONS}/${type}" Target="${escape(target)}"${mode}/>`;
 }
 
 function escape(text: string): string {
-  return text.replace(/[&<>]/g, (char) => `&#${char.charCodeAt(0)};`);
+  return text.replace(/[&<>"]/g, (char) => `&#${char.charCodeAt(0)};`);
 }

@@ -1,77 +1,125 @@
-// A text as styled paragraphs, for printing and for Word: one for each line, with every character.
+// A document as paragraphs of styled runs, with every character: what each kind of export starts from.
 
-import { type Format, formatsIn, type Style } from "../text/markdown";
+import type { Text } from "@codemirror/state";
+import { EMPHASES, type Emphasis, type Formatting, type Span } from "../format/formatting";
+import { numberingOf } from "../format/numbering";
+import {
+  MOST_CELLS,
+  NOTE_SIGN,
+  PLAIN,
+  parseStyle,
+  safeAddress,
+  type Style,
+} from "../format/styles";
 
 export interface Run {
   text: string;
-  styles: Style[];
-  /** Whether it is the stars, hashes or the like that asked for a style. */
-  isMark: boolean;
+  emphases: Emphasis[];
+  link?: string;
+  /** The footnote that it refers to, if it is the sign of one. */
+  note?: Note;
+}
+
+export interface Note {
+  label: string;
+  number: number;
 }
 
 export interface Paragraph {
-  /** From 1 to 6 for a heading, and otherwise 0. */
-  level: number;
-  isQuoted: boolean;
+  style: Style;
+  /** The number of an item, or of the footnote that it is the text of, if that is referred to. */
+  number?: number;
   runs: Run[];
 }
 
-// What is known of each character, as bits.
-const STYLE_BITS: Record<Style, number> = { strong: 1, em: 2, code: 4, s: 8 };
-const [MARK, QUOTED, LEVEL_SHIFT] = [16, 32, 6];
-
-export function paragraphsOf(text: string): Paragraph[] {
-  const bits = formatBits(text);
-  let start = 0;
-  return text.split("\n").map((line) => {
-    const own = bits.subarray(start, (start += line.length + 1) - 1);
+/** The paragraphs of a range. One that is only partly in it is plain, if it is the only one. */
+export function paragraphsOf(
+  text: Text,
+  formatting: Formatting,
+  from = 0,
+  to = text.length,
+): Paragraph[] {
+  const { items, notes } = numberingOf(text, formatting);
+  const [first, last] = [text.lineAt(from), text.lineAt(to)];
+  const isFragment = first.number === last.number && to - from < first.length;
+  const paragraphs: Paragraph[] = [];
+  for (let index = first.number; index <= last.number; index++) {
+    const line = text.line(index);
+    let style = isFragment ? PLAIN : parseStyle(formatting.at("paragraph", line.from));
+    if (style.kind === "row" && line.text.split("\t").length > MOST_CELLS) style = PLAIN;
     // A carriage return before a line feed is part of the line's ending.
-    const runs = runsOf(line.replace(/\r$/, ""), own);
-    const all = own.reduce((all, bits) => all | bits, 0);
-    return { level: all >> LEVEL_SHIFT, isQuoted: !!(all & QUOTED), runs };
+    const end = Math.min(to, line.to - Number(line.text.endsWith("\r")));
+    const runs = runsOf(text, formatting, Math.max(from, line.from), end, notes);
+    const number = style.kind === "note" ? notes.get(style.label) : items.get(index);
+    paragraphs.push({ style, number, runs });
+  }
+  return paragraphs;
+}
+
+function runsOf(
+  text: Text,
+  formatting: Formatting,
+  from: number,
+  to: number,
+  notes: Map<string, number>,
+): Run[] {
+  const spans = formatting.spans(from + 1, to + 1, [...EMPHASES, "link", "note"]);
+  const starting = new Map<number, Span[]>();
+  for (const span of spans)
+    starting.set(span.from - 1, [...(starting.get(span.from - 1) ?? []), span]);
+  const starts = [...starting.keys()].sort((one, other) => one - other);
+  const [values, whole] = [{} as Record<string, string>, text.sliceString(from, to)];
+  return starts.flatMap((start, index) => {
+    for (const { attribute, value } of starting.get(start)!) values[attribute] = value;
+    const own = whole.slice(start - from, (starts[index + 1] ?? to) - from);
+    const styled = {
+      emphases: EMPHASES.filter((it) => values[it]),
+      link: values.link ? safeAddress(values.link) : undefined,
+    };
+    if (!values.note) return [{ ...styled, text: own }];
+    const note = { label: values.note, number: notes.get(values.note)! };
+    const parts = own.split(new RegExp(`(${NOTE_SIGN})`)).filter((part) => part);
+    return parts.map((text) => ({ ...styled, text, note: text === NOTE_SIGN ? note : undefined }));
   });
 }
 
-/** For a line of which the user has said that its stars and hashes are all formatting. */
-export function withoutMarks(paragraph: Paragraph): Paragraph {
-  return { ...paragraph, runs: paragraph.runs.filter(({ isMark }) => !isMark) };
+/** The runs of each cell of a row. */
+export function cellsOf({ runs }: Paragraph): Run[][] {
+  const cells: Run[][] = [[]];
+  for (const run of runs)
+    for (const [index, text] of run.text.split("\t").entries()) {
+      if (index) cells.push([]);
+      if (text) cells.at(-1)!.push({ ...run, text });
+    }
+  return cells;
 }
 
-function formatBits(text: string): Uint16Array {
-  const bits = new Uint16Array(text.length);
-  for (const format of formatsIn(text)) {
-    const bit = bitOf(format);
-    for (let at = format.from; at < format.to; at++) bits[at] |= bit;
+/** Cuts paragraphs into blocks: each table and each list is one, and any other paragraph is its own. */
+export function blocksOf(paragraphs: Paragraph[]): Paragraph[][] {
+  const family = ({ style }: Paragraph) =>
+    "depth" in style ? "list" : style.kind === "row" && "table";
+  const blocks: Paragraph[][] = [];
+  for (const paragraph of paragraphs) {
+    const last = blocks.at(-1);
+    if (last && family(paragraph) && family(paragraph) === family(last[0])) last.push(paragraph);
+    else blocks.push([paragraph]);
   }
-  return bits;
+  return blocks;
 }
 
-function bitOf(format: Format): number {
-  switch (format.kind) {
-    case "style":
-      return STYLE_BITS[format.style];
-    case "heading":
-      return format.level << LEVEL_SHIFT;
-    case "quotation":
-      return QUOTED;
-    case "mark":
-      return MARK;
-  }
-}
-
-function runsOf(line: string, bits: Uint16Array): Run[] {
-  const runs: Run[] = [];
-  for (let [from, to] = [0, 1]; to <= line.length; to++) {
-    if (to < line.length && bits[to] === bits[from]) continue;
-    const styles = (Object.keys(STYLE_BITS) as Style[]).filter((it) => bits[from] & STYLE_BITS[it]);
-    runs.push({ text: visible(line.slice(from, to)), styles, isMark: !!(bits[from] & MARK) });
-    from = to;
-  }
-  return runs;
+/** Parts the text of the footnotes that are referred to, by number, from all the rest. */
+export function withoutNotes(paragraphs: Paragraph[]) {
+  const isNote = ({ style }: Paragraph) => style.kind === "note";
+  const references = paragraphs.flatMap((it) =>
+    isNote(it) ? [] : it.runs.flatMap((run) => run.note ?? []),
+  );
+  const notes = new Map(references.map(({ number }) => [number, [] as Paragraph[]]));
+  const body = paragraphs.filter((it) => !(isNote(it) && notes.get(it.number!)?.push(it)));
+  return { body, notes };
 }
 
 /** Neither XML nor paper can carry control characters, so each becomes Unicode's picture of it. */
-function visible(text: string): string {
+export function visible(text: string): string {
   return text
     .replace(/[\0-\x08\x0b-\x1f]/g, (char) => String.fromCharCode(0x2400 + char.charCodeAt(0)))
     .replace(/[\ufffe\uffff]/g, "\ufffd");

@@ -1,17 +1,13 @@
 // Where the writing happens: one document, its comments, and the truth about what is saved.
 
-import { redo, undo } from "@codemirror/commands";
-import type { StateCommand } from "@codemirror/state";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { bold, italic, toggleLineMark } from "../editor/commands";
 import { Editor } from "../editor/editor";
 import { describeReach } from "../editor/marks";
 import { toDocx } from "../export/docx";
 import { download, fileName } from "../export/download";
-import { paragraphsOf } from "../export/paragraphs";
+import { toMarkdown } from "../export/markdown";
 import { offerToPrint } from "../export/print";
-import { openDialog } from "../parts/Dialog";
-import { type Choice, Menu } from "../parts/Menu";
+import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
 import { route } from "../route";
@@ -19,9 +15,9 @@ import { Outbox } from "../text/outbox";
 import { count, tint } from "../words";
 import { Collisions, useCollisions } from "./Collisions";
 import { Comments } from "./Comments";
-import { FairCopy } from "./FairCopy";
 import { warnOfCollisions } from "./ExportWarning";
 import { deleteDocument, Gone, renameDocument } from "./Filing";
+import { FormatBar } from "./FormatBar";
 import type { Within } from "./Shell";
 
 export interface AtDesk extends Within {
@@ -45,7 +41,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
     opening.then(setEditor);
     return () => void opening.then((editor) => editor.close());
   }, []);
-  const printable = () => ({ text: editor!.text, collisions });
+  const printable = () => ({ paragraphs: editor!.paragraphs, collisions });
   useEffect(() => (isOpen ? offerToPrint(printable) : undefined), [isOpen, collisions]);
   useEffect(() => editor?.markCollisions(collisions.listed), [collisions, isOpen]);
   const { at, length = 0 } = route.value;
@@ -60,7 +56,6 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
         </h1>
         {editor && <Company dossier={dossier} editor={editor} />}
         <div class="tools">
-          {isOpen && dossier.canEdit.value && <FormatMenu dossier={dossier} editor={editor} />}
           <button
             class="quiet"
             aria-pressed={showsAuthors}
@@ -81,6 +76,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           {isOpen && document && <FileMenu dossier={dossier} editor={editor} document={document} />}
         </div>
       </header>
+      {isOpen && dossier.canEdit.value && <FormatBar editor={editor} />}
       {isGone && <Gone dossier={dossier} document={id} />}
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       {editor && !isOpen && editor.writer.obstacle.value && !isGone && (
@@ -126,37 +122,19 @@ function Legend({ dossier, editor }: AtDesk) {
   );
 }
 
-const FORMATS: [label: string, command: StateCommand][] = [
-  ["Title", toggleLineMark("# ")],
-  ["Heading", toggleLineMark("## ")],
-  ["Bold", bold],
-  ["Italic", italic],
-  ["Quotation", toggleLineMark("> ")],
-  ["List", toggleLineMark("- ")],
-  ["Undo my last edit", undo],
-  ["Redo", redo],
-];
-
-function FormatMenu({ editor }: AtDesk) {
-  const choices = FORMATS.map(([label, command]): Choice => [label, () => editor.run(command)]);
-  return <Menu label="Format" choices={choices} />;
-}
-
 function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
-  const [canEdit, word] = [dossier.canEdit.value, fileName(document.name, "docx")];
-  const offerFairCopy = () =>
-    openDialog(
-      "Export without marks",
-      <FairCopy paragraphs={paragraphsOf(editor.text)} save={(it) => download(word, toDocx(it))} />,
+  const canEdit = dossier.canEdit.value;
+  const exported = (extension: string, write: () => BlobPart) => () =>
+    warnOfCollisions(dossier, document.id, () =>
+      download(fileName(document.name, extension), write()),
     );
-  const warned = (work: () => void) => () => warnOfCollisions(dossier, document.id, work);
   return (
     <Menu
       label="File"
       choices={[
-        ["Export as Markdown", warned(() => download(fileName(document.name, "md"), editor.text))],
-        ["Export for Word", warned(() => download(word, toDocx(paragraphsOf(editor.text))))],
-        ["Export for Word, without * and # marks…", warned(offerFairCopy)],
+        ["Export for Word", exported("docx", () => toDocx(editor.paragraphs))],
+        ["Export as Markdown", exported("md", () => toMarkdown(editor.paragraphs))],
+        ["Export as plain text", exported("txt", () => editor.text)],
         ["Print…", () => print()],
         canEdit && ["Rename…", () => renameDocument(dossier, document)],
         canEdit && ["Delete…", () => deleteDocument(dossier, document)],

@@ -1,4 +1,4 @@
-// An export holds the text and nothing else, so its marks stay behind. The user is told so first.
+// An export does not mark collisions. The user is told so first.
 
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Form } from "../parts/Form";

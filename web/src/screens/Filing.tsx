@@ -1,11 +1,13 @@
 // Making, importing, renaming and deleting documents.
 
+import { toFormats } from "../format/wire";
+import { readDocument } from "../import/files";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import type { Dossier } from "../peer/dossier";
 import type { Document, Filing } from "../peer/types";
 import { go } from "../route";
-import { readText } from "../text/files";
+import { textOf } from "../text/units";
 
 async function file(dossier: Dossier, filing: Filing): Promise<string> {
   const { op } = await dossier.post("filing", filing);
@@ -33,37 +35,48 @@ export function newDocument(dossier: Dossier) {
 
 export function importDocuments(dossier: Dossier) {
   let files: File[] = [];
-  async function bringIn() {
-    const texts = await Promise.all(files.map(readText));
+  async function bringIn({ markdown }: Fields) {
+    const texts = await Promise.all(files.map((file) => readDocument(file, !!markdown)));
     let last: string | undefined;
-    for (const [index, { text }] of texts.entries()) {
-      last = await file(dossier, { make: { name: freeName(dossier, files[index].name), text } });
+    for (const [index, { text, spans }] of texts.entries()) {
+      const [name, formats] = [
+        freeName(dossier, files[index].name),
+        toFormats(textOf(text), spans),
+      ];
+      last = await file(dossier, { make: { name, text, formats } });
     }
-    dossier.notices.message.value = texts.flatMap(({ caution }) => caution ?? []).join(" ");
+    dossier.notices.message.value = texts.flatMap(({ cautions }) => cautions).join(" ");
     show(dossier, last);
   }
   openDialog(
     "Import documents",
     <Form action="Import" submit={bringIn} cancel={closeDialog}>
       <Field
-        label="Markdown or text files"
+        label="Word, Markdown or text files"
         hint="Each becomes a new document. Nothing here is replaced."
       >
         <input
           type="file"
           multiple
           required
-          accept=".md,.markdown,.txt,text/*"
+          accept=".docx,.md,.markdown,.txt,text/*"
           onChange={({ currentTarget }) => (files = [...currentTarget.files!])}
         />
       </Field>
+      <label class="choice">
+        <input type="checkbox" name="markdown" defaultChecked />
+        <span>
+          Read the stars and hashes in .md files as formatting
+          <small>Untick this to keep every character. Other text files always do.</small>
+        </span>
+      </label>
     </Form>,
   );
 }
 
 function freeName(dossier: Dossier, fileName: string): string {
   const taken = new Set(dossier.documents.value?.map(({ name }) => name));
-  const stem = fileName.replace(/(?<=.)\.(md|markdown|txt)$/i, "");
+  const stem = fileName.replace(/(?<=.)\.(docx|md|markdown|txt)$/i, "");
   let name = stem;
   for (let number = 2; taken.has(name); number++) name = `${stem} (${number})`;
   return name;

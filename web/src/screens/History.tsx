@@ -4,6 +4,8 @@ import { EditorState } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { reading } from "../editor/reader";
+import { showFormatting } from "../editor/state";
+import { toFormatting } from "../format/wire";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
@@ -140,8 +142,10 @@ function Past({ dossier, document, version }: Of & { version: Version }) {
     return () => view.current!.destroy();
   }, []);
   useEffect(() => {
-    const { state } = view.current!;
-    if (value) view.current!.dispatch({ changes: difference(state.doc, textOf(value.text)) });
+    if (!value) return;
+    const [{ state }, text] = [view.current!, textOf(value.text)];
+    const effects = showFormatting.of(toFormatting(text, value.formats));
+    view.current!.dispatch({ changes: difference(state.doc, text), effects });
   }, [value]);
   return (
     <>

@@ -4,7 +4,7 @@
 // which is how they come back after a reload or a crash.
 
 import { signal } from "@preact/signals";
-import type { Moment, Step } from "../peer/types";
+import type { Formats, Moment, Step } from "../peer/types";
 import { passagesOf } from "./passages";
 
 /** Changes whenever an outbox is let go, so that a list of documents is drawn afresh. */
@@ -13,6 +13,8 @@ const releases = signal(0);
 export interface Unconfirmed {
   version: Moment;
   edits: Step[][];
+  /** What each of the edits formats, if anything. */
+  formats?: (Formats | undefined | null)[];
 }
 
 export class Outbox {

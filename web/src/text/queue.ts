@@ -1,13 +1,18 @@
-// The peer's text, and the edits typed on top of it that the peer has not confirmed.
+// The peer's document, and the edits made on top of it that the peer has not confirmed.
 
 import { ChangeSet, Text } from "@codemirror/state";
-import type { Step } from "../peer/types";
+import { Formatting, mapSpans, type Span } from "../format/formatting";
+import { toFormats, toSlot, toSpans } from "../format/wire";
+import type { Formats, Step } from "../peer/types";
 import { toChanges, toSteps, toUnits } from "./units";
 
 interface Edit {
   changes: ChangeSet;
-  /** The same, as the peer takes it. */
+  /** What it formats, in the text after its changes. */
+  spans: readonly Span[];
+  /** The same two, as the peer takes them. */
   steps: Step[];
+  formats?: Formats;
   /** The peer's version that was on screen. A colleague's later work is new to this edit. */
   typedOn: number;
 }
@@ -15,26 +20,30 @@ interface Edit {
 export class Queue {
   /** The text on screen. */
   shown: Text;
+  shownFormatting: Formatting;
   private edits: Edit[] = [];
 
-  constructor(public confirmed: Text) {
-    this.shown = confirmed;
+  constructor(
+    public confirmed: Text,
+    public confirmedFormatting = Formatting.plain(confirmed.length),
+  ) {
+    [this.shown, this.shownFormatting] = [confirmed, confirmedFormatting];
   }
 
   get length(): number {
     return this.edits.length;
   }
 
-  get first(): Step[] | undefined {
-    return this.edits[0]?.steps;
-  }
-
-  get firstTypedOn(): number | undefined {
-    return this.edits[0]?.typedOn;
+  get first(): Pick<Edit, "steps" | "formats" | "typedOn"> | undefined {
+    return this.edits[0];
   }
 
   get steps(): Step[][] {
     return this.edits.map((edit) => edit.steps);
+  }
+
+  get formats(): (Formats | undefined)[] {
+    return this.edits.map((edit) => edit.formats);
   }
 
   /** All the edits as one change. */
@@ -43,19 +52,24 @@ export class Queue {
     return this.edits.reduce((all, edit) => all.compose(edit.changes), none);
   }
 
-  push(changes: ChangeSet, typedOn: number) {
-    if (changes.empty) return;
-    this.edits.push({ changes, steps: toSteps(this.shown, changes), typedOn });
+  push(changes: ChangeSet, spans: readonly Span[], typedOn: number) {
+    const steps = toSteps(this.shown, changes);
     this.shown = changes.apply(this.shown);
+    const formats = spans.length ? toFormats(this.shown, spans) : undefined;
+    this.edits.push({ changes, spans, steps, formats, typedOn });
+    this.shownFormatting = applied(this.shownFormatting, { changes, spans });
   }
 
-  pushSteps(steps: Step[], typedOn: number) {
-    this.push(toChanges(this.shown, steps), typedOn);
+  pushSteps(steps: Step[], formats: Formats | undefined | null, typedOn: number) {
+    const changes = toChanges(this.shown, steps);
+    this.push(changes, formats ? toSpans(changes.apply(this.shown), formats) : [], typedOn);
   }
 
   confirm(count: number) {
-    for (const edit of this.edits.splice(0, count))
+    for (const edit of this.edits.splice(0, count)) {
       this.confirmed = edit.changes.apply(this.confirmed);
+      this.confirmedFormatting = applied(this.confirmedFormatting, edit);
+    }
   }
 
   /**
@@ -65,11 +79,24 @@ export class Queue {
   rebase(theirs: ChangeSet): ChangeSet {
     const edits = this.edits.splice(0);
     this.shown = this.confirmed = theirs.apply(this.confirmed);
-    for (const { changes, typedOn } of edits) {
-      this.push(changes.map(theirs, true), typedOn);
+    this.shownFormatting = this.confirmedFormatting = this.confirmedFormatting.map(theirs);
+    for (const { changes, spans, typedOn } of edits) {
+      const ours = changes.map(theirs, true);
       theirs = theirs.map(changes);
+      // An edit that only formats is never sent back, so it stays to be confirmed, even if empty.
+      if (changes.empty || !ours.empty) this.push(ours, mapSpans(spans, theirs), typedOn);
     }
     return theirs;
+  }
+
+  /** Takes the peer's word on the formatting of some ranges, and says whether that was news. */
+  correct(ranges: number[][], formats: Formats): boolean {
+    const { confirmed, confirmedFormatting: old } = this;
+    const slots = ranges.map((range) => range.map((slot) => toSlot(confirmed, slot)));
+    this.confirmedFormatting = old.correct(slots, toSpans(confirmed, formats));
+    if (this.confirmedFormatting === old) return false;
+    this.shownFormatting = this.edits.reduce(applied, this.confirmedFormatting);
+    return true;
   }
 
   /** From the peer's positions to the screen's. */
@@ -77,4 +104,8 @@ export class Queue {
     const { changes, confirmed } = this;
     return (points) => changes.mapPos(toUnits(confirmed, points), -1);
   }
+}
+
+function applied(formatting: Formatting, { changes, spans }: Pick<Edit, "changes" | "spans">) {
+  return formatting.map(changes).set(spans);
 }

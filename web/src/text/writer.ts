@@ -2,9 +2,11 @@
 
 import { ChangeSet, Text } from "@codemirror/state";
 import { signal } from "@preact/signals";
+import type { Formatting, Span } from "../format/formatting";
+import { toFormatting } from "../format/wire";
 import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
-import type { Marks, Moment, Reply } from "../peer/types";
+import type { Formats, Marks, Moment, Reply } from "../peer/types";
 import type { Outbox } from "./outbox";
 import { passagesOf } from "./passages";
 import { Queue } from "./queue";
@@ -27,10 +29,11 @@ type News = Extract<Reply, { type: "opened" | "steps" }>;
 
 export interface Screen {
   /** The first text, and the edits on top of it that an earlier page left unsaved. */
-  open(text: Text, unsaved: ChangeSet): void;
+  open(text: Text, unsaved: ChangeSet, formatting: Formatting): void;
   /** Whether a change had better wait, because it touches a word that is being composed. */
   isDisturbedBy(changes: ChangeSet): boolean;
-  change(changes: ChangeSet): void;
+  /** The formatting is that of the text which results. */
+  change(changes: ChangeSet, formatting: Formatting): void;
   mark(marks: Marks, locate: (points: number) => number): void;
   /** These edits are not being saved. */
   stalled(unsaved: ChangeSet): void;
@@ -66,6 +69,8 @@ export class Writer {
     place: { dossier: string; document: string },
     private readonly outbox: Outbox,
     private screen?: Screen,
+    /** A version to open first, so that the screen is told of each change since. */
+    private readonly lastShown?: Moment,
   ) {
     this.line = new Line(LIVE, place, {
       opened: () => this.inTurn(() => this.greet()),
@@ -77,8 +82,13 @@ export class Writer {
     addEventListener("pagehide", this.keep);
   }
 
-  edit(changes: ChangeSet) {
-    this.queue?.push(changes, this.seen);
+  /** The peer's version of the text on screen, unless some of that is not saved. */
+  get savedVersion(): Moment | undefined {
+    return this.queue?.length ? undefined : this.version;
+  }
+
+  edit(changes: ChangeSet, spans: Span[]) {
+    this.queue?.push(changes, spans, this.seen);
     this.proceed();
   }
 
@@ -113,7 +123,7 @@ export class Writer {
     const kept = this.queue
       ? { version: this.version, edits: this.queue.steps.slice(0, Number(this.isInFlight)) }
       : this.outbox.read();
-    const [version, unconfirmed] = [kept?.version, kept?.edits ?? []];
+    const [version, unconfirmed] = [kept ? kept.version : this.lastShown, kept?.edits ?? []];
     this.line.send({ type: "open", writer: this.outbox.name, version, unconfirmed });
   }
 
@@ -143,6 +153,8 @@ export class Writer {
         return this.catchUp(reply);
       case "steps":
         return this.catchUp(reply);
+      case "formats":
+        return this.correct(reply.ranges, reply.formats);
       case "saved":
         this.queue!.confirm(1);
         [this.version, this.isInFlight, this.obstacle.value] = [reply.version, false, null];
@@ -162,15 +174,19 @@ export class Writer {
     }
   }
 
-  private open({ text, saved }: Opening) {
-    const queue = (this.queue = new Queue(textOf(text)));
-    const { version, edits: kept = [] } = this.outbox.read() ?? {};
+  private open({ text, saved, steps, formats }: Opening) {
+    const first = textOf(text);
+    const queue = new Queue(first, steps.length ? undefined : toFormatting(first, formats));
+    this.queue = queue;
+    const { version, edits: kept = [], formats: keptFormats = [] } = this.outbox.read() ?? {};
     this.seen = version?.operations ?? 0;
     // On a text that they were not made for, deletions could strike anything.
     const edits =
       typeof saved === "number" ? kept.slice(saved) : passagesOf(kept).map((step) => [step]);
-    for (const steps of edits) queue.pushSteps(steps, this.seen);
-    this.screen?.open(queue.confirmed, queue.changes);
+    const formatsOfEdits = typeof saved === "number" ? keptFormats.slice(saved) : [];
+    for (const [index, steps] of edits.entries())
+      queue.pushSteps(steps, formatsOfEdits[index], this.seen);
+    this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
   }
 
   private reopen(queue: Queue, { text, saved }: Opening) {
@@ -180,7 +196,8 @@ export class Writer {
     if (!theirs.eq(queue.confirmed)) this.applyChanges(difference(queue.confirmed, theirs));
   }
 
-  private async catchUp({ version, steps }: News) {
+  private async catchUp(news: News) {
+    const { version, steps } = news;
     const queue = this.queue!;
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask();
@@ -194,6 +211,7 @@ export class Writer {
       this.version = undefined;
       this.applyChanges(theirs);
     }
+    if (news.type === "opened") this.correct([[0, Infinity]], news.formats);
     [this.version, this.seen, this.isLive] = [version, version.operations, true];
     if (this.obstacle.value === "unreachable" || !queue.length) this.obstacle.value = null;
     this.proceed();
@@ -201,19 +219,25 @@ export class Writer {
 
   private applyChanges(theirs: ChangeSet) {
     const changes = this.queue!.rebase(theirs);
-    this.screen?.change(changes);
+    this.screen?.change(changes, this.queue!.shownFormatting);
+  }
+
+  private correct(ranges: number[][], formats: Formats) {
+    const queue = this.queue!;
+    if (queue.correct(ranges, formats))
+      this.screen?.change(ChangeSet.empty(queue.shown.length), queue.shownFormatting);
   }
 
   private proceed() {
-    const steps = this.queue?.first;
+    const edit = this.queue?.first;
     this.countUnsaved(this.queue?.length ?? 0);
-    if (!this.screen && (!steps || !this.isLive)) return this.end();
+    if (!this.screen && (!edit || !this.isLive)) return this.end();
     this.keeping ??= window.setTimeout(this.keep, KEEP_PAUSE_MS);
     if (!this.isLive || !this.version || this.isInFlight) return;
-    if (!steps) return this.screen?.settled();
+    if (!edit) return this.screen?.settled();
     this.isInFlight = true;
-    const [base, typed_on] = [this.version.operations, this.queue!.firstTypedOn];
-    this.line.send({ type: "edit", base, steps, typed_on });
+    const { steps, formats, typedOn: typed_on } = edit;
+    this.line.send({ type: "edit", base: this.version.operations, steps, formats, typed_on });
     this.wait(PATIENCE_MS, () => this.isInFlight && this.stall("unreachable"));
   }
 
@@ -231,7 +255,7 @@ export class Writer {
     this.keeping = undefined;
     const { queue, version } = this;
     if (!queue || !version) return !queue;
-    const isKept = this.outbox.write({ version, edits: queue.steps });
+    const isKept = this.outbox.write({ version, edits: queue.steps, formats: queue.formats });
     this.lacksRoom.value = !isKept;
     return isKept;
   };

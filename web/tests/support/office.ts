@@ -11,6 +11,9 @@ import {
   expect,
   type Page,
 } from "@playwright/test";
+import type { RichText } from "../../src/format/formatting";
+import { toFormats } from "../../src/format/wire";
+import { textOf } from "../../src/text/units";
 import { Laptop } from "./laptop";
 
 export const DOCUMENT = "Harbour story";
@@ -33,7 +36,11 @@ export class Office {
   }
 
   /** Ann founds a dossier and invites the others, who are then all connected to her. */
-  async found(text: string, roles: Record<string, string> = {}, trustees: string[] = []) {
+  async found(
+    first: string | RichText,
+    roles: Record<string, string> = {},
+    trustees: string[] = [],
+  ) {
     const laptops = await Promise.all(
       ["Ann", ...Object.keys(roles)].map((name) => this.laptop(name)),
     );
@@ -43,7 +50,9 @@ export class Office {
     this.dossier = (
       await ann.ask("dossiers", { name: "The harbour sale", trustees: keys })
     ).dossier;
-    await this.ask(ann, "filing", { make: { name: DOCUMENT, text } });
+    const { text, spans } = typeof first === "string" ? { text: first, spans: [] } : first;
+    const formats = toFormats(textOf(text), spans);
+    await this.ask(ann, "filing", { make: { name: DOCUMENT, text, formats } });
     for (const { key: who, name } of guests) {
       await (keys.includes(who)
         ? this.ask(ann, "name", { who, name })
@@ -161,4 +170,31 @@ export async function inputMethod(page: Page) {
     },
     commit: (text: string) => browser.send("Input.insertText", { text }),
   };
+}
+
+interface Carried {
+  text?: string;
+  html?: string;
+  file?: { name: string; type: string; bytes: number[] };
+}
+
+/** Pastes at the selection, or drops at the end of the text. */
+export function transfer(page: Page, how: "paste" | "drop", carried: Carried) {
+  return sheet(page).evaluate(
+    (sheet, { how, text, html, file }) => {
+      const data = new DataTransfer();
+      if (text) data.setData("text/plain", text);
+      if (html) data.setData("text/html", html);
+      if (file)
+        data.items.add(new File([new Uint8Array(file.bytes)], file.name, { type: file.type }));
+      const { right: clientX, top } = sheet.lastElementChild!.getBoundingClientRect();
+      const options = { bubbles: true, cancelable: true };
+      sheet.dispatchEvent(
+        how === "paste"
+          ? new ClipboardEvent(how, { ...options, clipboardData: data })
+          : new DragEvent(how, { ...options, dataTransfer: data, clientX, clientY: top + 10 }),
+      );
+    },
+    { how, ...carried },
+  );
 }

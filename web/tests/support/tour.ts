@@ -1,9 +1,11 @@
 // Every screen, with something on it: for checking accessibility and safety, and for looking at.
 
 import { expect, type Page } from "@playwright/test";
+import type { Span } from "../../src/format/formatting";
+import { fromMarkdown } from "../../src/import/markdown";
 import { dialog, DOCUMENT, manage, type Office, press, sheet, visit } from "./office";
 
-const STORY = `# Who sold the harbour?
+const { text: STORY, spans: STORY_SPANS } = fromMarkdown(`# Who sold the harbour?
 
 The north pier changed hands in March, **without a public tender**. The buyer was a company registered _eleven days earlier_.
 
@@ -11,10 +13,15 @@ The north pier changed hands in March, **without a public tender**. The buyer wa
 
 ## What we can prove
 
-- The deed is dated 14 March.
-- The council met on the 16th.
+1. The [deed](https://example.org/deed) is dated 14 March.[^1]
+   - The council met on the 16th.
 
-`;
+| Valued | Sold for |
+|---|---|
+| 12 | 4 |
+
+[^1]: Land registry, folio 12.
+`);
 
 /** Every name and every text is followed by `tail`. */
 export async function tour(
@@ -22,10 +29,18 @@ export async function tour(
   stop: (name: string, page: Page) => Promise<void>,
   tail = "",
 ) {
+  // The tail is also the value of each attribute, and a script is the address of a link.
+  const hostile: Span[] = (["paragraph", "note", "code"] as const).map((attribute) => ({
+    attribute,
+    from: STORY.length + 1,
+    to: STORY.length + 2,
+    value: tail,
+  }));
+  hostile.push({ attribute: "link", from: 1, to: 4, value: tail && "javascript:pwned=1" });
   const stranger = await office.laptop("newcomer");
   await stop("welcome", await office.browse(stranger));
   const [ann, ben, cat, dee] = await office.found(
-    STORY + tail,
+    { text: `${STORY}\n${tail}`, spans: [...STORY_SPANS, ...hostile] },
     { Ben: "admin", Cat: "admin", Dee: "editor" },
     ["Ann", "Ben", "Cat"],
   );
@@ -81,6 +96,8 @@ export async function tour(
   await press(page, "Authors");
   await press(page, "Format");
   await within("format");
+  await press(page, "Link");
+  await within("link");
 
   const paper = await page.context().newPage();
   await paper.setContent("<h1>Deed of sale</h1><p>The north pier, with its sheds and cranes.</p>");

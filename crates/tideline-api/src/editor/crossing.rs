@@ -4,7 +4,9 @@
 //! have moved it in the same way. Any other is sent back, so the two sides need agree on no rule for
 //! overlaps.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
+
+use tideline_core::Spans;
 
 use super::protocol::Step;
 
@@ -53,8 +55,15 @@ impl Sent {
     }
 
     /// An edit of version `base` as an edit of the last, unless something has touched it.
-    pub fn carry_edit(&self, base: u32, mut edit: Vec<Step>) -> Option<Vec<Step>> {
+    /// Its formats are moved with it.
+    pub fn carry_edit(
+        &self,
+        base: u32,
+        mut edit: Vec<Step>,
+        formats: &mut Spans,
+    ) -> Option<Vec<Step>> {
         for theirs in self.since(base)? {
+            let mut after_ours = theirs;
             for ours in &mut edit {
                 // Of two insertions at one place, the editor puts its own first.
                 let is_tie = ours.at == theirs.at && ours.delete == 0 && theirs.delete == 0;
@@ -62,7 +71,14 @@ impl Sent {
                 if !(is_tie || is_before || ours.at > theirs.at + theirs.delete) {
                     return None;
                 }
+                if ours.at <= theirs.at {
+                    after_ours.at = (after_ours.at + ours.insert.chars().count() as u32)
+                        .checked_sub(ours.delete)?;
+                }
                 ours.at = theirs.carry(ours.at);
+            }
+            for span in &mut formats.spans {
+                span.slots = after_ours.carry_slots(&span.slots);
             }
         }
         Some(edit)
@@ -87,10 +103,23 @@ impl Shift {
         }
         (position.max(self.at + self.delete) - self.delete).saturating_add(self.insert)
     }
+
+    /// What is left of some slots. Text that is inserted at either end of them stays outside.
+    fn carry_slots(self, slots: &Range<u32>) -> Range<u32> {
+        let slot_after = |slot: u32, nudge: u32| match slot.checked_sub(1) {
+            Some(position) if position.saturating_add(nudge) > self.at => {
+                (position.max(self.at + self.delete) - self.delete).saturating_add(self.insert + 1)
+            }
+            _ => slot,
+        };
+        slot_after(slots.start, 1)..slot_after(slots.end, 0)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use tideline_core::{Attribute, Span};
+
     use super::*;
 
     fn step(at: u32, delete: u32, insert: &str) -> Step {
@@ -100,7 +129,7 @@ mod tests {
     fn crossed(ours: Step, theirs: Step) -> Option<u32> {
         let mut sent = Sent::at(1);
         sent.add(&[theirs], 2);
-        sent.carry_edit(1, vec![ours]).map(|edit| edit[0].at)
+        sent.carry_edit(1, vec![ours], &mut Spans::default()).map(|edit| edit[0].at)
     }
 
     #[test]
@@ -108,6 +137,23 @@ mod tests {
         assert_eq!(crossed(step(5, 1, ""), step(1, 3, "🌊")), Some(3));
         assert_eq!(crossed(step(5, 1, ""), step(7, 3, "x")), Some(5));
         assert_eq!(crossed(step(5, 0, "a"), step(5, 0, "b")), Some(5));
+    }
+
+    #[test]
+    fn formats_stay_on_their_characters() {
+        // Ours types two characters at 5, and formats them and the three that follow.
+        let crossed = |theirs: Step| {
+            let mut sent = Sent::at(1);
+            sent.add(&[theirs], 2);
+            let span = Span { attribute: Attribute::BOLD, slots: 6..11, value: 0 };
+            let mut formats = Spans { values: vec!["1".into()], spans: vec![span] };
+            sent.carry_edit(1, vec![step(5, 0, "ab")], &mut formats).unwrap();
+            formats.spans.remove(0).slots
+        };
+        assert_eq!(crossed(step(1, 3, "x")), 4..9);
+        assert_eq!(crossed(step(5, 0, "x")), 6..12);
+        assert_eq!(crossed(step(7, 5, "")), 6..10);
+        assert_eq!(crossed(step(8, 0, "x")), 6..11);
     }
 
     #[test]

@@ -6,10 +6,10 @@ use axum::{
     response::Response,
 };
 use serde::Deserialize;
-use tideline_core::{Anchor, Dossier, Op, Role, Setting, View};
+use tideline_core::{Anchor, Dossier, Op, Role, Setting, Spans, View};
 use utoipa::ToSchema;
 
-use super::find_document;
+use super::{find_document, formats::Formats};
 use crate::{
     Answer, Document, Kind, Problem, Service, Signed, lookup, service::Desk, sharing::Limit,
 };
@@ -22,6 +22,8 @@ pub(super) enum Filing {
     Make {
         name: String,
         text: String,
+        #[serde(default)]
+        formats: Formats,
     },
     Rename {
         document: String,
@@ -77,9 +79,9 @@ impl Filing {
     fn sign(self, desk: &mut Desk) -> Result<Op, Problem> {
         let view = desk.dossier().now();
         let setting = match self {
-            Self::Make { name, text } => {
+            Self::Make { name, text, formats } => {
                 require_free(&view, &name)?;
-                return make(desk, &name, &text);
+                return make(desk, &name, &text, &formats.into());
             }
             Self::Rename { document, name } => {
                 require_free(&view, &name)?;
@@ -97,12 +99,13 @@ impl Filing {
     }
 }
 
-fn make(desk: &mut Desk, name: &str, text: &str) -> Result<Op, Problem> {
+fn make(desk: &mut Desk, name: &str, text: &str, formats: &Spans) -> Result<Op, Problem> {
     desk.sign(|author| {
         let root = author.new_document(name)?;
         if !text.is_empty() {
             author.insert(Anchor::after(root), text)?;
         }
+        author.format_new(root, text.chars().count() as u32, formats)?;
         Ok(author.graph().origin(root).0)
     })
 }

@@ -9,7 +9,10 @@ use serde::Serialize;
 use tideline_core::{Char, Deleters, Difference, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
-use super::{chars_of, claimed_times::ClaimedTimes, find_document, slice, versions::find_version};
+use super::{
+    chars_of, claimed_times::ClaimedTimes, find_document, formats::Formats, slice,
+    versions::find_version,
+};
 use crate::{Person, Problem, Service, bundle};
 
 const CONTEXT_CHARS: usize = 120;
@@ -20,6 +23,7 @@ const LISTED_CHARS: usize = 200_000;
 #[derive(Serialize, ToSchema)]
 pub(super) struct Version {
     text: String,
+    formats: Formats,
     /// Who signed its last operation.
     author: Person,
     /// A time that they claim it is no later than.
@@ -70,6 +74,7 @@ pub(super) async fn version(
         let (view, last) = find_version(dossier, &version)?;
         Ok(Json(Version {
             text: view.text(root),
+            formats: view.spans(root).into(),
             author: Person::of(&dossier.now(), graph.author(last)),
             claimed_at_s: ClaimedTimes::in_graph(graph).of(last),
         }))

@@ -97,14 +97,18 @@ impl Connection {
         mut request: Option<Request>,
     ) -> Option<Session> {
         loop {
-            let job = move |desk: &mut Desk| Ok((session.handle(desk, request), session));
-            let handled;
-            (handled, session) = self.service.with(&self.dossier, job).await.ok()?;
+            let job = move |desk: &mut Desk| {
+                let handled = session.handle(desk, request);
+                Ok((handled, session.copy_for_formats(desk.dossier()), session))
+            };
+            let (handled, reformatted);
+            (handled, reformatted, session) = self.service.with(&self.dossier, job).await.ok()?;
             match handled {
                 Handled::Done(replies, scene) => {
                     self.send(encode(replies)?).await?;
                     self.start_marking(scene);
-                    return Some(session);
+                    let Some(copy) = reformatted else { return Some(session) };
+                    return self.reply_aside(session, move |it| it.tell_formats(&copy)).await;
                 }
                 Handled::Behind(copy, again) => {
                     session = self.reply_aside(session, move |it| it.tell_news(&copy)).await?;

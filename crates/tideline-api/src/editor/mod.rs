@@ -9,6 +9,7 @@ pub(crate) mod claimed_times;
 mod comments;
 mod crossing;
 mod filing;
+mod formats;
 mod history;
 mod live;
 mod marks;

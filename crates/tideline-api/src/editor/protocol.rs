@@ -7,12 +7,14 @@
 //!    the peer [finds in the graph](super::resume) how many of them were saved.
 //! 4. So that it can, an edit is moved only past other people's edits: never past a change of
 //!    permissions, nor past what the same person typed in another window.
+//! 5. Formatting travels with the edit that it belongs to, and both are saved or neither. The peer
+//!    [corrects](super::formats) the editor's formatting before it says anything more about the text.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Char, Op, View, graph::Graph};
 use utoipa::ToSchema;
 
-use super::marks::Marks;
+use super::{formats::Formats, marks::Marks};
 use crate::Problem;
 
 /// Replaces a stretch of text.
@@ -48,6 +50,9 @@ pub(super) enum Request {
     Edit {
         base: u32,
         steps: Vec<Step>,
+        /// What to format, in the text after the steps. Later spans prevail.
+        #[serde(default)]
+        formats: Formats,
         /// The version that was on screen when it was typed, if that was before `base`.
         typed_on: Option<u32>,
     },
@@ -60,9 +65,18 @@ pub(super) enum Request {
 pub(super) enum Reply {
     /// The text at the editor's version, with the first `saved` of its unconfirmed edits, and the
     /// steps from there to now. If that version is not known here, the present text and no count.
-    Opened { text: String, saved: Option<usize>, version: Moment, steps: Vec<Step> },
+    /// The formats are those of the present text.
+    Opened {
+        text: String,
+        saved: Option<usize>,
+        version: Moment,
+        steps: Vec<Step>,
+        formats: Formats,
+    },
     /// What others did. Each step applies to the result of the one before.
     Steps { version: Moment, steps: Vec<Step> },
+    /// All the formatting within some ranges of slots, each given by its start and its end.
+    Formats { ranges: Vec<[u32; 2]>, formats: Formats },
     /// The edit is durable.
     Saved { version: Moment },
     /// The edit could not be moved past what it crossed with, and should be sent again as it now is.

@@ -27,7 +27,8 @@ pub(super) fn recognize(
     let mut saved = 0;
     let mut version = graph.before(since);
     let mut signed = own_ops(dossier, me, since).filter_map(|op| Stroke::of(dossier, root, op));
-    for steps in unconfirmed {
+    // An edit that only formats is known to be saved if a later one is. Otherwise it is sent again.
+    for (index, steps) in unconfirmed.iter().enumerate().filter(|(_, steps)| !steps.is_empty()) {
         let Some(last) = take_edit(&mut signed, steps) else { break };
         let mut next = version.clone();
         next.insert(graph, last);
@@ -38,7 +39,7 @@ pub(super) fn recognize(
                 break;
             }
         }
-        saved += 1;
+        saved = index + 1;
         version = next;
     }
     (saved, version)
@@ -128,6 +129,12 @@ mod tests {
         for (signed, text) in ["tide", "tides", "🌊des", "🌊dess"].into_iter().enumerate() {
             assert_eq!(resume(&typed[..signed], &typed), (signed, text.into()));
         }
+    }
+
+    #[test]
+    fn an_edit_that_only_formats_does_not_hide_the_saved_typing_after_it() {
+        let typed = [Vec::new(), edit(4, 0, "s"), Vec::new()];
+        assert_eq!(resume(&typed, &typed), (2, "tides".into()));
     }
 
     #[test]

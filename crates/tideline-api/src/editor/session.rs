@@ -9,7 +9,7 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::{Char, Document, Dossier, Key, Op, Revision, Role};
+use tideline_core::{Char, Document, Dossier, Key, Op, Replaced, Revision, Role, Spans};
 use tideline_node::Event;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
@@ -17,6 +17,7 @@ use super::{
     char_before,
     crossing::Sent,
     find_document,
+    formats::Told,
     marks::{Marks, Scene},
     news::News,
     presence::Company,
@@ -69,6 +70,8 @@ pub(super) struct Session {
     events: Receiver<Event>,
     news: News,
     sent: Sent,
+    /// There is none until the editor has been sent the text.
+    told: Option<Told>,
     /// The character before what is on screen, and how many follow.
     window: Option<(Char, usize)>,
     company: Company,
@@ -92,6 +95,7 @@ impl Session {
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
+            told: None,
             window: None,
             company: Company::default(),
             watching: Watching::default(),
@@ -118,9 +122,9 @@ impl Session {
                 self.turn = self.writers.take_turn(writer);
                 Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
             }
-            Some(Request::Edit { base, steps, typed_on }) => {
+            Some(Request::Edit { base, steps, formats, typed_on }) => {
                 let news = self.tell_news(desk.dossier());
-                let answer = self.edit(desk, base, steps, typed_on.unwrap_or(base));
+                let answer = self.edit(desk, base, steps, formats.into(), typed_on.unwrap_or(base));
                 Handled::Done(news.into_iter().chain(answer).collect(), None)
             }
             Some(Request::Look { base, from, to, anchor, head }) => {
@@ -139,6 +143,7 @@ impl Session {
             return None;
         }
         let (steps, own) = (news.steps(dossier, &self.document), (self.me, self.document.root));
+        self.told.iter_mut().for_each(|told| told.note_steps(steps.iter()));
         if news.may_change_permissions() || resume::has_typed(dossier, own, news.since) {
             return Some(Reply::Steps { version: self.start_afresh(dossier), steps });
         }
@@ -148,6 +153,17 @@ impl Session {
         self.sent.add(&steps, dossier.graph().end().0);
         self.has_new_text = true;
         Some(Reply::Steps { version: Moment::now(dossier.graph()), steps })
+    }
+
+    /// A copy of the dossier for [`Session::tell_formats`], if the editor's formatting may be wrong.
+    /// It must be taken in the same visit as the last news.
+    pub fn copy_for_formats(&mut self, dossier: &Dossier) -> Option<Box<Dossier>> {
+        self.told.as_mut()?.may_be_wrong(dossier).then(|| dossier.clone().into())
+    }
+
+    /// The formatting that the editor lacks or has only guessed.
+    pub fn tell_formats(&mut self, dossier: &Dossier) -> Option<Reply> {
+        self.told.as_mut()?.correct(dossier)
     }
 
     /// The first reply, which holds the whole text.
@@ -167,11 +183,14 @@ impl Session {
             present => (present.map(|_| 0), None),
         };
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
+        let (told, formats) = Told::everything(dossier, root);
+        self.told = Some(told);
         Reply::Opened {
             text: then.unwrap_or_else(|| dossier.now()).text(root),
             saved,
             version: self.start_afresh(dossier),
             steps: steps.unwrap_or_default(),
+            formats,
         }
     }
 
@@ -186,19 +205,28 @@ impl Session {
         desk: &mut Desk,
         base: u32,
         steps: Vec<Step>,
+        mut formats: Spans,
         typed_on: u32,
     ) -> Option<Reply> {
         if !self.turn.is_current() {
             return None;
         }
-        let Some(steps) = self.sent.carry_edit(base, steps) else { return Some(Reply::Stale) };
-        Some(match self.save(desk, &steps, typed_on) {
+        let Some(steps) = self.sent.carry_edit(base, steps, &mut formats) else {
+            return Some(Reply::Stale);
+        };
+        Some(match self.save(desk, &steps, &formats, typed_on) {
             Ok(version) => Reply::Saved { version },
             Err(problem) => Reply::Refused { problem },
         })
     }
 
-    fn save(&mut self, desk: &mut Desk, steps: &[Step], typed_on: u32) -> Result<Moment, Problem> {
+    fn save(
+        &mut self,
+        desk: &mut Desk,
+        steps: &[Step],
+        formats: &Spans,
+        typed_on: u32,
+    ) -> Result<Moment, Problem> {
         desk.require(Role::Editor)?;
         let root = self.document.root;
         let replacement = |step: &Step| {
@@ -211,11 +239,21 @@ impl Session {
         }
         let watched_since = self.watching.since();
         let seen = (!self.sent.is_last(typed_on)).then(|| graph.before(Op(typed_on)));
+        let replaced = Vec::from_iter(steps.iter().map(|step| Replaced {
+            at: step.at,
+            deleted: step.delete,
+            inserted: step.insert.chars().count() as u32,
+        }));
         desk.sign(|author| {
             watched_since.iter().for_each(|&op| author.recorder().watched_since(op));
             seen.iter().for_each(|seen| author.recorder().limit_to(seen));
-            author.revise(&[Revision::Replace { root, replacements }])
+            author.revise(&[Revision::Replace { root, replacements }])?;
+            author.format(root, &replaced, formats)
         })?;
+        if let Some(told) = &mut self.told {
+            told.note_steps(steps.iter().rev());
+            told.note_formats(formats);
+        }
         // The only news is the edit itself, which the editor has.
         self.read_events();
         Ok(self.start_afresh(desk.dossier()))

@@ -83,12 +83,17 @@ impl Formatting {
         spans.finish()
     }
 
+    /// Whether the same formats count now as when the formatting was worked out.
+    pub fn is_current(&self, dossier: &Dossier) -> bool {
+        dossier.formats.of(self.root).is_copy_of(&self.formats)
+    }
+
     /// Brings the formatting up to the present, and returns the slots that may have changed.
     pub fn refresh(&mut self, dossier: &Dossier) -> Vec<Range<u32>> {
-        let formats = dossier.formats.of(self.root);
-        if formats.is_copy_of(&self.formats) {
+        if self.is_current(dossier) {
             return Vec::new();
         }
+        let formats = dossier.formats.of(self.root);
         let old = std::mem::replace(self, Self::from_formats(dossier, self.root, formats));
         let view = dossier.now();
         let slots = Slots::new(&view, self.root);

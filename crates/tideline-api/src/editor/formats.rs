@@ -1,0 +1,156 @@
+//! Formatting as the editor reads and writes it, and keeping an editor's copy of it right.
+//!
+//! The editor guesses the formatting of new text from the character before it. The peer follows
+//! every change of text with the truth about the slots that changed, so a wrong guess is brief.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{self as core, Char, Dossier, Formatting};
+use utoipa::ToSchema;
+
+use super::protocol::{Reply, Step};
+
+/// With more ranges than this to keep track of, it is cheaper to send all the formatting again.
+const TRACKED_RANGES: usize = 256;
+const EVERY_SLOT: Range<u32> = 0..u32::MAX;
+
+/// Values of attributes over ranges of slots. Slot 0 is the start of the document, and slot `n + 1`
+/// is the character at position `n`. The format's documentation lists the values.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub(super) struct Formats {
+    values: Vec<String>,
+    spans: Vec<FormatSpan>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+struct FormatSpan {
+    attribute: Attribute,
+    from: u32,
+    to: u32,
+    /// An index into `values`. An empty value removes the attribute.
+    value: usize,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Attribute {
+    Paragraph,
+    Bold,
+    Italic,
+    Underline,
+    Strike,
+    Code,
+    Link,
+    Note,
+}
+
+/// In the order of [`Attribute`]'s variants.
+const ATTRIBUTES: [(Attribute, core::Attribute); 8] = [
+    (Attribute::Paragraph, core::Attribute::PARAGRAPH),
+    (Attribute::Bold, core::Attribute::BOLD),
+    (Attribute::Italic, core::Attribute::ITALIC),
+    (Attribute::Underline, core::Attribute::UNDERLINE),
+    (Attribute::Strike, core::Attribute::STRIKE),
+    (Attribute::Code, core::Attribute::CODE),
+    (Attribute::Link, core::Attribute::LINK),
+    (Attribute::Note, core::Attribute::NOTE),
+];
+
+impl From<core::Spans> for Formats {
+    /// Leaves out the attributes that have no meaning yet.
+    fn from(core::Spans { values, spans }: core::Spans) -> Self {
+        let named = spans.into_iter().filter_map(|core::Span { attribute, slots, value }| {
+            let &(attribute, _) = ATTRIBUTES.iter().find(|it| it.1 == attribute)?;
+            Some(FormatSpan { attribute, from: slots.start, to: slots.end, value })
+        });
+        Self { values, spans: named.collect() }
+    }
+}
+
+impl From<Formats> for core::Spans {
+    fn from(Formats { values, spans }: Formats) -> Self {
+        let numbered = spans.into_iter().map(|FormatSpan { attribute, from, to, value }| {
+            core::Span { attribute: ATTRIBUTES[attribute as usize].1, slots: from..to, value }
+        });
+        Self { values, spans: numbered.collect() }
+    }
+}
+
+/// What an editor has been told of its document's formatting.
+pub(super) struct Told {
+    root: Char,
+    formatting: Formatting,
+    /// The slots whose formatting the editor has only guessed.
+    guessed: Vec<Range<u32>>,
+    /// Whether the editor has set any formatting of its own in those.
+    has_formatted: bool,
+}
+
+impl Told {
+    /// All the formatting of a document, and the record that it has been told.
+    pub fn everything(dossier: &Dossier, root: Char) -> (Self, Formats) {
+        let formatting = dossier.now().formatting(root);
+        let formats = formatting.spans(&dossier.now(), &[EVERY_SLOT]).into();
+        (Self { root, formatting, guessed: Vec::new(), has_formatted: false }, formats)
+    }
+
+    /// Notes changes to the editor's text, each of which applies to the result of the one before.
+    pub fn note_steps<'a>(&mut self, steps: impl Iterator<Item = &'a Step>) {
+        for step in steps {
+            let (start, inserted) = (step.at + 1, step.insert.chars().count() as u32);
+            let carry = |slot: u32| match slot.checked_sub(start) {
+                Some(beyond) => beyond.saturating_sub(step.delete).saturating_add(start + inserted),
+                None => slot,
+            };
+            self.guessed.iter_mut().for_each(|it| *it = carry(it.start)..carry(it.end));
+            self.guess(start..start + inserted);
+        }
+    }
+
+    /// Notes formatting that the editor has set.
+    pub fn note_formats(&mut self, formats: &core::Spans) {
+        self.has_formatted |= !formats.spans.is_empty();
+        formats.spans.iter().for_each(|span| self.guess(span.slots.clone()));
+    }
+
+    /// Whether there may be something for [`Told::correct`] to say. This is quick.
+    pub fn may_be_wrong(&mut self, dossier: &Dossier) -> bool {
+        if !self.formatting.is_current(dossier) {
+            return true;
+        }
+        if !self.has_formatted && !dossier.now().has_formats(self.root) {
+            self.guessed.clear();
+        }
+        !self.guessed.is_empty()
+    }
+
+    /// The truth about whatever the editor may have wrong. `dossier` must show the editor's text.
+    pub fn correct(&mut self, dossier: &Dossier) -> Option<Reply> {
+        let mut ranges = std::mem::take(&mut self.guessed);
+        self.has_formatted = false;
+        ranges.extend(self.formatting.refresh(dossier));
+        ranges.iter_mut().for_each(|it| it.end = it.end.min(dossier.length(self.root) + 1));
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|later, earlier| {
+            let touches = later.start <= earlier.end;
+            if touches {
+                earlier.end = earlier.end.max(later.end);
+            }
+            touches
+        });
+        (!ranges.is_empty()).then(|| Reply::Formats {
+            formats: self.formatting.spans(&dossier.now(), &ranges).into(),
+            ranges: ranges.into_iter().map(|range| [range.start, range.end]).collect(),
+        })
+    }
+
+    fn guess(&mut self, slots: Range<u32>) {
+        if self.guessed.len() >= TRACKED_RANGES {
+            self.guessed = Vec::from([EVERY_SLOT]);
+        } else if !slots.is_empty() {
+            self.guessed.push(slots);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+// The formatting of the text on screen, and the spans that each edit must have the peer sign.
+
+import {
+  type EditorState,
+  type Line,
+  StateEffect,
+  StateField,
+  type Transaction,
+} from "@codemirror/state";
+import { EMPHASES, type Emphasis, Formatting, type Span } from "../format/formatting";
+import { type Numbering, numberingOf } from "../format/numbering";
+import { NOTE_SIGN, nextStyle, parseStyle, spellStyle, type Style } from "../format/styles";
+
+/** How the user wants some slots formatted, in the text after the transaction. */
+export const wantFormats = StateEffect.define<readonly Span[]>();
+/** All the formatting after the transaction, which is not the user's. */
+export const showFormatting = StateEffect.define<Formatting>();
+/** The emphases of whatever is typed next, until the cursor moves. */
+export const wantNext = StateEffect.define<Emphases>();
+
+export type Emphases = Partial<Record<Emphasis, string>>;
+
+interface Formatted {
+  formatting: Formatting;
+  /** What the last transaction set, leaving out what was so already. */
+  set: Span[];
+  next: Emphases;
+  /** Worked out when it is first needed, and shared by states with the same lines and notes. */
+  numbering: { known?: Numbering };
+}
+
+export const formatted = StateField.define<Formatted>({
+  create: ({ doc }) => unedited(Formatting.plain(doc.length)),
+  update(old, transaction) {
+    const { effects, changes, docChanged, selection } = transaction;
+    const shown = effects.find((effect) => effect.is(showFormatting))?.value;
+    const wanted = effects.flatMap((effect) => (effect.is(wantFormats) ? effect.value : []));
+    const chosen = effects.find((effect) => effect.is(wantNext))?.value;
+    if (!shown && !wanted.length && !chosen && !docChanged && !selection) return old;
+
+    const guessed = old.formatting.map(changes);
+    const set = shown ? [] : spansToSet(transaction, guessed, wanted);
+    const hasMoved = docChanged || (selection && !selection.eq(transaction.startState.selection));
+    const isRenumbered =
+      changesLinesOrNotes(transaction) ||
+      (shown && !docChanged) ||
+      set.some(({ attribute }) => attribute === "paragraph" || attribute === "note");
+    return {
+      formatting: shown ?? guessed.set(set),
+      set,
+      next: chosen ?? (shown || !hasMoved ? old.next : {}),
+      numbering: isRenumbered ? {} : old.numbering,
+    };
+  },
+});
+
+function unedited(formatting: Formatting): Formatted {
+  return { formatting, set: [], next: {}, numbering: {} };
+}
+
+export function formattingOf(state: EditorState): Formatting {
+  return state.field(formatted).formatting;
+}
+
+export function numbering(state: EditorState): Numbering {
+  const { numbering, formatting } = state.field(formatted);
+  return (numbering.known ??= numberingOf(state.doc, formatting));
+}
+
+export function styleOf(state: EditorState, line: Line): Style {
+  return parseStyle(formattingOf(state).at("paragraph", line.from));
+}
+
+/** Gives a style to the paragraph that starts at a position. */
+export function styleSpan(start: number, style: Style): Span {
+  return { attribute: "paragraph", from: start, to: start + 1, value: spellStyle(style) };
+}
+
+/** An emphasis of text that is typed in place of a range. */
+export function emphasisAt(state: EditorState, emphasis: Emphasis, from: number, to: number) {
+  const line = state.doc.lineAt(from);
+  const followsNext = from < to || (from === line.from && line.length > 0);
+  const { next, formatting } = state.field(formatted);
+  return next[emphasis] ?? formatting.at(emphasis, from + Number(followsNext));
+}
+
+/** The fewest spans that turn `guessed` into what typing gives, with `wanted` on top of that. */
+function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[]): Span[] {
+  const typed: Span[] = [];
+  const doubtful: Span[] = [];
+  const { startState: state } = transaction;
+  transaction.changes.iterChanges((from, to, start, end, inserted) => {
+    const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
+    if (start === end) {
+      // A paragraph keeps its style when all that was before it on the joined line has gone.
+      const isUncovered = from === line.from && last.from > from && to < state.doc.length;
+      if (isUncovered) typed.push(styleSpan(start, styleOf(state, last)));
+      return;
+    }
+    const slots = { from: start + 1, to: end + 1 };
+    for (const attribute of EMPHASES)
+      typed.push({ attribute, ...slots, value: emphasisAt(state, attribute, from, to) });
+    const style = nextStyle(styleOf(state, line));
+    for (let number = 2; inserted.lines >= number && style.kind !== "plain"; number++)
+      typed.push(styleSpan(start + inserted.line(number).from, style));
+
+    // These may end at a hidden character, in which case the peer would let new text inherit them.
+    const endsHere = (attribute: "link" | "paragraph") =>
+      formattingOf(state).at(attribute, from) && !guessed.at(attribute, start + 1);
+    if (endsHere("link")) doubtful.push({ attribute: "link", ...slots, value: "" });
+    if (inserted.lines > 1 && endsHere("paragraph"))
+      doubtful.push({ attribute: "paragraph", ...slots, value: "" });
+  });
+
+  const result = guessed.set([...typed, ...wanted]);
+  let known = guessed.set(doubtful.map((span) => ({ ...span, value: UNKNOWN })));
+  const set: Span[] = [];
+  for (const { attribute, from, to } of [...doubtful, ...typed, ...wanted]) {
+    const differing = result
+      .spans(from, to, [attribute])
+      .filter(({ from, to, value }) =>
+        known.runs[attribute].between(from, to).some((it) => it.value !== value),
+      );
+    known = known.set(differing);
+    for (const span of differing) set.push(span);
+  }
+  return set;
+}
+
+/** Differs from every value that is wanted. */
+const UNKNOWN = "\0";
+
+function changesLinesOrNotes({ changes, startState: { doc } }: Transaction): boolean {
+  let isChanged = false;
+  changes.iterChanges((from, to, _start, _end, inserted) => {
+    const touched = doc.sliceString(from, to) + inserted.toString();
+    isChanged ||= touched.includes("\n") || touched.includes(NOTE_SIGN);
+  });
+  return isChanged;
+}

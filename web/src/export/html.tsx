@@ -1,0 +1,84 @@
+// Paragraphs as elements, for the printer and for the clipboard.
+
+import { type ComponentChild, h, render } from "preact";
+import { type Item, spellStyle, TAGS } from "../format/styles";
+import { blocksOf, cellsOf, type Paragraph, type Run } from "./paragraphs";
+
+const LIST_LOOKS = [{}, { type: "a", class: "letters" }, { type: "i", class: "roman" }] as const;
+
+export function toElements(paragraphs: Paragraph[]): ComponentChild[] {
+  return blocksOf(paragraphs).map((block) => {
+    const [{ style, number, runs }] = block;
+    if ("depth" in style) return lists(block, 0);
+    if (style.kind === "row") return table(block);
+    const content = runs.map(styled);
+    if (style.kind === "heading") return h(`h${style.level}`, { dir: "auto" }, content);
+    if (style.kind === "quote") return <blockquote dir="auto">{content}</blockquote>;
+    const note = style.kind === "note" && { "data-style": spellStyle(style), "data-label": number };
+    return (
+      <p dir="auto" {...note}>
+        {content}
+      </p>
+    );
+  });
+}
+
+/** The same as markup, whose spaces are to be taken as they are. */
+export function toHtml(paragraphs: Paragraph[]): string {
+  const holder = document.createElement("div");
+  render(<div style={{ whiteSpace: "pre-wrap" }}>{toElements(paragraphs)}</div>, holder);
+  return holder.innerHTML;
+}
+
+function table(rows: Paragraph[]) {
+  const cells = rows.map(cellsOf);
+  return (
+    <table>
+      <tbody>
+        {cells.map((row) => (
+          <tr>
+            {row.map((runs) => (
+              <td dir="auto">{runs.map(styled)}</td>
+            ))}
+          </tr>
+        ))}
+      </tbody>
+    </table>
+  );
+}
+
+/** The lists that some items make, none of which is shallower than `depth`. */
+function lists(items: Paragraph[], depth: number): ComponentChild[] {
+  const groups: { kind?: Item["kind"]; entries: { item?: Paragraph; below: Paragraph[] }[] }[] = [];
+  for (const item of items) {
+    const style = item.style as Item;
+    if (style.depth > depth) {
+      if (!groups.length) groups.push({ entries: [{ below: [] }] });
+      groups.at(-1)!.entries.at(-1)!.below.push(item);
+    } else {
+      if (groups.at(-1)?.kind !== style.kind) groups.push({ kind: style.kind, entries: [] });
+      groups.at(-1)!.entries.push({ item, below: [] });
+    }
+  }
+  return groups.map(({ kind, entries }) => {
+    if (!kind) return <ul>{lists(entries[0].below, depth + 1)}</ul>;
+    const children = entries.map(({ item, below }) => (
+      <li dir="auto" value={item!.number}>
+        {item!.runs.map(styled)}
+        {lists(below, depth + 1)}
+      </li>
+    ));
+    if (kind === "bullet") return <ul>{children}</ul>;
+    return (
+      <ol {...LIST_LOOKS[depth % 3]} start={entries[0].item!.number}>
+        {children}
+      </ol>
+    );
+  });
+}
+
+function styled({ text, emphases, link, note }: Run): ComponentChild {
+  if (note) return <sup data-note={note.label}>{note.number}</sup>;
+  const content = emphases.reduce<ComponentChild>((inner, it) => h(TAGS[it], null, inner), text);
+  return link ? <a href={link}>{content}</a> : content;
+}

@@ -1,0 +1,80 @@
+// A document as Markdown. Every character that Markdown could take for formatting is escaped.
+
+import type { Emphasis } from "../format/formatting";
+import { type Item, TAGS } from "../format/styles";
+import { blocksOf, cellsOf, type Paragraph, type Run, withoutNotes } from "./paragraphs";
+
+const DELIMITERS: Partial<Record<Emphasis, string>> = { bold: "**", italic: "*", strike: "~~" };
+const WORD_CHAR = /[\p{L}\p{N}]/u;
+
+export function toMarkdown(paragraphs: Paragraph[]): string {
+  const { body, notes } = withoutNotes(paragraphs);
+  const definitions = [...notes].map(
+    ([number, texts]) => `[^${number}]: ${texts.map(({ runs }) => inline(runs)).join("\n\n    ")}`,
+  );
+  return [...blocksOf(body).map(block), ...definitions].filter((it) => it).join("\n\n") + "\n";
+}
+
+function block(paragraphs: Paragraph[]): string {
+  const [{ style, runs }] = paragraphs;
+  if ("depth" in style) return list(paragraphs);
+  if (style.kind === "row") return table(paragraphs);
+  if (style.kind === "heading") return `${"#".repeat(style.level)} ${inline(runs)}`;
+  return (style.kind === "quote" ? "> " : "") + inline(runs);
+}
+
+function list(items: Paragraph[]): string {
+  /** The depth of each item that the next could be inside, and the column at which its text starts. */
+  let open: { depth: number; column: number }[] = [];
+  const lines = items.map(({ style, number, runs }) => {
+    const { depth } = style as Item;
+    open = open.filter((outer) => outer.depth < depth);
+    const marker =
+      " ".repeat(open.at(-1)?.column ?? 0) + (number === undefined ? "- " : `${number}. `);
+    open.push({ depth, column: marker.length });
+    return marker + inline(runs);
+  });
+  return lines.join("\n");
+}
+
+function table(paragraphs: Paragraph[]): string {
+  const rows = paragraphs.map((row) => cellsOf(row).map(inline));
+  const width = rows.reduce((most, { length }) => Math.max(most, length), 0);
+  rows.splice(1, 0, Array(width).fill("---"));
+  const line = (row: string[]) => Array.from({ length: width }, (_, index) => row[index] ?? "");
+  return rows.map((row) => `| ${line(row).join(" | ")} |`).join("\n");
+}
+
+function inline(runs: Run[]): string {
+  const parts = runs.map((run, index) => {
+    if (run.note) return `[^${run.note.number}]`;
+    const isAlone = [runs[index - 1], runs[index + 1]].every((it) => !it?.emphases.length);
+    const characters = [...run.text];
+    // Delimiters work only where they hug a word and touch no others. Tags work anywhere.
+    const isHugged =
+      isAlone && [characters[0], characters.at(-1)!].every((it) => WORD_CHAR.test(it));
+    const areDelimited =
+      isHugged &&
+      run.emphases.every((it) => DELIMITERS[it]) &&
+      (run.emphases.length < 2 || !run.emphases.includes("strike"));
+    const wrap = (inner: string, emphasis: Emphasis) =>
+      areDelimited
+        ? DELIMITERS[emphasis] + inner + DELIMITERS[emphasis]
+        : `<${TAGS[emphasis]}>${inner}</${TAGS[emphasis]}>`;
+    const text = run.emphases.reduce(wrap, escape(run.text));
+    return run.link ? `[${text}](<${run.link.replace(/[\\<>&|]/g, "\\$&")}>)` : text;
+  });
+  return parts
+    .join("")
+    .replace(/(?<=\[\^\d+\])[(:]|!(?=\[)/g, "\\$&")
+    .replace(/^[-+=]|(?<=^\d+)[.)](?=\s|$)/, "\\$&")
+    .replace(/^\s|\s$/g, entity);
+}
+
+function escape(text: string): string {
+  return text.replace(/[\\`*_[\]<>&~|#^]/g, "\\$&").replace(/[\t\r]/g, entity);
+}
+
+function entity(char: string): string {
+  return `&#${char.charCodeAt(0)};`;
+}

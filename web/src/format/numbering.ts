@@ -1,0 +1,87 @@
+// The numbers of list items and footnotes. They are stored nowhere, and follow from the order.
+
+import type { Text } from "@codemirror/state";
+import type { Formatting } from "./formatting";
+import { isItem, NOTE_SIGN, parseStyle, type Style } from "./styles";
+
+const BULLETS = ["•", "◦", "▪"];
+const ROMAN = Object.entries({ c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 });
+/** Beyond this, letters and Roman numerals give way to digits. */
+const MOST_SPELT = 390;
+
+export interface Numbering {
+  /** The number of each numbered item, by the number of its line. */
+  items: Map<number, number>;
+  /** The number of each footnote that is referred to, by its label. */
+  notes: Map<string, number>;
+}
+
+export function numberingOf(text: Text, formatting: Formatting): Numbering {
+  const items = new Map<number, number>();
+  let [counts, lastItem] = [[] as number[], -1];
+  for (const [line, style] of styledLines(text, formatting)) {
+    if (!isItem(style)) continue;
+    const start = style.kind === "number" ? style.start : undefined;
+    if (line > lastItem + 1 && start !== "+") counts = [];
+    lastItem = line;
+    counts.length = style.depth + Number(style.kind === "number");
+    if (style.kind === "number") {
+      counts[style.depth] = typeof start === "number" ? start : (counts[style.depth] ?? 0) + 1;
+      items.set(line, counts[style.depth]);
+    }
+  }
+
+  const notes = new Map<string, number>();
+  for (const { from, to, value } of formatting.runs.note.between(1, text.length + 1))
+    if (value && !notes.has(value) && text.sliceString(from - 1, to - 1).includes(NOTE_SIGN))
+      notes.set(value, notes.size + 1);
+  return { items, notes };
+}
+
+/** The number and the style of each line that has one. */
+export function styledLines(text: Text, formatting: Formatting): [line: number, style: Style][] {
+  const stretches = formatting.runs.paragraph.between(0, text.length + 1);
+  const [styled, known] = [[] as [number, Style][], new Map<string, Style>()];
+  let [line, start, index] = [1, 0, 0];
+  for (
+    const lines = text.iterLines();
+    !lines.next().done;
+    start += lines.value.length + 1, line++
+  ) {
+    while (stretches[index].to <= start) index++;
+    const { value } = stretches[index];
+    if (!value) continue;
+    if (!known.has(value)) known.set(value, parseStyle(value));
+    styled.push([line, known.get(value)!]);
+  }
+  return styled;
+}
+
+export function bulletAt(depth: number): string {
+  return BULLETS[depth % BULLETS.length];
+}
+
+/** As lawyers number them: 1., then (a), then (i). */
+export function itemLabel(depth: number, number: number): string {
+  if (depth % 3 === 0) return `${number}.`;
+  if (number < 1 || number > MOST_SPELT) return `(${number})`;
+  return `(${depth % 3 === 1 ? letters(number) : roman(number)})`;
+}
+
+/** The number for which an item at this depth has this label, if there is any. */
+export function numberLabelled(depth: number, label: string): number | undefined {
+  const candidates = Array.from({ length: MOST_SPELT }, (_, index) => index + 1);
+  return [Number(/\d{1,9}/.exec(label)?.[0] ?? 0), ...candidates].find(
+    (number) => itemLabel(depth, number) === label,
+  );
+}
+
+/** After z come aa and bb, as in Word. */
+function letters(number: number): string {
+  return String.fromCharCode(97 + ((number - 1) % 26)).repeat(Math.ceil(number / 26));
+}
+
+function roman(number: number): string {
+  const [numeral, worth] = ROMAN.find(([, worth]) => worth <= number) ?? ["", 0];
+  return worth ? numeral + roman(number - worth) : "";
+}

@@ -1,0 +1,74 @@
+// What the values of attributes mean. Anyone can sign any value, and an unknown one means nothing.
+
+export type Style =
+  | { kind: "plain" | "quote" | "row" }
+  | { kind: "heading"; level: number }
+  | { kind: "bullet"; depth: number }
+  /** An item follows the one above it, unless it says where to start or to carry on after a gap. */
+  | { kind: "number"; depth: number; start?: number | "+" }
+  | { kind: "note"; label: string };
+
+export type Item = Extract<Style, { depth: number }>;
+
+export const PLAIN: Style = { kind: "plain" };
+export const DEEPEST = 8;
+/** The character that a reference to a footnote is set on. */
+export const NOTE_SIGN = "†";
+/** A row with more cells than this is shown as a plain paragraph. It is also Word's limit. */
+export const MOST_CELLS = 63;
+/** The format's limit on a value, which an address in ASCII has as many bytes as characters. */
+const LONGEST_VALUE = 2048;
+
+export function parseStyle(value: string): Style {
+  if (value === "quote" || value === "row") return { kind: value };
+  const [, kind, number, start] =
+    /^(heading|bullet|number) (\d)(?: (\+|\d{1,9}))?$/.exec(value) ?? [];
+  const depth = Number(number);
+  if (kind === "heading" && depth >= 1 && depth <= 6) return { kind, level: depth };
+  if (kind === "bullet" && depth <= DEEPEST) return { kind, depth };
+  if (kind === "number" && depth <= DEEPEST)
+    return { kind, depth, start: start === "+" ? start : start ? Number(start) : undefined };
+  return value.startsWith("note ") ? { kind: "note", label: value.slice(5) } : PLAIN;
+}
+
+export function spellStyle(style: Style): string {
+  switch (style.kind) {
+    case "plain":
+      return "";
+    case "heading":
+      return `heading ${style.level}`;
+    case "bullet":
+      return `bullet ${style.depth}`;
+    case "number":
+      return `number ${style.depth} ${style.start ?? ""}`.trimEnd();
+    case "note":
+      return `note ${style.label}`;
+    default:
+      return style.kind;
+  }
+}
+
+export function isItem(style: Style): style is Item {
+  return "depth" in style;
+}
+
+/** The style of a paragraph that is begun in one with this style. */
+export function nextStyle(style: Style): Style {
+  if (style.kind === "heading") return PLAIN;
+  return style.kind === "number" ? { kind: "number", depth: style.depth } : style;
+}
+
+/** The address in full, if it is one that is safe to follow. */
+export function safeAddress(address: string): string | undefined {
+  const url = URL.canParse(address) ? new URL(address) : undefined;
+  const isSafe = url && ["http:", "https:", "mailto:"].includes(url.protocol);
+  return isSafe && url.href.length <= LONGEST_VALUE ? url.href : undefined;
+}
+
+/** A label for a footnote, which no colleague will also choose. */
+export function newNoteLabel(): string {
+  return crypto.randomUUID().slice(0, 8);
+}
+
+/** The element that shows each emphasis. */
+export const TAGS = { bold: "strong", italic: "em", underline: "u", strike: "s", code: "code" };

@@ -1,0 +1,37 @@
+// How footnotes and lists are written in the HTML of Word, LibreOffice, the importers and this editor.
+
+type Attributes = Record<string, string | undefined>;
+
+/** Word, LibreOffice, Mammoth and markdown-it, in that order. */
+const REFERENCE =
+  /#(?:_(ftn\d+|edn\d+)|(sd(?:foot|end)note\d+)sym|((?:foot|end)note-\d+)|(fn\d+))$/;
+const NOTE = /^(?:ftn\d+|edn\d+|sd(?:foot|end)note\d+|(?:foot|end)note-\d+|fn\d+)$/;
+const BACKLINK =
+  /#(?:_(?:ftn|edn)ref\d+|sd(?:foot|end)note\d+anc|(?:foot|end)note-ref-\d+|fnref[\d:]+)$/;
+
+/** The name of the footnote that an element refers to, if any. */
+export function noteReferred(tag: string, attributes: Attributes): string | undefined {
+  const match = tag === "a" ? REFERENCE.exec(attributes.href ?? "") : null;
+  return attributes["data-note"] ?? match?.slice(1).find((name) => name);
+}
+
+/** The name of the footnote whose text is in an element, if any. */
+export function noteDefined(attributes: Attributes): string | undefined {
+  const own = /^note (.+)/.exec(attributes["data-style"] ?? "")?.[1];
+  return own ?? NOTE.exec(attributes.id ?? "")?.[0];
+}
+
+/** Whether a link only leads from a footnote back to its reference. */
+export function isBacklink(attributes: Attributes): boolean {
+  return BACKLINK.test(attributes.href ?? "");
+}
+
+/** Word has no list elements. An item is a paragraph with a level, which starts with its label. */
+export function wordDepth(css: string): number | undefined {
+  const level = /mso-list:\s*l\d+\s+level([1-9])/.exec(css)?.[1];
+  return level ? Number(level) - 1 : undefined;
+}
+
+export function isWordLabel(css: string): boolean {
+  return /mso-list:\s*ignore/.test(css);
+}
