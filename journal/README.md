@@ -44,10 +44,11 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Authors record what they had seen of a sentence, so every peer can ask whether anyone saw it as it reads |
+| [Formatting](formatting.md) | One edit sets a value over a range; the editor stays CodeMirror, with the formatting beside the text |
 | [Trying the editor](trying-the-editor.md) | A vote must survive its subject's contest |
 | [What changed](what-changed.md) | A bookmark is a version, and nothing is read until its reader says so |
 | [Imports](imports.md) | Only the words that differ are replaced, and a change that has arrived in part says so |
-| [Unaltered evidence](unaltered-evidence.md) | Formatting hides no character, and a file that cannot be read for sure is refused |
+| [Unaltered evidence](unaltered-evidence.md) | No character is taken for formatting, and a file that cannot be read for sure is refused |
 | [Letting a browser in](browser-entry.md) | By the path of a private page, since even a one-time code in an address can be stolen first |
 
 ## Speed

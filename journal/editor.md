@@ -60,7 +60,7 @@ At 60 frames a second the 16 ms is missed, and an empty text box misses it by as
 frame. Without that wait it is met narrowly at rest, and missed with the whole cooperative typing in one document. Three
 runs just before, at a load of 15 to 54, gave 14.7, 16.9 and 14.9 at rest, and a slowest keystroke of 59.
 
-Only what is on screen is parsed, and the peer sends authorship only for that. A removal's changes are applied 48 at a
+Only the formatting on screen is drawn, and the peer sends authorship only for that. A removal's changes are applied 48 at a
 time, so keys get their turn; saving waits until they are all in, which is the slowest save above.
 
 A profile found one hot spot: turning code points into UTF-16 units scanned the same leaf for each of hundreds of marks,

@@ -10,7 +10,7 @@ leading spaces, and turned the sign of "+ 5 degrees" into a bullet.
 |---|---|
 | Escape pasted text with backslashes | The stored text, which is what `cat`, search and the evidence file give, would be the altered one. Typing is not helped. |
 | Hide only marks at the edges of words | Mends the example. `**REDACTED**`, "# 5 on the list" and "> 100 mg" are still changed. |
-| Store formatting apart from the text | Right, and a change of format with its own merging rules. It is still to be done. |
+| Store formatting apart from the text | Right, and a change of format with its own merging rules. [It came later](formatting.md), and replaced the rest of this section. |
 | **Hide nothing** | Plain text cannot say which stars are formatting, so this is the only rule that is never wrong |
 
 Formatting now only adds a style, and its marks stay on the screen, in grey, on paper and in Word. That undoes a nicety: they used

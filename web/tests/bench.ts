@@ -4,6 +4,11 @@
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { expect, type Page } from "@playwright/test";
+import { ATTRIBUTES, type RichText, type Span } from "../src/format/formatting";
+import { toFormats } from "../src/format/wire";
+import { fromMarkdown } from "../src/import/markdown";
+import { textOf } from "../src/text/units";
+import { dice } from "./support/dice";
 import { type Laptop, TIDELINE } from "./support/laptop";
 import { downloaded, type Office, press, test, truth, visit } from "./support/office";
 
@@ -248,5 +253,49 @@ test("two million operations", async ({ office }) => {
   await press(page, "Compare");
   await measureSlider(page, "slider moved to comparison shown", "From");
   await measureDrag(page, "mouse to paint, dragging a comparison", "From");
+  await measureFloor(page);
+});
+
+/** Five thousand numbered paragraphs under headings, each with two emphases. */
+function pleading(): RichText {
+  const paragraph = `${SENTENCE}The **north pier** was *sold* in March to a firm of no repute. ${SENTENCE}That is all, for now.`;
+  return fromMarkdown(`## Particulars\n\n${`1. ${paragraph}\n`.repeat(20)}\n`.repeat(250));
+}
+
+/** What an attacker might send: short spans all over the text, which overlap. */
+function flooded({ text }: RichText): RichText {
+  const roll = dice(1);
+  const spans = Array.from({ length: 100_000 }, (_, index): Span => {
+    const from = 1 + ((roll(1000) * 1000 + roll(1000)) % (text.length - 20));
+    return {
+      attribute: ATTRIBUTES[roll(8)],
+      from,
+      to: from + 1 + roll(16),
+      value: `https://example.org/${index}`,
+    };
+  });
+  return { text, spans };
+}
+
+test("a formatted megabyte", async ({ office }) => {
+  const [writer] = await makeHomes(office);
+  const page = await office.open(writer);
+  await page.addInitScript(installStopwatch);
+  for (const { text, spans } of [pleading(), flooded(pleading())]) {
+    const name = `${text.length} characters in ${spans.length} spans`;
+    const make = { name, text, formats: toFormats(textOf(text), spans) };
+    const { op: id } = await office.ask(writer, "filing", { make });
+    await page.evaluate(
+      (hash) => (location.hash = hash),
+      `#/${office.dossier}/write/${id}/${text.length >> 1}`,
+    );
+    const loads = [];
+    while (loads.length < LOADS)
+      loads.push(await page.waitForTimeout(1000).then(() => reload(page)));
+    report(`first text, ${name}`, loads);
+    await page.waitForTimeout(1000);
+    await measureTyping(page, name, SENTENCE.repeat(5));
+    expect((await office.text(writer, name)).includes(SENTENCE.repeat(5))).toBe(true);
+  }
   await measureFloor(page);
 });

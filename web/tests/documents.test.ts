@@ -100,7 +100,7 @@ test("a file is imported, found by search, and exported in each form", async ({ 
 
   await press(page, "File");
   expect(String(await downloaded(page, "Export as Markdown"))).toBe(
-    text.replace(/[<>[\]]/g, "\\$&"),
+    text.trimEnd().replace(/[<>[\]]/g, "\\$&"),
   );
   await press(page, "File");
   const word = strFromU8(unzipSync(await downloaded(page, "Export for Word"))["word/document.xml"]);

@@ -94,15 +94,12 @@ class Writer {
 
   /** A new list is begun wherever Word's own counting would not give the number on screen. */
   private listOf({ depth }: Item, number?: number): number {
-    this.counters.length = Math.min(this.counters.length, depth + 1);
     if (number === undefined) return 1;
-    const [own, outer] = [this.counters[depth], this.counters[depth - 1]];
-    const expected =
-      own ?? (outer && this.lists[outer.id - 2].depth < depth && { ...outer, next: 1 });
+    this.counters.length = depth + 1;
+    const outer = this.counters[depth - 1];
+    const expected = this.counters[depth] ?? (outer && { ...outer, next: 1 });
     const id =
-      expected && expected.next === number
-        ? expected.id
-        : this.lists.push({ depth, start: number }) + 1;
+      expected?.next === number ? expected.id : this.lists.push({ depth, start: number }) + 1;
     this.counters[depth] = { id, next: number + 1 };
     return id;
   }

@@ -12,7 +12,7 @@ export function toMarkdown(paragraphs: Paragraph[]): string {
   const definitions = [...notes].map(
     ([number, texts]) => `[^${number}]: ${texts.map(({ runs }) => inline(runs)).join("\n\n    ")}`,
   );
-  return [...blocksOf(body).map(block), ...definitions].filter((it) => it).join("\n\n") + "\n";
+  return [...blocksOf(body).map(block), ...definitions].filter((it) => it).join("\n\n");
 }
 
 function block(paragraphs: Paragraph[]): string {

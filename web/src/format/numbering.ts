@@ -18,17 +18,17 @@ export interface Numbering {
 
 export function numberingOf(text: Text, formatting: Formatting): Numbering {
   const items = new Map<number, number>();
-  let [counts, lastItem] = [[] as number[], -1];
+  let [counts, lastItem, hasGap] = [[] as number[], 0, false];
   for (const [line, style] of styledLines(text, formatting)) {
     if (!isItem(style)) continue;
-    const start = style.kind === "number" ? style.start : undefined;
-    if (line > lastItem + 1 && start !== "+") counts = [];
-    lastItem = line;
-    counts.length = style.depth + Number(style.kind === "number");
-    if (style.kind === "number") {
-      counts[style.depth] = typeof start === "number" ? start : (counts[style.depth] ?? 0) + 1;
-      items.set(line, counts[style.depth]);
-    }
+    [hasGap, lastItem] = [hasGap || line > lastItem + 1, line];
+    counts.length = style.depth + 1;
+    if (style.kind !== "number") continue;
+    const { depth, start } = style;
+    if (hasGap && start === undefined) counts = [];
+    counts[depth] = typeof start === "number" ? start : (counts[depth] ?? 0) + 1;
+    items.set(line, counts[depth]);
+    hasGap = false;
   }
 
   const notes = new Map<string, number>();
@@ -64,7 +64,6 @@ export function bulletAt(depth: number): string {
 /** As lawyers number them: 1., then (a), then (i). */
 export function itemLabel(depth: number, number: number): string {
   if (depth % 3 === 0) return `${number}.`;
-  if (number < 1 || number > MOST_SPELT) return `(${number})`;
   return `(${depth % 3 === 1 ? letters(number) : roman(number)})`;
 }
 
@@ -77,11 +76,17 @@ export function numberLabelled(depth: number, label: string): number | undefined
 }
 
 /** After z come aa and bb, as in Word. */
-function letters(number: number): string {
+export function letters(number: number): string {
+  if (!isSpelt(number)) return String(number);
   return String.fromCharCode(97 + ((number - 1) % 26)).repeat(Math.ceil(number / 26));
 }
 
-function roman(number: number): string {
-  const [numeral, worth] = ROMAN.find(([, worth]) => worth <= number) ?? ["", 0];
-  return worth ? numeral + roman(number - worth) : "";
+export function roman(number: number): string {
+  if (!isSpelt(number)) return String(number);
+  const [numeral, worth] = ROMAN.find(([, worth]) => worth <= number)!;
+  return number > worth ? numeral + roman(number - worth) : numeral;
+}
+
+function isSpelt(number: number): boolean {
+  return number >= 1 && number <= MOST_SPELT;
 }

@@ -1,12 +1,14 @@
 // Formatted text from a Word document, by way of Mammoth's HTML, with a list of what was left out.
 
-import { strFromU8, unzipSync, zipSync } from "fflate";
+import { strFromU8, strToU8, unzipSync, zipSync } from "fflate";
 import mammoth from "mammoth";
 import type { RichText } from "../format/formatting";
+import { type Label, Labeller } from "./docx-numbering";
 import { fromHtml } from "./html";
 
 /** The most XML that is unpacked. A book is a tenth of this. */
 const MOST_BYTES = 64 << 20;
+const BODY = "word/document.xml";
 
 const STYLE_MAP = [
   "u => u",
@@ -16,6 +18,11 @@ const STYLE_MAP = [
     (name) => `p[style-name='${name}'] => blockquote:fresh`,
   ),
 ];
+const OPTIONS = {
+  styleMap: STYLE_MAP,
+  includeEmbeddedStyleMap: false,
+  convertImage: mammoth.images.imgElement(async () => ({ src: "" })),
+};
 
 /** What a document here cannot hold, and how to tell that the body of a Word file has it. */
 const LEFT_OUT: [what: string, sign: RegExp][] = [
@@ -29,28 +36,52 @@ const LEFT_OUT: [what: string, sign: RegExp][] = [
 ];
 
 export async function fromDocx(bytes: Uint8Array): Promise<RichText & { cautions: string[] }> {
-  const parts = unpack(bytes);
-  const packed = zipSync(parts, { level: 0 });
+  const { "word/numbering.xml": numbering, ...parts } = unpack(bytes);
+  const [body, styles, lists] = [parts[BODY], parts["word/styles.xml"], numbering].map((part) =>
+    part ? strFromU8(part) : "",
+  );
+  // Mammoth is given no lists. It passes each label through as text, which is then marked as Word would.
+  const [labeller, labels, sign] = [
+    new Labeller(lists, styles),
+    [] as Label[],
+    crypto.randomUUID(),
+  ];
+  const labelled = withLabels(body, (properties) => {
+    const label = labeller.next(properties);
+    return label ? `<w:r><w:t>${sign}:${labels.push(label) - 1};</w:t></w:r>` : "";
+  });
+  const packed = zipSync(body ? { ...parts, [BODY]: strToU8(labelled) } : parts, { level: 0 });
   const { value } = await mammoth.convertToHtml(
     { arrayBuffer: packed.slice().buffer, buffer: packed as Buffer },
-    {
-      styleMap: STYLE_MAP,
-      includeEmbeddedStyleMap: false,
-      convertImage: mammoth.images.imgElement(async () => ({ src: "" })),
-    },
+    OPTIONS,
   );
-  // Every space is the author's, except those that part a footnote's text from its numbers.
-  const html = value.replace(/(?<=<li id="\w+note-\d+"><p>)\s| (?=<a href="#\w+note-ref-)/g, "");
+  const html = value
+    .replace(new RegExp(`${sign}:(\\d+);`, "g"), (_, index) => labelAsHtml(labels[index]))
+    // Every space is the author's, except those that part a footnote's text from its numbers.
+    .replace(/(?<=<li id="\w+note-\d+"><p>)\s| (?=<a href="#\w+note-ref-)/g, "");
   const { text, spans } = fromHtml(`<div style="white-space: pre-wrap">${html}</div>`);
-  const body = strFromU8(parts["word/document.xml"] ?? new Uint8Array());
   const leftOut = LEFT_OUT.filter(([, sign]) => sign.test(body)).map(([what]) => what);
-  const cautions = leftOut.length ? [`Left out: ${leftOut.join("; ")}.`] : [];
-  if (
-    value.includes("<ol>") &&
-    /<w:numPr>/.test(body + strFromU8(parts["word/styles.xml"] ?? new Uint8Array()))
-  )
-    cautions.push("Its lists were numbered afresh, so check any numbers that are cited.");
-  return { text, spans, cautions };
+  return { text, spans, cautions: leftOut.length ? [`Left out: ${leftOut.join("; ")}.`] : [] };
+}
+
+/** Puts what `label` returns after the properties of each paragraph that a tracked change has not deleted. */
+function withLabels(body: string, label: (properties: string) => string): string {
+  const cut = (part: string, opening: string) =>
+    part.includes(opening) ? part.lastIndexOf(opening) : part.length;
+  const present = body
+    .split("</w:pPrChange>")
+    .map((part) => part.slice(0, cut(part, "<w:pPrChange ")));
+  const parts = present.join("").split("</w:pPr>");
+  const labelled = parts.slice(0, -1).map((part) => {
+    const properties = part.slice(cut(part, "<w:pPr>"));
+    return `${part}</w:pPr>${properties.includes("<w:del ") ? "" : label(properties)}`;
+  });
+  return labelled.join("") + parts.at(-1);
+}
+
+function labelAsHtml({ depth, text }: Label): string {
+  const escaped = text.replace(/[&<]/g, (char) => `&#${char.charCodeAt(0)};`);
+  return `<span style="mso-list: l0 level${depth + 1}; mso-list: Ignore">${escaped}</span>`;
 }
 
 /** Only the XML, and no more of it than each part declares, so that no file can fill the memory. */

@@ -8,6 +8,7 @@ import { type Emphasis, ON, type RichText } from "../format/formatting";
 import { numberLabelled } from "../format/numbering";
 import {
   DEEPEST,
+  MOST_CELLS,
   NOTE_SIGN,
   newNoteLabel,
   nextStyle,
@@ -38,6 +39,11 @@ const EMPHASIS_TAGS: Record<Emphasis, string[]> = {
 /** Raised and lowered digits have characters of their own, without which 10² would read as 102. */
 const SCRIPTS: Record<string, string> = { sup: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻", sub: "₀₁₂₃₄₅₆₇₈₉₊₋" };
 
+interface Row {
+  /** How many columns the latest cell spans, which is none before the first. */
+  spanned: number;
+}
+
 /** What an element passes on to those inside it. */
 interface Context {
   values: Values;
@@ -47,9 +53,9 @@ interface Context {
   script?: string;
   /** How far the text had got when the nearest block around it began. */
   openedAt?: number;
-  list?: { kind: "bullet" | "number"; depth: number; start?: number };
-  /** The row that it is in, with how many cells have begun. */
-  row?: { cells: number };
+  /** The list that it is in, with the number of its first item and of the latest. */
+  list?: { kind: "bullet" | "number"; depth: number; start: number; latest?: number };
+  row?: Row;
   /** The text that Word writes before a list's item, which is being collected. */
   label?: { text: string };
 }
@@ -90,6 +96,7 @@ class Reader {
     context.keepsSpaces ||= tag === "pre" || /white-space:\s*(pre|break-spaces)/.test(css);
     const raised = /vertical-align:\s*(sup|sub)/.exec(css)?.[1] ?? tag;
     if (raised === "sup" || raised === "sub") context.script = SCRIPTS[raised];
+    this.wordDepth = wordDepth(css) ?? this.wordDepth;
     if (isWordLabel(css)) context.label = { text: "" };
 
     const note = noteReferred(tag, attributes);
@@ -100,11 +107,10 @@ class Reader {
     else if (outer.row) this.openInRow(tag, attributes, outer.row);
     else if (tag === "br") this.builder.breakLine();
     else if (tag === "tr") {
-      context.row = { cells: 0 };
+      context.row = { spanned: 0 };
       this.builder.breakParagraph({ kind: "row" });
       this.builder.beginParagraph();
     } else if (BLOCKS.has(tag)) {
-      this.wordDepth = wordDepth(css) ?? this.wordDepth;
       context.style = this.styleOf(tag, attributes, context);
       this.builder.breakParagraph(context.style);
       context.openedAt = this.builder.progress;
@@ -154,14 +160,12 @@ class Reader {
   }
 
   /** A cell holds one line, so whatever would begin another in it is only a space. */
-  private openInRow(tag: string, attributes: Attributes, row: { cells: number; spanned?: number }) {
+  private openInRow(tag: string, attributes: Attributes, row: Row) {
     const isOwnCell = (tag === "td" || tag === "th") && !this.stack.at(-3)?.row;
     if (!isOwnCell)
       return void (/^(br|td|th|p|div|li)$/.test(tag) && this.builder.writeCollapsed(" ", {}));
-    for (let skipped = 0; row.cells && skipped < (row.spanned ?? 1); skipped++)
-      this.builder.nextCell();
-    row.cells++;
-    row.spanned = Math.min(Number(attributes.colspan) || 1, 63);
+    for (let skipped = 0; skipped < row.spanned; skipped++) this.builder.nextCell();
+    row.spanned = Math.min(count(attributes.colspan) || 1, MOST_CELLS);
   }
 
   private styleOf(tag: string, attributes: Attributes, context: Context): Style {
@@ -180,12 +184,14 @@ class Reader {
       context.list = {
         kind: tag === "ul" ? "bullet" : "number",
         depth,
-        start: count(attributes.start) ?? (depth ? undefined : 1),
+        start: count(attributes.start) ?? 1,
       };
     }
     if (tag !== "li" || !list) return style;
-    const { kind, depth, start } = list;
-    list.start = undefined;
+    const { kind, depth, latest } = list;
+    const expected = latest === undefined ? undefined : latest + 1;
+    list.latest = count(attributes.value) ?? expected ?? list.start;
+    const start = list.latest === expected ? undefined : list.latest;
     return kind === "bullet" ? { kind, depth } : { kind, depth, start };
   }
 
@@ -196,16 +202,15 @@ class Reader {
   private beginWordItem(label: string) {
     const depth = Math.min(DEEPEST, this.wordDepth);
     const number = numberLabelled(depth, label);
-    if (this.context.style.kind !== "heading") {
-      if (/^([^\p{L}\p{N}]|[oØü])$/u.test(label))
-        return this.builder.breakParagraph({ kind: "bullet", depth });
-      if (number !== undefined) {
-        const start = number === this.nextNumbers[depth] ? "+" : number;
-        this.nextNumbers = Object.assign(this.nextNumbers.slice(0, depth), { [depth]: number + 1 });
-        return this.builder.breakParagraph({ kind: "number", depth, start });
-      }
-    }
-    this.builder.writeCollapsed(`${label} `, {});
+    const isBullet = /^([^\p{L}\p{N}]|[oØü])$/u.test(label);
+    const { row, style } = this.context;
+    if (row || style.kind === "heading" || (number === undefined && !isBullet))
+      return this.builder.writeCollapsed(`${label} `, {});
+    this.nextNumbers.length = depth + 1;
+    if (number === undefined) return this.builder.breakParagraph({ kind: "bullet", depth });
+    const start = number === this.nextNumbers[depth] ? "+" : number;
+    this.nextNumbers[depth] = number + 1;
+    this.builder.breakParagraph({ kind: "number", depth, start });
   }
 
   private labelOf(source: string): string {

@@ -90,6 +90,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/attach": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Attaches the body as an exhibit. Only its name and hash go to colleagues, who fetch the rest. */
+        post: operations["attach"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/await": {
         parameters: {
             query?: never;
@@ -384,6 +401,58 @@ export interface paths {
         get: operations["count_waiting"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/exhibits": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The exhibits, and who is known to hold each. */
+        get: operations["exhibits"];
+        put?: never;
+        /** Makes a change. One that concerns only this laptop signs nothing. */
+        post: operations["change_exhibit"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/exhibits/{exhibit}/content": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The bytes of an exhibit that has been fetched. If the disk has damaged them, the answer breaks off. */
+        get: operations["exhibit_content"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/exhibits/{exhibit}/fetch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Fetches whatever of an exhibit is missing or damaged here. A request that is abandoned keeps what has come. */
+        post: operations["fetch_exhibit"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1345,7 +1414,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Puts this home under a passphrase, and answers with the phrase that recovers it. */
+        /** Puts this home under a passphrase or the keychain, and answers with the phrase that recovers it. */
         post: operations["seal"];
         delete?: never;
         options?: never;
@@ -1452,6 +1521,11 @@ export interface components {
         Approved: components["schemas"]["Acted"] & {
             /** @description What must still happen before the newcomer can join, if a hub could not be told. */
             caveat?: string | null;
+        };
+        /** @description A file that is durable here, and listed. */
+        Attached: components["schemas"]["Signed"] & {
+            /** @description The id of the exhibit. */
+            exhibit: string;
         };
         /** @enum {string} */
         Attribute: "paragraph" | "bold" | "italic" | "underline" | "strike" | "code" | "link" | "note";
@@ -1876,6 +1950,62 @@ export interface components {
             /** @description How many of all the passages are neither restored nor dismissed. */
             waiting: number;
         };
+        /** @description An attached file. */
+        Exhibit: {
+            /** @description Whether no second copy is known, so that losing one laptop may lose it. */
+            at_risk: boolean;
+            /** @description Who attached it. */
+            attached_by: components["schemas"]["Person"];
+            /**
+             * Format: int64
+             * @description Its size.
+             */
+            bytes: number;
+            /** @description Whether it has been taken off the list. */
+            deleted: boolean;
+            /**
+             * Format: int64
+             * @description How much has come, while it is being fetched.
+             */
+            fetched_bytes?: number | null;
+            /** @description Whether all of it is on this laptop. */
+            here: boolean;
+            /** @description Some other members who held it when they were last asked. */
+            holders: components["schemas"]["Person"][];
+            /** @description Its id, which survives a renaming. */
+            id: string;
+            /** @description Its name. */
+            name: string;
+        };
+        /** @description A change to one exhibit, or to all. */
+        ExhibitChange: {
+            /** @description Gives it another name. */
+            rename: {
+                /** @description Which. */
+                exhibit: string;
+                /** @description Its new name. */
+                name: string;
+            };
+        } | {
+            /** @description Takes it off everyone's list. Whoever has its bytes keeps them. */
+            delete: string;
+        } | {
+            /** @description Puts a deleted one back. */
+            undelete: string;
+        } | {
+            /** @description Deletes this laptop's copy. Unless the exhibit is deleted, a connected member must hold it. */
+            free: string;
+        } | {
+            /** @description Says whether this peer fetches every exhibit by itself. */
+            keep_all: boolean;
+        };
+        /** @description A dossier's exhibits. */
+        Exhibits: {
+            /** @description By name, with the deleted ones last. */
+            exhibits: components["schemas"]["Exhibit"][];
+            /** @description Whether this peer fetches every one by itself, for use offline. */
+            keeps_all: boolean;
+        };
         /** @description An operation and its verdict. */
         Explanation: {
             /** @description Who signed it. */
@@ -1905,6 +2035,16 @@ export interface components {
         Extent: "whole" | "after_loss" | "damaged" | "part";
         /** @enum {string} */
         Fate: "same" | "added" | "removed";
+        /** @description An exhibit that is here whole, and verified. */
+        Fetched: {
+            /**
+             * Format: int64
+             * @description Its size.
+             */
+            bytes: number;
+            /** @description Its id. */
+            exhibit: string;
+        };
         /** @description A change to the list of documents, which are given by id. */
         Filing: {
             /** @description Answers with the new document's id. It never replaces one that exists. */
@@ -2010,12 +2150,14 @@ export interface components {
         Identity: {
             /** @description Their key as words, which an admin can check with them before giving them a role. */
             fingerprint: string;
-            /** @description Whether this home is under a passphrase. */
+            /** @description Whether this home is under a passphrase or the system's keychain. */
             is_sealed: boolean;
             /** @description Their key. */
             key: string;
             /** @description The name that they go by in dossiers that they make. Elsewhere, an admin names them. */
             name?: string | null;
+            /** @description Whether that is the keychain. */
+            uses_keychain: boolean;
         };
         /** @description What to look at before signing something about a person, to be sure that it is the right one. */
         IdentityCheck: {
@@ -2724,8 +2866,10 @@ export interface components {
         Seal: {
             /** @description The passphrase until now, which is required if there is one. */
             current?: string | null;
-            /** @description The passphrase from now on. */
-            passphrase: string;
+            /** @description Whether the system's keychain is to unlock it instead. */
+            keychain?: boolean;
+            /** @description The passphrase from now on, unless `keychain` is set. */
+            passphrase?: string | null;
         };
         /** @description Operations that are signed and durable. */
         Signed: {
@@ -3071,6 +3215,7 @@ export type Acted = components['schemas']['Acted'];
 export type Alert = components['schemas']['Alert'];
 export type Approve = components['schemas']['Approve'];
 export type Approved = components['schemas']['Approved'];
+export type Attached = components['schemas']['Attached'];
 export type Attribute = components['schemas']['Attribute'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
@@ -3109,9 +3254,13 @@ export type Effects = components['schemas']['Effects'];
 export type Entry = components['schemas']['Entry'];
 export type EntryCode = components['schemas']['EntryCode'];
 export type Excluded = components['schemas']['Excluded'];
+export type Exhibit = components['schemas']['Exhibit'];
+export type ExhibitChange = components['schemas']['ExhibitChange'];
+export type Exhibits = components['schemas']['Exhibits'];
 export type Explanation = components['schemas']['Explanation'];
 export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
+export type Fetched = components['schemas']['Fetched'];
 export type Filing = components['schemas']['Filing'];
 export type Fingerprint = components['schemas']['Fingerprint'];
 export type Follow = components['schemas']['Follow'];
@@ -3391,6 +3540,43 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Approved"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    attach: {
+        parameters: {
+            query: {
+                /** @description What to call the exhibit. No other may have that name. */
+                name: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: {
+            content: {
+                "application/octet-stream": unknown;
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Attached"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -4014,6 +4200,137 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["PassageCount"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    exhibits: {
+        parameters: {
+            query?: {
+                /** @description At most so many, shared out among their authors. By default, all. */
+                limit?: number;
+                /** @description Whether to ask the connected members first which they hold. That takes up to three seconds. */
+                ask?: boolean;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Exhibits"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    change_exhibit: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ExhibitChange"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"] | null;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    exhibit_content: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+                exhibit: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": unknown;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    fetch_exhibit: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+                exhibit: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Fetched"];
                 };
             };
             /** @description Why it failed, and what to try */
