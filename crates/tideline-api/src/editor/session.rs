@@ -235,7 +235,7 @@ impl Session {
         let replacements = steps.iter().map(replacement).collect::<Result<Vec<_>, _>>()?;
         let graph = desk.dossier().graph();
         if let Some((splice, _)) = replacements.last() {
-            self.watching.note_keystroke(Instant::now(), splice.anchor.char);
+            self.watching.note_keystroke(Instant::now(), desk.dossier(), splice.anchor.char);
         }
         let watched_since = self.watching.since();
         let seen = (!self.sent.is_last(typed_on)).then(|| graph.before(Op(typed_on)));
@@ -261,12 +261,13 @@ impl Session {
 
     /// Signs that the user has seen how their last keystrokes crossed with a colleague's, if they did.
     fn accept_crossing(&self, desk: &mut Desk) {
-        let paused = self.watching.paused_at(Instant::now()).zip(self.watching.since());
-        let Some((place, since)) = paused else { return };
-        let edits = desk.dossier().plan_pause(self.me, place, since);
-        if !edits.is_empty() && desk.require(Role::Editor).is_ok() {
-            // If this cannot be saved, the sentence stays marked, which is safe.
-            _ = desk.sign(|author| edits.iter().try_for_each(|edit| author.edit(edit).map(drop)));
+        let Some(since) = self.watching.since() else { return };
+        for place in self.watching.paused_at(Instant::now()) {
+            let edits = desk.dossier().plan_pause(self.me, place, since);
+            if !edits.is_empty() && desk.require(Role::Editor).is_ok() {
+                // If this cannot be saved, the sentence stays marked, which is safe.
+                _ = desk.sign(|author| edits.iter().try_for_each(|it| author.edit(it).map(drop)));
+            }
         }
     }
 
