@@ -21,14 +21,47 @@ The promise is now the plain one: if a sentence reads as nobody who changed it e
 | **A sparse version vector along each author's log** | One lookup says whether an edit saw another. Any sentence can be read as its author saw it, with Dee's excluded words in it. |
 
 Those were compared on paper; only the last was built. A record is signed before the edit, in the same batch, and only when the sentence
-holds a colleague's change that the log has not yet named. It names somewhat more than it must, up to 128 KiB, which spares later records.
-The price is that an edit then depends on that much of a colleague's work that it does not build on.
+holds a colleague's change that the log has not yet named.
+
+At first a record named up to 128 KiB more of that colleague's log than it had to, which spared later records. An edit then depended on work
+that it did not build on, and a fault test showed the price: losing one of Bob's blocks stranded Ann's edit to another sentence.
+
+| What a record names | Outcome |
+|---|---|
+| Up to 128 KiB ahead | The stranded edit. It also needed an index of every log's sizes. |
+| A count ahead, with no link | Not built. A peer that lacks excluded work would read another sentence than one that holds it. |
+| As far as the next signature | Not built. Peers keep different signatures, so the test would pass and the defect stay. |
+| The very edits in the surroundings | The test still fails, since the first letter of the *next* sentence was among them, and Bob had written that later. |
+| **The same, with that letter only where it decides the boundary, as after "Ltd."** | The test passes as first written. Records cost more where typing is scattered: see [Cost](#cost). |
 
 ## Only a choice clears a mark
 
 Whoever types a space in "500900" has seen the result, so by the plain question the mark would go. Replaying every earlier state of a
 sentence is quadratic, and its boundaries move. So the typist's own peer, which can tell, signs a mark first. A choice signs one too,
 and Undo reverses the edits between that mark and the choice, and signs it again.
+
+A save may spend only so long on reading. Where that ran out, the typist at first recorded everything and signed no mark, so typing cleared the mark of a
+sentence of 2,000 characters. A firm mark there would fall on every long sentence that two people edit in turn, and recording nothing would do
+the same. No budget at all would let an attacker slow every keystroke. So the typist signs a **doubt**, and the survey, which has no budget, reads the
+sentence as they had it. Typing on at the same place, with nothing new seen, signs no more.
+
+## Moves
+
+To the merge a move is a deletion and an unrelated insertion. Ann moves "shall not sublet" while Ben deletes its "not", and the copy keeps the word.
+It reads as Ann saw it, so the plain question passes it, and Ben's change is lost without a sign.
+
+| Option | Why not, or why |
+|---|---|
+| A move in the merge itself | The merge stays |
+| Have the survey search for copies of each deleted sentence | Every peer pays, on every survey, for what one author could say once |
+| Have the editor report cut and paste | It misses `edit` and `import` |
+| **The author's peer compares what its log has lately cut and pasted, and signs a note** | One place serves them all. It also catches selecting all and pasting the same text back. |
+
+Sentences match if they share most of their letters from either end, since a diff by words often leaves a first "The" in place. The copy is marked with the
+rival's wording, and what the rival left behind is offered without the moved words, so no choice repeats them. We first had a choice settle a rival by any
+mark near the copy. The random test of choices found three ways in which that failed once sentences were cut differently, so a choice now marks each copy.
+
+A side who had two present sentences as one was offered in place of one half, and so repeated the other. The collision now covers both halves.
 
 ## Typing together
 
@@ -54,14 +87,16 @@ Two deletions of one character always leave a mark.
 
 ## Cost
 
-| `--seed 1 --run 8`, on a busy machine | Before | Now |
-|---|---|---|
-| `bench catch-up --link office`: bytes, in three trials | 174 to 177 kB | 186 to 189 kB, 7% more |
-| Its time, which that load makes meaningless | 234 to 375 ms | 341 to 502 ms |
-| `bench collisions`: the first search of that history | 0.4 s, finding none | 1.9 s, finding 4,398 |
+| `bench catch-up --seed 1 --link office`, three trials, kB | With no records | With them | More |
+|---|---|---|---|
+| The standard history, in runs of 20 | 104, 91, 92 | 111, 97, 101 | 6 to 9% |
+| In runs of 8 | 130, 125, 122 | 145, 142, 139 | 12 to 14%; it was 7% when records looked ahead |
 
-"Before" also lacks the other changes of version 3. The property test, at 3,000 seeds, misses no sentence among 1,602 marks; 353 of those
-are on sentences that someone saw, as happens to any that is typed in while it is marked.
+That is one build, with the lab's records switched off for the first column. The standard case took 247 to 278 ms with them and 273 to 285 ms without, on a machine
+too busy to show a small difference. The first survey of the history in runs of 8 took 1.9 s, and found 4,398 collisions, when records still looked ahead.
+
+The property test misses no sentence. We first counted 29% of its marks as needless, but its oracle was counting sentences that someone had typed in while they
+were marked, which must stay so. It now follows those, and moves, and finds 7 of 183.
 
 The lab plans its records with the real recorder, which reads the sentence at each run of typing. That is most of the cost of making a history.
 
@@ -73,8 +108,9 @@ The lab plans its records with the real recorder, which reads the sentence at ea
 The gain came from checkpoints of each log's size in place of a walk over 128 KiB of edits, from reading a row of keystrokes as one change,
 and from dropping threads. The aim was 1.5 times the first column, and it is missed. What is left is mostly waiting on memory, for each
 piece of a sentence and each of its authors. A planner that guessed would be quicker, but would not sign what real typing does.
+Dropping the look-ahead did not help. A whole catch-up benchmark of one trial, on a busy machine, takes 25 s of processor time against 9 s with no records, and in runs of 8, 95 s against 15 s.
 
-A change may spend 18,000 steps on reading, and skips long hidden text. A restoration reads each sentence once, before its save begins. Of
+A change may spend 18,000 steps on reading, or 16 times that while a colleague is connected. A restoration reads each sentence once, before its save begins. Of
 a block that was deleted again and again, only the first excluded deletion on each branch is kept, once for the whole survey.
 
 A survey is kept, and later ones examine only the sentences near new edits; a change of permissions starts it afresh. `status` never
@@ -91,14 +127,12 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 
 ## What it misses
 
-- Each sentence is judged by itself. A paragraph that two people move is there twice, and a word that one deletes lives on in the copy
-  that another moved. Both read as someone saw them.
+- A move is not noticed if the sentence is typed out again, changed at both ends, shorter than 8 characters, pasted more than 1,024 edits after its cut, or
+  part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it.
 - Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun, before one that begins
-  with a capital, still ends a sentence. Deleting the "Mr" of "Mr. Hale" is not seen as a change to the sentence that then begins at "Hale".
-- Typing in a collision that is too large for the budget clears its mark. With a smaller budget that began at 1,500 to 2,500 typed characters,
-  or 4,000 to 6,000 pasted ones, in one sentence. It comes sooner if people typed it at the same time.
+  with a capital, still ends a sentence.
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
-- If one side splits a sentence that another changes, only the changed half is marked, and the other's wording repeats the first half.
+- A collision covers the halves of a sentence only up to two sentences away, and not across a wholly new one. Beyond that a wording, which is shown whole, repeats words.
 - If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.
-- An editor can lie about what they saw, as they can simply choose. A removed editor who deletes one long text on thousands of
-  forks can still slow a survey, until those are set aside.
+- An editor can lie about what they saw, as they can simply choose. One who signs thousands of moves from a source with thousands of marks can slow
+  the survey until they are removed. A removed editor who deletes one long text on thousands of forks can slow it until those are set aside.
