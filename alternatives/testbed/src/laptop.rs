@@ -78,7 +78,7 @@ pub fn read_snapshot(home: &Home, dossier: OpId) -> Result<Vec<u8>> {
 pub fn load(home: &Path) -> Result<Laptop> {
     let home = Home::open(home)?.lock(Duration::ZERO)?;
     let id = *home.dossiers()?.first().context("the home has no dossier")?;
-    let mut loader = Loader::from_snapshot(OpId(id), &read_snapshot(&home, OpId(id))?);
+    let mut loader = Loader::from_snapshot(OpId(id), read_snapshot(&home, OpId(id))?);
     let mut log = home.log(&id)?;
     let damage = log.load(|position, block| loader.block(position, block))?;
     ensure!(damage.is_none() && !loader.is_misled(), "what was just written is damaged");

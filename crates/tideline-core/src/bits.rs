@@ -2,13 +2,19 @@
 
 use std::ops::Range;
 
-use crate::paged::Paged;
+use crate::{paged::Paged, storable::store_fields};
 
 /// A growable set of indexes.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bits(Paged<u64>);
 
+store_fields!(Bits { 0 });
+
 impl Bits {
+    pub fn from_words(words: impl Iterator<Item = u64>) -> Self {
+        Self(words.collect())
+    }
+
     pub fn contains(&self, index: u32) -> bool {
         self.word(index / 64) >> (index % 64) & 1 == 1
     }
@@ -89,6 +95,11 @@ impl Groups {
         self.count += 1;
     }
 
+    /// How many groups there are.
+    pub fn len(&self) -> usize {
+        self.count as usize
+    }
+
     /// Whether a group starts at `index`.
     pub fn is_start(&self, index: u32) -> bool {
         let word = self.words.get(index as usize / 64);
@@ -120,6 +131,24 @@ impl Groups {
         self.words.get(index as usize / 64).map_or(self.count, |(starts, before)| {
             before + (starts & low_bits(index % 64)).count_ones()
         })
+    }
+}
+
+/// The groups that start at these indexes, which ascend.
+impl FromIterator<u32> for Groups {
+    fn from_iter<I: IntoIterator<Item = u32>>(starts: I) -> Self {
+        let (mut words, mut count) = (Paged::default(), 0);
+        let (mut word, mut word_end) = ((0, 0), 64);
+        starts.into_iter().for_each(|index| {
+            while u64::from(index) >= word_end {
+                words.push(std::mem::replace(&mut word, (0, count)));
+                word_end += 64;
+            }
+            word.0 |= 1 << (index % 64);
+            count += 1;
+        });
+        words.push(word);
+        Self { words, count }
     }
 }
 

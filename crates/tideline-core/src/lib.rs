@@ -68,6 +68,7 @@
 #![deny(clippy::float_arithmetic)]
 
 pub mod appearance;
+mod archive;
 mod bits;
 pub mod codec;
 mod dossier;
@@ -82,6 +83,7 @@ mod ranges;
 #[doc(hidden)]
 pub mod reads;
 pub mod rule;
+mod storable;
 mod text;
 
 pub use dossier::{

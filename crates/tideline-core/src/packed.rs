@@ -60,10 +60,43 @@ impl Page {
     }
 }
 
+/// So many pages, filled by these stretches.
+fn pages_of<T: Copy + Default>(
+    count: usize,
+    stretches: impl Iterator<Item = (Range<u32>, T)>,
+) -> impl Iterator<Item = Arc<[T]>> {
+    let blank = |_| Arc::from_iter(std::iter::repeat_n(T::default(), PAGE));
+    let mut pages = Vec::from_iter((0..count).map(blank));
+    // Asking at each write whether its page is shared would make it wait for the write before.
+    let mut writable = Vec::from_iter(pages.iter_mut().map(Arc::make_mut));
+    stretches.for_each(|(indexes, number)| {
+        let (mut start, end) = (indexes.start as usize, indexes.end as usize);
+        while start < end {
+            let length = (end - start).min(PAGE - start % PAGE);
+            writable[start / PAGE][start % PAGE..][..length].fill(number);
+            start += length;
+        }
+    });
+    pages.into_iter()
+}
+
 impl Packed {
-    pub fn from_slice(numbers: &[u32]) -> Self {
-        let (pages, tail) = numbers.as_chunks::<PAGE>();
-        Self { full: pages.iter().map(|page| Page::of(page)).collect(), tail: tail.into() }
+    /// So many numbers, none above `largest`, which these stretches set in any order.
+    pub fn from_stretches(
+        length: usize,
+        largest: u32,
+        stretches: impl Iterator<Item = (Range<u32>, u32)>,
+    ) -> Self {
+        let count = length.div_ceil(PAGE);
+        let full = if largest < 0x1_0000 {
+            let stretches = stretches.map(|(indexes, number)| (indexes, number as u16));
+            pages_of(count, stretches).map(Page::Medium).collect()
+        } else {
+            pages_of(count, stretches).map(Page::Wide).collect()
+        };
+        let mut packed = Self { full, tail: Vec::new() };
+        packed.truncate(length);
+        packed
     }
 
     pub fn len(&self) -> usize {
@@ -176,8 +209,8 @@ mod tests {
 
     #[test]
     fn pages_widen_as_needed_and_a_clone_does_not_see_it() {
-        let (mut packed, mut plain) =
-            (Packed::from_slice(&[7; 3 * PAGE + 5]), vec![7; 3 * PAGE + 5]);
+        let (mut packed, mut plain) = (Packed::default(), vec![7; 3 * PAGE + 5]);
+        packed.extend(plain.iter().copied());
         let clone = packed.clone();
         for (step, number) in [0xff, 0x100, 3, 0xffff, 0x1_0000, u32::MAX].into_iter().enumerate() {
             let indexes = step * 1700 + 1..step * 1700 + 3790;
@@ -188,6 +221,17 @@ mod tests {
         packed.truncate(PAGE + 9);
         assert_eq!(numbers(&packed), plain[..PAGE + 9]);
         assert_eq!(numbers(&clone), [7; 3 * PAGE + 5]);
+    }
+
+    #[test]
+    fn stretches_may_come_in_any_order_and_cross_pages() {
+        let (cut, end) = (PAGE as u32 + 3, 3 * PAGE as u32 + 1);
+        for largest in [9, 0x1_0000] {
+            let stretches = [(cut..end, largest), (0..cut, 1)];
+            let packed = Packed::from_stretches(end as usize, largest, stretches.into_iter());
+            let expected = (0..end).map(|index| if index < cut { 1 } else { largest });
+            assert_eq!(numbers(&packed), Vec::from_iter(expected));
+        }
     }
 
     #[test]

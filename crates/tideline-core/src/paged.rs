@@ -5,7 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use crate::reads;
+use crate::{
+    Refusal,
+    codec::{Put, Reader},
+    reads,
+    storable::Storable,
+};
 
 /// About how much memory a page takes. A clone costs one pointer for each page, and the first write
 /// to a page that is shared copies that page.
@@ -66,6 +71,7 @@ impl<T: Clone> Paged<T> {
         elements.inspect(|_| reads::record())
     }
 
+    #[inline]
     pub fn push(&mut self, element: T) {
         self.tail.push(element);
         self.seal_if_full();
@@ -90,6 +96,7 @@ impl<T: Clone> Paged<T> {
     }
 
     /// Says whether the tail became a page.
+    #[inline]
     fn seal_if_full(&mut self) -> bool {
         let is_full = self.tail.len() == Self::PAGE;
         if is_full {
@@ -116,6 +123,21 @@ impl<T: Clone> FromIterator<T> for Paged<T> {
         let mut paged = Self::default();
         paged.extend(elements);
         paged
+    }
+}
+
+impl<T: Clone + Storable> Storable for Paged<T> {
+    fn store(&self, out: &mut Vec<u8>) {
+        out.put_count(self.len());
+        self.iter().for_each(|element| element.store(out));
+    }
+
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        let mut paged = Self::default();
+        for _ in 0..from.number()? {
+            paged.push(T::load(from)?);
+        }
+        Ok(paged)
     }
 }
 

@@ -38,7 +38,7 @@ impl Loader {
 
     /// Starts with a [snapshot](Dossier::snapshot), so that the blocks which it covers need not be
     /// replayed. They must still be given, and then [`Loader::is_misled`] asked.
-    pub fn from_snapshot(dossier: OpId, snapshot: &[u8]) -> Self {
+    pub fn from_snapshot(dossier: OpId, snapshot: Vec<u8>) -> Self {
         let restoring = Restore::begin(dossier, snapshot).ok();
         Self { restoring, ..Self::new(dossier) }
     }

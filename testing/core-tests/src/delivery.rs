@@ -124,7 +124,7 @@ pub fn deliver(
 
 /// The replica that a host would load from this snapshot and the blocks of `log`.
 pub fn restore(snapshot: &[u8], log: &Dossier) -> Result<Dossier> {
-    let mut restore = Restore::begin(log.id(), snapshot)?;
+    let mut restore = Restore::begin(log.id(), snapshot.to_vec())?;
     let mut start = Op(0);
     for &end in log.graph().seams() {
         restore.feed(&log.graph().block(std::mem::replace(&mut start, end)..end)?.pack)?;

@@ -50,7 +50,7 @@ fn replay(original: &Dossier, blocks: &[Block]) -> Result<Dossier> {
 }
 
 fn restore(original: &Dossier, snapshot: Vec<u8>, blocks: &[Block]) -> Result<Dossier> {
-    let mut restore = Restore::begin(original.id(), &snapshot)?;
+    let mut restore = Restore::begin(original.id(), snapshot)?;
     blocks.iter().try_for_each(|block| restore.feed(&block.pack).map(drop))?;
     Ok(restore.finish()?)
 }

@@ -42,6 +42,14 @@ pub struct Update {
     pub restored: BTreeMap<Key, u64>,
 }
 
+impl Update {
+    /// What is known of a batch before it is decided.
+    pub(super) fn of(added: Range<Op>, permissions: bool) -> Self {
+        let (text, excluded, restored) = Default::default();
+        Self { added, text, permissions, catalogue: false, excluded, restored }
+    }
+}
+
 /// What a batch would do to permissions, and to the edits that were here before it.
 #[derive(Clone, Debug)]
 pub struct Preview {

@@ -9,11 +9,14 @@ use crate::{
     Op, Role,
     graph::{BranchId, Cut, Effect, Graph},
     rule::{Entry, Roster, Seat},
+    storable::store_fields,
 };
 
 /// The seqs on a branch whose edits count, or will when they arrive: ascending, apart, none empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Windows(Vec<Range<u32>>);
+
+store_fields!(Windows { 0 });
 
 impl Windows {
     fn union(mut ranges: Vec<Range<u32>>) -> Self {

@@ -14,8 +14,10 @@ use super::{
 };
 use crate::{
     Key, Log, Op, Role,
+    bits::Bits,
     graph::{BranchId, Effect, Graph, Mark, Piece},
     rule::{Affected, Entry},
+    storable::store_fields,
     text::Visibility,
 };
 
@@ -43,6 +45,9 @@ pub(super) struct Verdicts {
     loads: Vec<Load>,
     pub pasts: Pasts,
 }
+
+store_fields!(Load { total, counted });
+store_fields!(Verdicts { windows, loads; admin_windows, name_warnings, essential_entries, pasts });
 
 impl Verdicts {
     /// Whether an edit counts.
@@ -76,19 +81,39 @@ impl Dossier {
         update
     }
 
+    /// Decides everything again for a dossier that has just been read from a snapshot. Only the
+    /// notable operations are visited, and any edits whose verdict is not the one that was stored.
+    pub(super) fn decide_afresh(&mut self) {
+        let Self { graph, catalogue, notable, pinned, .. } = self;
+        for piece in notable.iter().map(|&op| graph.piece(op)) {
+            catalogue.take_in(graph, piece.first(), &piece.effect());
+            pin_signatures(graph, &piece, pinned);
+        }
+        Arc::make_mut(&mut self.roster).catch_up(self.graph.ledger());
+        let end = self.graph.end();
+        self.revise(upheavals(&self.graph, 0), &mut Update::of(end..end, false));
+        self.text.refresh(|_, _, _| {});
+        let notable = self.notable.iter().map(|&op| self.graph.position(op));
+        let notable = notable.map(|(branch, seq)| (branch, seq..seq + 1)).collect();
+        self.reindex(Op(0)..Op(0), notable, BTreeSet::new());
+    }
+
+    /// Judges every edit as a program with another rule might have.
+    #[cfg(test)]
+    pub(super) fn exclude_everything(&mut self) {
+        let excluded = self.graph.pieces(Op(0)..self.graph.end());
+        for piece in excluded.filter(|piece| self.graph.entry_of(piece.first()).is_none()) {
+            flip(&piece, false, &mut self.verdicts.loads, &mut self.text.visibility);
+        }
+        self.verdicts.windows.fill(Windows::default());
+        self.text.refresh(|_, _, _| {});
+    }
+
     /// Brings every verdict up to date, and with them which characters should be shown.
-    pub(super) fn judge(&mut self, since: Mark) -> (Update, Revised) {
+    fn judge(&mut self, since: Mark) -> (Update, Revised) {
         let added = since.end..self.graph.end();
         let permissions = self.graph.ledger().len() > since.entries;
-        let mut update = Update {
-            added,
-            text: Vec::new(),
-            permissions,
-            catalogue: false,
-            excluded: BTreeMap::new(),
-            restored: BTreeMap::new(),
-        };
-
+        let mut update = Update::of(added, permissions);
         let mut news = self.take_in(since, &mut update);
         if permissions {
             self.decide_permissions(&mut news);
@@ -122,23 +147,20 @@ impl Dossier {
 
     /// Does what no verdict affects, and returns the branches of edits that are new or claim grants.
     fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeMap<BranchId, News> {
-        let Self { graph, verdicts, catalogue, collision_index, pinned, .. } = self;
+        let Self { graph, verdicts, catalogue, collision_index, notable, pinned, .. } = self;
         verdicts.windows.resize_with(graph.branches().len(), Windows::default);
         verdicts.loads.resize_with(graph.branches().len(), Load::default);
-        let added = graph.branches().skip(since.branches).filter(|(_, it)| it.log == Log::Edits);
-        let unknown = News { is_upheaval: true, ..News::default() };
-        let mut news = BTreeMap::from_iter(added.map(|(branch, _)| (branch, unknown.clone())));
+        let mut news = upheavals(graph, since.branches);
         for piece in graph.pieces(update.added.clone()) {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.size();
-            update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
             collision_index.take_in(graph, &piece, &effect);
-            if let Effect::Permission { entry, .. } = effect {
-                let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
-                for op in past.iter().chain([&piece.first()]) {
-                    pinned.insert(op.0);
-                }
-            } else if !piece.claims().is_empty() {
+            if is_notable(&piece) {
+                notable.push(piece.first());
+                update.catalogue |= catalogue.take_in(graph, piece.first(), &effect);
+                pin_signatures(graph, &piece, pinned);
+            }
+            if !piece.claims().is_empty() {
                 news.entry(piece.branch()).or_default().claims.extend(piece.claims());
             }
         }
@@ -182,6 +204,26 @@ impl Dossier {
                 let Some(counted) = piece.within(&seqs) else { continue };
                 flip(&counted, true, &mut verdicts.loads, &mut text.visibility);
             }
+        }
+    }
+}
+
+/// The branches of edits from so many branches on, as needing their windows worked out anew.
+fn upheavals(graph: &Graph, skipped: usize) -> BTreeMap<BranchId, News> {
+    let branches = graph.branches().skip(skipped).filter(|(_, it)| it.log == Log::Edits);
+    branches.map(|(branch, _)| (branch, News { is_upheaval: true, ..News::default() })).collect()
+}
+
+fn is_notable(piece: &Piece) -> bool {
+    piece.chars().next().is_none() && !piece.is_note()
+}
+
+/// Pins the signature of a permission operation, and those of the edits that a revocation has seen.
+fn pin_signatures(graph: &Graph, piece: &Piece, pinned: &mut Bits) {
+    if let Effect::Permission { entry, .. } = piece.effect() {
+        let past = if graph.ledger().is_revocation(entry) { piece.after() } else { &[] };
+        for op in past.iter().chain([&piece.first()]) {
+            pinned.insert(op.0);
         }
     }
 }

@@ -59,6 +59,7 @@ use crate::{
     Block, Founding, Key, Op, OpId, Pack, Refusal, Signer, VerifiedPack,
     bits::Bits,
     graph::{BranchId, Cut, Graph},
+    paged::Paged,
     rule::Roster,
     text::Text,
 };
@@ -80,6 +81,9 @@ pub struct Dossier {
     settings: settings::Settings,
     formats: formatting::Formats,
     directory: directory::Directory,
+    /// The operations that are neither changes to text nor [notes](crate::graph::Piece::is_note).
+    /// They are few, and what follows from them is worked out again when a snapshot is loaded.
+    notable: Paged<Op>,
     /// Operations whose signatures must outlive compaction: see [`crate::pack`].
     pinned: Bits,
     /// History that [`Dossier::claim_lapsed`] has walked, and need not walk again.
@@ -102,6 +106,7 @@ impl Dossier {
             settings: settings::Settings::default(),
             formats: formatting::Formats::default(),
             directory: directory::Directory::default(),
+            notable: Paged::default(),
             pinned: Bits::default(),
             signed_past: Cut::default(),
             last_signed: BTreeMap::new(),

@@ -1,33 +1,74 @@
 //! A cache that spares a host from replaying two million operations each time it opens a dossier.
 //!
-//! A snapshot holds only what no verdict affects: the runs of the graph with the checkpoints among
-//! their ids, and the order of the characters. Who is a member and what counts are decided afresh on
-//! every load. The signatures in the blocks must prove exactly the operations that it holds, so a
-//! snapshot that is ahead of the log, or from another log, is simply not used.
+//! A snapshot holds the tables that grow with the typing, so that loading it visits no keystroke. That
+//! includes which characters were shown, but no verdict in it is believed: who is a member and what
+//! counts are decided afresh on every load, and any edit whose verdict differs is flipped. The
+//! signatures in the blocks must prove exactly the operations that it holds, so a snapshot that is
+//! ahead of the log, or from another log, is simply not used.
+//!
+//! ```text
+//! checkpoints | tables | bytes of checkpoints 8 | dossier 32 | version 1
+//! ```
+//!
+//! The checkpoints come first so that they can stay in the buffer that they were read into.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use super::Dossier;
 use crate::{
     Malformed, Op, OpId, Pack, Refusal,
     codec::{Put, Reader},
     error::require,
-    graph::{Cut, Graph},
+    graph::{Cut, Unnamed},
+    storable::Storable,
+    text::Text,
 };
 
-/// To be raised whenever the bytes change. Old snapshots are then ignored.
-const VERSION: u8 = 6;
+/// To be raised whenever the bytes of anything [`Storable`] change. Old snapshots are then ignored.
+const VERSION: u8 = 20;
 
+const TRAILER_BYTES: usize = size_of::<u64>() + size_of::<OpId>() + 1;
 const ANOTHER_LOG: &str = "this snapshot is of another log";
 
 impl Dossier {
     /// What [`Restore`] needs in order to rebuild this replica.
     pub fn snapshot(&self) -> Vec<u8> {
-        let mut out = vec![VERSION];
-        out.put(&self.id().0);
-        self.graph.write_snapshot(&mut out);
+        let mut out = Vec::new();
+        self.graph.write_checkpoints(&mut out);
+        let checkpoint_bytes = out.len() as u64;
+        self.graph.write_tables(&mut out);
+        self.verdicts.store(&mut out);
+        self.collision_index.store(&mut out);
+        self.notable.store(&mut out);
         self.text.write_snapshot(&mut out);
+        checkpoint_bytes.store(&mut out);
+        out.put(&self.id().0);
+        out.put_byte(VERSION);
         out
+    }
+
+    fn from_snapshot(id: OpId, mut snapshot: Vec<u8>) -> Result<Self, Refusal> {
+        let (body, trailer) =
+            snapshot.split_last_chunk::<TRAILER_BYTES>().ok_or(Malformed::Truncated)?;
+        let trailer = &mut Reader::new(trailer);
+        let checkpoint_bytes = u64::load(trailer)? as usize;
+        require(OpId::decode(trailer)? == id && trailer.byte()? == VERSION, ANOTHER_LOG)?;
+
+        let mut from = Reader::new(body.get(checkpoint_bytes..).ok_or(Malformed::Truncated)?);
+        let graph = Unnamed::read(id, &mut from)?;
+        let verdicts = Storable::load(&mut from)?;
+        let collision_index = Storable::load(&mut from)?;
+        let notable = Storable::load(&mut from)?;
+        let (mut text, siblings) = Text::read_snapshot(&mut from)?;
+        from.finish()?;
+
+        snapshot.truncate(checkpoint_bytes);
+        snapshot.shrink_to_fit();
+        let graph = graph.name(snapshot)?;
+        text.index_siblings(&graph, siblings);
+        let mut dossier = Self { graph, verdicts, collision_index, notable, text, ..Self::new(id) };
+        dossier.decide_afresh();
+        Ok(dossier)
     }
 }
 
@@ -43,16 +84,8 @@ pub struct Restore {
 
 impl Restore {
     /// Begins, unless the snapshot is of another dossier or from another version of this crate.
-    pub fn begin(id: OpId, snapshot: &[u8]) -> Result<Self, Refusal> {
-        let mut from = Reader::new(snapshot);
-        require(from.byte()? == VERSION && OpId::decode(&mut from)? == id, ANOTHER_LOG)?;
-        let mut dossier = Dossier::new(id);
-        let graph = Graph::read_snapshot(id, &mut from)?;
-        let start = std::mem::replace(&mut dossier.graph, graph).mark();
-        let (update, revised) = dossier.judge(start);
-        dossier.text.read_snapshot(&dossier.graph, &mut from)?;
-        dossier.reindex(update.added, revised, BTreeSet::new());
-        from.finish()?;
+    pub fn begin(id: OpId, snapshot: Vec<u8>) -> Result<Self, Refusal> {
+        let dossier = Dossier::from_snapshot(id, snapshot)?;
         Ok(Self { dossier, stored: Op(0), proven: Cut::default() })
     }
 
@@ -83,5 +116,28 @@ impl Restore {
         let proven = self.proven.count(&self.dossier.graph);
         require(self.stored == self.end() && proven == self.end().0 as usize, ANOTHER_LOG)?;
         Ok(self.dossier)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Anchor, Founding, Signer};
+
+    #[test]
+    fn a_snapshot_that_was_made_under_other_verdicts_shows_what_counts_now() {
+        let ann = Signer::from_seed([1; 32]);
+        let mut dossier = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let mut author = dossier.author(&ann, 0);
+        let root = author.new_document("notes").unwrap();
+        author.insert(Anchor::after(root), "High tide").unwrap();
+        author.seal().unwrap().commit();
+        let digest = dossier.now().digest();
+
+        dossier.exclude_everything();
+        assert_eq!(dossier.length(root), 0);
+        let restored = Dossier::from_snapshot(dossier.id(), dossier.snapshot()).unwrap();
+        assert_eq!(restored.now().text(root), "High tide");
+        assert_eq!(restored.now().digest(), digest);
     }
 }

@@ -255,7 +255,7 @@ impl<'a> View<'a> {
                     self.counted(branch).flat_map(|seqs| self.graph().pieces_on(branch, seqs));
                 pieces.for_each(|piece| visibility.set(&piece.effect(), true));
             }
-            visibility.take_shown()
+            visibility.shown_among(self.graph().char_count())
         })
     }
 }

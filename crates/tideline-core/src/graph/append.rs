@@ -7,7 +7,7 @@ use imbl::OrdMap;
 
 use super::{
     After, AfterId, Body, BranchId, Graph, IdCache, Links, Name, Run, Single, StoredAfter,
-    ids::Checkpoints,
+    checkpoints::Checkpoints,
 };
 use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
 
@@ -100,7 +100,7 @@ impl Graph {
     }
 
     /// Stores the `after` of the operation that comes next on a branch, if it has one.
-    pub(super) fn record_after(&mut self, branch: BranchId, after: After) -> Option<AfterId> {
+    fn record_after(&mut self, branch: BranchId, after: After) -> Option<AfterId> {
         if after.ops.is_empty() {
             return None;
         }
@@ -189,7 +189,7 @@ impl Graph {
         self.char_runs.push(self.runs.len() as u32);
     }
 
-    pub(super) fn single(&mut self, single: Single) -> Body {
+    fn single(&mut self, single: Single) -> Body {
         self.singles.push(single.into());
         Body::Single(self.singles.len() as u32 - 1)
     }
@@ -201,19 +201,13 @@ impl Graph {
         }
     }
 
-    pub(super) fn record_claims(&mut self, branch: BranchId, claims: &[Op]) {
+    fn record_claims(&mut self, branch: BranchId, claims: &[Op]) {
         if claims.is_empty() {
             return;
         }
         self.claims.insert(self.end(), claims.into());
         let branch = Arc::make_mut(&mut self.branches[branch.index()]);
-        let mut held = branch.claims.latest().cloned().unwrap_or_default();
-        for &grant in claims {
-            if !held.contains_key(&grant) {
-                held.insert(grant, branch.seqs.end);
-            }
-        }
-        branch.claims.set_from(branch.seqs.end, held);
+        branch.claim_from(branch.seqs.end, claims);
     }
 
     /// Whether a keystroke with this body carries on the last run.
@@ -238,7 +232,7 @@ impl Graph {
     }
 
     /// Starts a run. The caller puts an operation in it at once.
-    pub(super) fn start_run(&mut self, branch: BranchId, after: Option<AfterId>, body: Body) {
+    fn start_run(&mut self, branch: BranchId, after: Option<AfterId>, body: Body) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
         let along = Arc::make_mut(&mut self.branches[branch.index()]);
         along.runs.push((seq, first));
@@ -250,28 +244,18 @@ impl Graph {
     /// Adds operations with these ids to the last run.
     fn extend_last_run(&mut self, ids: &[OpId]) {
         let (Some(run), Some(&tip_id)) = (self.runs.last(), ids.last()) else { return };
-        Arc::make_mut(&mut self.branches[run.branch.index()]).tip_id = tip_id;
-        let first = self.end;
-        self.lengthen_last_run(ids.len() as u32, |op| ids[(op.0 - first.0) as usize]);
-    }
-
-    /// Adds so many operations to the last run. `id_of` is asked for the id of each checkpoint among
-    /// them, in order. The caller sees to the id of the branch's tip.
-    pub(super) fn lengthen_last_run(&mut self, count: u32, mut id_of: impl FnMut(Op) -> OpId) {
-        let Some(run) = self.runs.last() else { return };
-        let (first, end) = (self.end.0, self.end.0 + count);
+        let (first, end) = (self.end.0, self.end.0 + ids.len() as u32);
         self.end = Op(end);
         let branch = Arc::make_mut(&mut self.branches[run.branch.index()]);
-        branch.seqs.end += count;
+        branch.seqs.end += end - first;
+        branch.tip_id = tip_id;
         let stride = Checkpoints::stride(run.body, branch.is_indexed);
         let next = run.first.0 + (first - run.first.0).next_multiple_of(stride);
-        for op in (next..end).step_by(stride as usize).map(Op) {
-            self.checkpoints.push(op, id_of(op));
+        for op in (next..end).step_by(stride as usize) {
+            self.checkpoints.push(Op(op), ids[(op - first) as usize]);
         }
         if branch.is_indexed {
-            let kept = &self.checkpoints.ids;
-            let ids = kept.range(kept.len() - count as usize..kept.len()).map(|id| &id.0);
-            self.locator.indexed.extend(ids.zip((first..).map(Op)), Op(end));
+            self.locator.indexed.extend(ids.iter().copied().zip((first..).map(Op)), Op(end));
         }
     }
 }

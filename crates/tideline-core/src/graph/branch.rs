@@ -76,6 +76,17 @@ impl Branch {
         self.claims.latest()?.get(&grant).copied()
     }
 
+    /// Notes that the edit at `seq` names these grants.
+    pub(super) fn claim_from(&mut self, seq: u32, grants: &[Op]) {
+        let mut held = self.claims.latest().cloned().unwrap_or_default();
+        for &grant in grants {
+            if !held.contains_key(&grant) {
+                held.insert(grant, seq);
+            }
+        }
+        self.claims.set_from(seq, held);
+    }
+
     pub(super) fn run_at(&self, seq: u32) -> usize {
         self.run_of_seq.of(seq - self.seqs.start)
     }

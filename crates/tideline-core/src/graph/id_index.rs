@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use crate::Op;
+use crate::{Op, OpId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct IdIndex {
@@ -27,8 +27,8 @@ fn start_of(id: &[u8]) -> u64 {
 
 impl IdIndex {
     /// Adds the latest operations, which end at `end`.
-    pub fn extend<'a>(&mut self, ops: impl Iterator<Item = (&'a [u8; 32], Op)>, end: Op) {
-        let mut entries = Vec::from_iter(ops.map(|(id, op)| (start_of(id), op)));
+    pub fn extend(&mut self, ops: impl Iterator<Item = (OpId, Op)>, end: Op) {
+        let mut entries = Vec::from_iter(ops.map(|(id, op)| (start_of(&id.0), op)));
         entries.sort_unstable();
         while let Some(list) = self.lists.pop_if(|list| list.entries.len() <= 2 * entries.len()) {
             entries.extend(list.entries.iter());
@@ -70,7 +70,7 @@ mod tests {
         let (mut index, mut end) = (IdIndex::default(), 0);
         for (added, dropped) in [(100, 0), (1, 0), (1, 0), (70, 71), (3, 0), (500, 550), (9, 2)] {
             let ids = Vec::from_iter((end..end + added).map(id));
-            index.extend(ids.iter().zip((end..).map(Op)), Op(end + added));
+            index.extend(ids.into_iter().map(OpId).zip((end..).map(Op)), Op(end + added));
             end = end + added - dropped;
             index.truncate(Op(end));
             for op in 0..700 {

@@ -13,10 +13,8 @@ use arrayvec::ArrayVec;
 use super::{Body, Effect, Graph};
 use crate::{
     Key, Log, Op, OpId, Side,
-    bits::Groups,
     codec::Put,
     limits::{ERASING_STRIDE, TYPING_STRIDE},
-    paged::Paged,
 };
 
 /// The worst case is an erasure just before a checkpoint. Each erasure since the last checkpoint is
@@ -24,45 +22,6 @@ use crate::{
 /// and each of the others one more keystroke.
 pub const MOST_HASHES_FOR_AN_ID: usize =
     (ERASING_STRIDE - 1) + (TYPING_STRIDE - 1) + (ERASING_STRIDE - 3);
-
-/// The ids that are kept, in order of arrival.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Checkpoints {
-    pub ids: Paged<OpId>,
-    /// Each checkpoint starts a group, which holds the operations that are recomputed from it.
-    groups: Groups,
-}
-
-impl Checkpoints {
-    /// The distance between checkpoints in a run. An index needs every id on its branches.
-    pub fn stride(body: Body, is_indexed: bool) -> u32 {
-        match body {
-            Body::Typing { .. } if !is_indexed => TYPING_STRIDE as u32,
-            Body::Erasing { .. } if !is_indexed => ERASING_STRIDE as u32,
-            _ => 1,
-        }
-    }
-
-    pub fn push(&mut self, op: Op, id: OpId) {
-        self.groups.start(op.0);
-        self.ids.push(id);
-    }
-
-    /// Forgets the operations from `end` on.
-    pub fn truncate(&mut self, end: Op) {
-        self.ids.truncate(self.groups.truncate(end.0));
-    }
-
-    /// The id of `op`, if that is a checkpoint.
-    pub fn get(&self, op: Op) -> Option<OpId> {
-        self.groups.is_start(op.0).then(|| self.at_or_before(op))
-    }
-
-    /// The id of the last checkpoint that is not after `op`.
-    pub fn at_or_before(&self, op: Op) -> OpId {
-        self.ids[self.groups.of(op.0)]
-    }
-}
 
 /// The ids that were last recomputed, so that asking for neighbours in either direction takes about one
 /// hash each. It must not outlive a roll-back of the graph.
@@ -131,8 +90,7 @@ impl Graph {
 
     /// Finds an operation without hashing, which is sure to work for anything but a keystroke.
     pub fn find_checkpoint(&self, id: OpId) -> Option<Op> {
-        let number = self.checkpoints.ids.iter().position(|&other| other == id)?;
-        self.checkpoints.groups.starts().nth(number).map(Op)
+        self.checkpoints.find(id)
     }
 
     pub(crate) fn cached_id(&self, op: Op, cache: &mut IdCache) -> OpId {

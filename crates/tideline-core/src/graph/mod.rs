@@ -9,6 +9,7 @@
 
 mod append;
 mod branch;
+mod checkpoints;
 mod cut;
 mod fair_share;
 mod fetch;
@@ -38,9 +39,11 @@ pub use links::{After, Links, Salt};
 pub use name::Name;
 pub use name::ShortName;
 pub use piece::{Effect, Piece};
+pub(crate) use snapshot::Unnamed;
 
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
+    archive::Archive,
     bits::Groups,
     packed::Packed,
     paged::Paged,
@@ -92,10 +95,10 @@ struct StoredAfter {
 #[derive(Clone, Debug)]
 pub struct Graph {
     end: Op,
-    checkpoints: ids::Checkpoints,
+    checkpoints: checkpoints::Checkpoints,
     runs: Paged<Run>,
     run_of_op: Groups,
-    singles: Paged<Arc<Single>>,
+    singles: Archive<Arc<Single>>,
     afters: Paged<StoredAfter>,
     /// The grants that an edit names, for the few that name any.
     claims: OrdMap<Op, Arc<[Op]>>,
@@ -122,10 +125,10 @@ impl Graph {
     pub(crate) fn new(dossier: OpId) -> Self {
         Self {
             end: Op(0),
-            checkpoints: ids::Checkpoints::default(),
+            checkpoints: checkpoints::Checkpoints::default(),
             runs: Paged::default(),
             run_of_op: Groups::default(),
-            singles: Paged::default(),
+            singles: Archive::default(),
             afters: Paged::default(),
             claims: OrdMap::new(),
             chars: Packed::default(),

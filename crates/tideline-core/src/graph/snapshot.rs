@@ -1,31 +1,232 @@
-//! The graph's part of a snapshot: its runs in local handles, and the checkpoints among their ids.
+//! The graph's part of a snapshot: its tables, in local handles.
+//!
+//! Reading does not add the operations again one by one. The runs are decoded in one pass, each index
+//! over them is built in another, and the operations that are not keystrokes stay in an [`Archive`].
 
-use super::{After, Body, BranchId, Graph, Single};
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
+
+use super::{AfterId, Body, BranchId, Graph, Run, Single, StoredAfter, checkpoints::Checkpoints};
 use crate::{
     Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal, Side,
+    archive::Archive,
     codec::{Put, Reader},
     operation::{LinkReader, LinkWriter},
+    paged::Paged,
+    rule::Entry,
+    storable::{Storable, store_fields},
 };
 
 const WHAT: &str = "a snapshot";
 
 /// The first byte of a run: one kind, and any of the flags.
 mod tag {
-    pub const KIND: u8 = 0b111;
+    pub const KIND: u8 = 0b11;
     pub const TYPING: u8 = 0;
     pub const ERASING: u8 = 1;
-    pub const PASTE: u8 = 2;
-    pub const DOCUMENT: u8 = 3;
-    pub const EDIT: u8 = 4;
-    pub const PERMISSION: u8 = 5;
-    pub const HAS_AFTER: u8 = 0b1000;
-    pub const HAS_CLAIMS: u8 = 0b1_0000;
+    /// The next of the singles. The number of characters that it makes follows.
+    pub const SINGLE: u8 = 2;
+    /// The run has the next of the `after`s.
+    pub const HAS_AFTER: u8 = 0b100;
     /// The run is not on the same branch as the last, so its branch follows.
-    pub const HAS_BRANCH: u8 = 0b10_0000;
-    /// The run has more than one operation, so their number follows.
-    pub const HAS_COUNT: u8 = 0b100_0000;
+    pub const HAS_BRANCH: u8 = 0b1000;
     /// Typing hangs after its anchor, or erasing goes backward.
-    pub const DIRECTION: u8 = 0b1000_0000;
+    pub const DIRECTION: u8 = 0b1_0000;
+}
+
+fn flag(is_set: bool, flag: u8) -> u8 {
+    if is_set { flag } else { 0 }
+}
+
+impl Graph {
+    /// Writes the ids that are kept, end to end.
+    pub(crate) fn write_checkpoints(&self, out: &mut Vec<u8>) {
+        self.checkpoints.ids().for_each(|id| out.put(&id.0));
+    }
+
+    /// Writes all the rest.
+    pub(crate) fn write_tables(&self, out: &mut Vec<u8>) {
+        out.put_bytes(self.spell(Some(0..self.char_count())).as_bytes());
+        self.op_of_entry.store(out);
+        self.ledger.entries().for_each(|entry| self.ledger.get(entry).encode(out));
+        self.singles.store(out);
+        self.afters.store(out);
+        self.claims.store(out);
+        self.seams.store(out);
+        self.proofs.store(out);
+        Vec::from_iter(self.branches().map(|(id, _)| Growth::of(self, id))).store(out);
+        self.write_runs(out);
+    }
+
+    fn write_runs(&self, out: &mut Vec<u8>) {
+        out.put_count(self.runs.len());
+        let mut char_runs = self.char_runs.iter().zip(self.char_run_of_char.starts()).peekable();
+        let mut last_branch = BranchId(0);
+        for (index, run) in self.runs.iter().enumerate() {
+            let chars =
+                char_runs.next_if(|&(&it, _)| it as usize == index).map_or(0, |(_, first)| {
+                    char_runs.peek().map_or(self.char_count(), |&(_, next)| next) - first
+                });
+            let count = self.run_ops(index).len() as u32;
+            let (kind, direction, number, char) = match run.body {
+                Body::Typing { anchor, .. } => {
+                    (tag::TYPING, anchor.side == Side::After, count, Some(anchor.char))
+                }
+                Body::Erasing { first, backward } => (tag::ERASING, backward, count, Some(first)),
+                Body::Single(_) => (tag::SINGLE, false, chars, None),
+            };
+            let has_branch = std::mem::replace(&mut last_branch, run.branch) != run.branch;
+            out.put_byte(
+                kind | flag(direction, tag::DIRECTION)
+                    | flag(run.after.is_some(), tag::HAS_AFTER)
+                    | flag(has_branch, tag::HAS_BRANCH),
+            );
+            if has_branch {
+                out.put_number(run.branch.0);
+            }
+            out.put_number(number);
+            char.inspect(|&char| out.put_number(char));
+        }
+    }
+}
+
+/// A graph that has been read from a snapshot, and still lacks its ids.
+pub(crate) struct Unnamed(Graph);
+
+impl Unnamed {
+    /// Reads what [`Graph::write_tables`] wrote.
+    pub fn read(dossier: OpId, from: &mut Reader) -> Result<Self, Refusal> {
+        let mut graph = Graph::new(dossier);
+        graph.chars.extend_from_text(from.text(usize::MAX, WHAT)?);
+        graph.op_of_entry = Vec::load(from)?;
+        let ledger = Arc::make_mut(&mut graph.ledger);
+        for _ in &graph.op_of_entry {
+            ledger.insert(Permission::decode(from)?)?;
+        }
+        graph.singles = Archive::load(from)?;
+        graph.afters = Paged::load(from)?;
+        graph.claims = Storable::load(from)?;
+        graph.seams = Vec::load(from)?;
+        graph.proofs = Storable::load(from)?;
+        let mut growths = Vec::<Growth>::load(from)?;
+        graph.read_runs(&mut growths, from)?;
+        graph.regrow_branches(growths);
+        Ok(Self(graph))
+    }
+
+    /// Gives it the ids that [`Graph::write_checkpoints`] wrote.
+    pub fn name(self, ids: Vec<u8>) -> Result<Graph, Malformed> {
+        let Self(mut graph) = self;
+        let is_indexed = Vec::from_iter(graph.branches.iter().map(|branch| branch.is_indexed));
+        let ends = graph.runs.iter().skip(1).map(|next| next.first).chain([graph.end]);
+        let kept = graph.runs.iter().zip(ends).flat_map(|(run, end)| {
+            let stride = Checkpoints::stride(run.body, is_indexed[run.branch.index()]);
+            (run.first.0..end.0).step_by(stride as usize)
+        });
+        graph.checkpoints =
+            Checkpoints::restore(kept.collect(), ids).ok_or(Malformed::Truncated)?;
+        (0..graph.branches.len() as u32).for_each(|id| graph.recompute_tip_id(BranchId(id)));
+
+        let indexed = graph.branches.iter().filter(|branch| branch.is_indexed);
+        let ops = indexed.flat_map(|branch| branch.seqs.clone().map(|seq| branch.op_at(seq)));
+        let ids = ops.map(|op| (graph.checkpoints.at_or_before(op), op));
+        graph.locator.indexed.extend(ids, graph.end);
+        Ok(graph)
+    }
+}
+
+/// A branch, as a snapshot describes it and as its runs are then read.
+struct Growth {
+    author: Key,
+    log: Log,
+    prev: Option<Op>,
+    /// The seq of its next run.
+    end: u32,
+    run_count: u32,
+    runs: Vec<(u32, Op)>,
+    afters: Vec<(u32, AfterId)>,
+}
+
+store_fields!(Growth { author, log, prev, end, run_count; runs, afters });
+
+impl Growth {
+    fn of(graph: &Graph, id: BranchId) -> Self {
+        let branch = graph.branch(id);
+        Self {
+            author: branch.author,
+            log: branch.log,
+            prev: graph.prev(branch.op_at(branch.seqs.start)),
+            end: branch.seqs.start,
+            run_count: branch.runs.len() as u32,
+            runs: Vec::new(),
+            afters: Vec::new(),
+        }
+    }
+}
+
+impl Graph {
+    fn read_runs(&mut self, growths: &mut [Growth], from: &mut Reader) -> Result<(), Malformed> {
+        growths.iter_mut().for_each(|growth| growth.runs.reserve_exact(growth.run_count as usize));
+        let (mut branch, mut next_char, mut next_single) = (BranchId(0), 0, 0);
+        let mut next_after = NonZeroU32::MIN;
+        for _ in 0..from.number()? {
+            let tag = from.byte()?;
+            if tag & tag::HAS_BRANCH != 0 {
+                branch = BranchId(from.number()?);
+            }
+            let (number, direction) = (from.number()?, tag & tag::DIRECTION != 0);
+            let (body, count, chars) = match tag & tag::KIND {
+                tag::TYPING => {
+                    let side = if direction { Side::After } else { Side::Before };
+                    let anchor = Anchor { char: from.number()?, side };
+                    (Body::Typing { anchor, first: next_char }, number, number)
+                }
+                tag::ERASING => {
+                    (Body::Erasing { first: from.number()?, backward: direction }, number, 0)
+                }
+                _ => {
+                    next_single += 1;
+                    (Body::Single(next_single - 1), 1, number)
+                }
+            };
+            if chars > 0 {
+                self.start_char_run(next_char);
+                next_char += chars;
+            }
+            let growth = &mut growths[branch.index()];
+            let (first, seq) = (self.end, growth.end);
+            let after = (tag & tag::HAS_AFTER != 0).then_some(AfterId(next_after));
+            if let Some(after) = after {
+                growth.afters.push((seq, after));
+                next_after = next_after.saturating_add(1);
+            }
+            growth.runs.push((seq, first));
+            growth.end += count;
+            self.runs.push(Run { first, branch, seq, after, body });
+            self.end.0 += count;
+        }
+        self.run_of_op = self.runs.iter().map(|run| run.first.0).collect();
+        Ok(())
+    }
+
+    /// Each branch is finished before the next is started, since a fork inherits from its parent.
+    fn regrow_branches(&mut self, growths: Vec<Growth>) {
+        let mut claims = BTreeMap::<BranchId, Vec<_>>::new();
+        for (&op, grants) in &self.claims {
+            let (id, seq) = self.position(op);
+            claims.entry(id).or_default().push((seq, Arc::clone(grants)));
+        }
+        for Growth { author, log, prev, end, runs, afters, .. } in growths {
+            let id = self.start_branch(author, log, prev);
+            let branch = Arc::make_mut(&mut self.branches[id.index()]);
+            branch.seqs.end = end;
+            branch.run_of_seq = runs.iter().map(|&(seq, _)| seq - branch.seqs.start).collect();
+            branch.runs = runs;
+            afters.into_iter().for_each(|(seq, after)| branch.last_after.set_from(seq, after));
+            for (seq, grants) in claims.remove(&id).unwrap_or_default() {
+                branch.claim_from(seq, &grants);
+            }
+        }
+    }
 }
 
 /// Writes links as the handles that they are.
@@ -33,215 +234,76 @@ struct ByHandle;
 
 impl LinkWriter for ByHandle {
     fn op(&mut self, op: Op, out: &mut Vec<u8>) {
-        out.put_number(op.0);
+        op.store(out);
     }
 
     fn char(&mut self, char: Char, out: &mut Vec<u8>) {
-        out.put_number(char);
+        char.store(out);
     }
 }
 
 impl LinkReader for ByHandle {
     fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
-        Ok(Op(from.number()?))
+        Op::load(from)
     }
 
     fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {
-        Ok(from.number()?)
+        Char::load(from)
     }
 }
 
-fn flag(is_set: bool, flag: u8) -> u8 {
-    if is_set { flag } else { 0 }
-}
-
-/// Operations are linked soon after they arrive, so the distance back is short.
-fn put_ops(ops: &[Op], end: Op, out: &mut Vec<u8>) {
-    out.put_list(ops, |op, out| out.put_number(end.0 - op.0));
-}
-
-fn read_ops(end: Op, from: &mut Reader) -> Result<Vec<Op>, Malformed> {
-    from.list(usize::MAX, WHAT, |from| Ok(Op(end.0.wrapping_sub(from.number()?))))
-}
-
-impl Graph {
-    pub(crate) fn write_snapshot(&self, out: &mut Vec<u8>) {
-        out.put_bytes(self.spell(Some(0..self.char_count())).as_bytes());
-        // A permission operation is hashed again as it enters the ledger, so its id goes unread.
-        out.put_count(self.checkpoints.ids.len());
-        self.checkpoints.ids.iter().for_each(|id| out.put(&id.0));
-        out.put_number(self.end.0);
-        (0..self.runs.len()).for_each(|index| self.write_run(index, out));
-        put_ops(&self.seams, self.end(), out);
-        out.put_list(&Vec::from_iter(&self.proofs), |(op, proof), out| {
-            out.put_number(op.0);
-            proof.encode(out);
-        });
+impl Storable for Single {
+    fn store(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Paste { anchor, chars } => {
+                out.put_byte(0);
+                anchor.encode(&mut ByHandle, out);
+                chars.store(out);
+            }
+            Self::Document { name, root } => {
+                out.put_byte(1);
+                out.put_bytes(name.as_bytes());
+                root.store(out);
+            }
+            Self::Edit(edit) => {
+                out.put_byte(2);
+                edit.encode(&mut ByHandle, out);
+            }
+            Self::Permission { entry, kept_edits } => {
+                out.put_byte(3);
+                entry.0.store(out);
+                out.put_list(kept_edits, Op::store);
+            }
+        }
     }
 
-    fn write_run(&self, index: usize, out: &mut Vec<u8>) {
-        let run = &self.runs[index];
-        match run.body {
-            Body::Typing { anchor, .. } => {
-                let direction = flag(anchor.side == Side::After, tag::DIRECTION);
-                self.write_links(tag::TYPING | direction, index, out);
-                out.put_number(anchor.char);
-            }
-            Body::Erasing { first, backward } => {
-                self.write_links(tag::ERASING | flag(backward, tag::DIRECTION), index, out);
-                out.put_number(first);
-            }
-            Body::Single(single) => match &*self.singles[single as usize] {
-                Single::Paste { anchor, chars } => {
-                    self.write_links(tag::PASTE, index, out);
-                    anchor.encode(&mut ByHandle, out);
-                    out.put_count(chars.len());
-                }
-                Single::Document { name, .. } => {
-                    self.write_links(tag::DOCUMENT, index, out);
-                    out.put_bytes(name.as_bytes());
-                }
-                Single::Edit(edit) => {
-                    self.write_links(tag::EDIT, index, out);
-                    edit.encode(&mut ByHandle, out);
-                }
-                Single::Permission { entry, kept_edits } => {
-                    out.put_byte(tag::PERMISSION);
-                    self.ledger.get(*entry).encode(out);
-                    put_ops(self.piece(run.first).after(), run.first, out);
-                    put_ops(kept_edits, run.first, out);
-                }
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        Ok(match from.byte()? {
+            0 => Self::Paste {
+                anchor: Anchor::decode(&mut ByHandle, from)?,
+                chars: Storable::load(from)?,
             },
-        }
-    }
-
-    /// Writes the tag of a run of edits, and what places it in the graph.
-    fn write_links(&self, kind: u8, index: usize, out: &mut Vec<u8>) {
-        let (run, count) = (&self.runs[index], self.run_ops(index).len());
-        let claims = self.claims.get(&run.first);
-        let branch = self.branch(run.branch);
-        let has_branch = index == 0 || self.runs[index - 1].branch != run.branch;
-        out.put_byte(
-            kind | flag(run.after.is_some(), tag::HAS_AFTER)
-                | flag(claims.is_some(), tag::HAS_CLAIMS)
-                | flag(has_branch, tag::HAS_BRANCH)
-                | flag(count > 1, tag::HAS_COUNT),
-        );
-        if count > 1 {
-            out.put_count(count);
-        }
-        if has_branch {
-            out.put_number(run.branch.0);
-        }
-        if run.seq == branch.seqs.start {
-            out.put(&branch.author.0);
-            out.put_option(self.prev(run.first), |prev, out| out.put_number(prev.0));
-        }
-        if run.after.is_some() {
-            let after = self.after(run.after);
-            put_ops(after.ops, run.first, out);
-            out.put(&after.salt);
-        }
-        if let Some(claims) = claims {
-            put_ops(claims, run.first, out);
-        }
+            1 => Self::Document { name: from.text(usize::MAX, WHAT)?.into(), root: from.number()? },
+            2 => Self::Edit(Edit::decode(&mut ByHandle, from)?),
+            _ => Self::Permission {
+                entry: Entry(from.number()?),
+                kept_edits: Vec::load(from)?.into(),
+            },
+        })
     }
 }
 
-impl Graph {
-    pub(crate) fn read_snapshot(dossier: OpId, from: &mut Reader) -> Result<Self, Refusal> {
-        let mut graph = Graph::new(dossier);
-        graph.chars.extend_from_text(from.text(usize::MAX, WHAT)?);
-        let count = from.number()? as usize;
-        let checkpoints = from.take(count * size_of::<OpId>())?.as_chunks().0;
-        let end = Op(from.number()?);
-        let mut regrowth = Regrowth { graph, checkpoints, next_char: 0 };
-        while regrowth.graph.end < end {
-            regrowth.read_run(from)?;
-        }
-        let mut graph = regrowth.graph;
-        (0..graph.branches.len() as u32).for_each(|id| graph.recompute_tip_id(BranchId(id)));
-        graph.seams = read_ops(graph.end(), from)?;
-        let proof =
-            |from: &mut Reader| Ok::<_, Malformed>((Op(from.number()?), Proof::decode(from)?));
-        graph.proofs = from.list(usize::MAX, WHAT, proof)?.into_iter().collect();
-        Ok(graph)
-    }
-}
+store_fields!(StoredAfter { ops, salt });
+store_fields!(BranchId { 0 });
+store_fields!(Key { 0 });
+store_fields!(Proof { signature, claimed_at_s });
 
-/// A graph whose runs are being read back.
-struct Regrowth<'a> {
-    graph: Graph,
-    checkpoints: &'a [[u8; 32]],
-    /// The first character that no run has yet accounted for.
-    next_char: Char,
-}
-
-impl Regrowth<'_> {
-    fn read_run(&mut self, from: &mut Reader) -> Result<(), Refusal> {
-        let (graph, tag) = (&mut self.graph, from.byte()?);
-        let end = graph.end();
-        if tag == tag::PERMISSION {
-            let permission = Permission::decode(from)?;
-            let (after, kept_edits) = (read_ops(end, from)?, read_ops(end, from)?);
-            graph.push_permission(permission, &after, &kept_edits)?;
-            return Ok(());
-        }
-        let count = if tag & tag::HAS_COUNT == 0 { 1 } else { from.number()? };
-        let branch = match graph.runs.last() {
-            Some(last) if tag & tag::HAS_BRANCH == 0 => last.branch,
-            _ => BranchId(from.number()?),
-        };
-        if branch.index() == graph.branches.len() {
-            let author = Key::decode(from)?;
-            let prev = from.option(Reader::number)?.map(Op);
-            graph.start_branch(author, Log::Edits, prev);
-        }
-        let mut after = None;
-        if tag & tag::HAS_AFTER != 0 {
-            let ops = &read_ops(end, from)?;
-            after = graph.record_after(branch, After { ops, salt: from.array()? });
-        }
-        if tag & tag::HAS_CLAIMS != 0 {
-            graph.record_claims(branch, &read_ops(end, from)?);
-        }
-
-        let first = self.next_char;
-        let body = self.read_body(tag, from)?;
-        if matches!(body, Body::Typing { .. }) {
-            self.next_char += count;
-        }
-        if self.next_char > first {
-            self.graph.start_char_run(first);
-        }
-        self.graph.start_run(branch, after, body);
-        let mut ids = self.checkpoints[self.graph.checkpoints.ids.len()..].iter().copied();
-        self.graph.lengthen_last_run(count, |_| OpId(ids.next().unwrap_or_default()));
-        Ok(())
+impl Storable for Log {
+    fn store(&self, out: &mut Vec<u8>) {
+        out.put_byte(*self as u8);
     }
 
-    fn read_body(&mut self, tag: u8, from: &mut Reader) -> Result<Body, Refusal> {
-        let (first, direction) = (self.next_char, tag & tag::DIRECTION != 0);
-        let single = match tag & tag::KIND {
-            tag::TYPING => {
-                let side = if direction { Side::After } else { Side::Before };
-                return Ok(Body::Typing { anchor: Anchor { char: from.number()?, side }, first });
-            }
-            tag::ERASING => {
-                return Ok(Body::Erasing { first: from.number()?, backward: direction });
-            }
-            tag::PASTE => {
-                let anchor = Anchor::decode(&mut ByHandle, from)?;
-                self.next_char += from.number()?;
-                Single::Paste { anchor, chars: first..self.next_char }
-            }
-            tag::DOCUMENT => {
-                self.next_char += 1;
-                Single::Document { name: from.text(usize::MAX, WHAT)?.into(), root: first }
-            }
-            tag::EDIT => Single::Edit(Edit::decode(&mut ByHandle, from)?),
-            _ => return Err(Malformed::Unknown("kind of run").into()),
-        };
-        Ok(self.graph.single(single))
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        Ok(Self::decode(from)?)
     }
 }

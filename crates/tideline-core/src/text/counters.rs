@@ -1,11 +1,15 @@
 //! Sixty-four counters that go up and down together, in a few operations on whole words.
 
+use crate::storable::store_fields;
+
 /// One counter for each bit of a word. Bit `i` of `planes[k]` is bit `k` of counter `i`.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Counters {
     /// The last is never zero.
     planes: Vec<u64>,
 }
+
+store_fields!(Counters { planes });
 
 impl Counters {
     /// The counters that are above zero.

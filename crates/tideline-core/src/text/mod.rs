@@ -21,10 +21,11 @@ use order::{FETCH_CHARS, Gap, Order};
 pub(crate) use visibility::Visibility;
 
 use crate::{
-    Anchor, Char, Malformed, Op, OpId, Side,
+    Anchor, Char, Op, OpId, Refusal, Side,
     bits::{Bits, stretches},
     codec::{Put, Reader},
     graph::{Effect, Graph},
+    storable::Storable,
 };
 
 /// One step from a document's old text to its new. Steps apply in order, and count code points.
@@ -207,6 +208,7 @@ impl Text {
 /// Snapshots.
 impl Text {
     pub fn write_snapshot(&self, out: &mut Vec<u8>) {
+        self.visibility.store(out);
         self.order.write_snapshot(out);
         out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side, _), &child), out| {
             out.put_number(parent);
@@ -215,17 +217,24 @@ impl Text {
         });
     }
 
-    /// Restores the order, once [`Text::visibility`] is up to date.
-    pub fn read_snapshot(&mut self, graph: &Graph, from: &mut Reader) -> Result<(), Malformed> {
-        self.order = Order::read_snapshot(graph.char_count(), self.visibility.take_shown(), from)?;
+    /// Also returns the siblings, each after its anchor, for [`Text::index_siblings`].
+    pub fn read_snapshot(from: &mut Reader) -> Result<(Self, Vec<(Anchor, Char)>), Refusal> {
+        let visibility = Visibility::load(from)?;
+        let order = Order::read_snapshot(|chars| visibility.shown_among(chars), from)?;
         let siblings = from.list(usize::MAX, "a snapshot", |from| {
-            let parent = from.number()?;
+            let char = from.number()?;
             let side = if from.flag()? { Side::After } else { Side::Before };
-            let child = from.number()?;
-            Ok::<_, Malformed>(((parent, side, graph.id(graph.origin(child).0)), child))
+            Ok::<_, Refusal>((Anchor { char, side }, from.number()?))
         })?;
-        self.siblings = siblings.into_iter().collect();
-        Ok(())
+        Ok((Self { order, siblings: OrdMap::new(), visibility }, siblings))
+    }
+
+    /// Finishes reading a snapshot, once the graph has its ids.
+    pub fn index_siblings(&mut self, graph: &Graph, siblings: Vec<(Anchor, Char)>) {
+        for (anchor, child) in siblings {
+            self.siblings
+                .insert((anchor.char, anchor.side, graph.id(graph.origin(child).0)), child);
+        }
     }
 }
 

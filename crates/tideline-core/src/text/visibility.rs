@@ -11,6 +11,7 @@ use crate::{
     Char, Edit,
     bits::{Bits, masks},
     graph::Effect,
+    storable::store_fields,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +27,8 @@ pub(crate) struct Visibility {
     /// Where [`Visibility::word`] may have changed since [`Visibility::take_touched`].
     touched: Vec<Range<u32>>,
 }
+
+store_fields!(Visibility { inserted, deleted, deleted_again, blocks; touched });
 
 impl Visibility {
     /// Records that operations with this effect now count, or no longer do.
@@ -80,11 +83,9 @@ impl Visibility {
         })
     }
 
-    /// Every character that should be shown, if [`Visibility::take_touched`] was never called.
-    pub fn take_shown(&mut self) -> Bits {
-        let mut shown = Bits::default();
-        self.take_touched().for_each(|word| *shown.word_mut(word) = self.word(word));
-        shown
+    /// Those of the first so many characters that should be shown.
+    pub fn shown_among(&self, chars: u32) -> Bits {
+        Bits::from_words((0..chars.div_ceil(64)).map(|word| self.word(word)))
     }
 
     fn delete(&mut self, chars: &Range<Char>, counts: bool) {

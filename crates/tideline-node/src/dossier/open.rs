@@ -89,8 +89,7 @@ impl OpenDossier {
             damage.map(|damage| (loader, damage))
         };
         let snapshot = records.get(SNAPSHOT).ok().flatten().unwrap_or_default();
-        let loader = Loader::from_snapshot(id, &snapshot);
-        drop(snapshot);
+        let loader = Loader::from_snapshot(id, snapshot);
         let (mut loader, mut damage) = read(loader)?;
         if loader.is_misled() {
             drop(loader);

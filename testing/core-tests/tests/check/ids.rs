@@ -125,7 +125,7 @@ fn a_snapshot_is_refused_unless_the_blocks_hold_all_of_it_and_nothing_else() -> 
     }
 
     // A block that was stored twice must not stand in for one that is lost.
-    let mut twice = Restore::begin(source.id(), &snapshot)?;
+    let mut twice = Restore::begin(source.id(), snapshot)?;
     for ops in [0..1, 1..3, 3..6, 3..6] {
         twice.feed(&source.graph().block(Op(ops.start)..Op(ops.end))?.pack)?;
     }

@@ -8,7 +8,15 @@ use std::ops::Range;
 
 use imbl::OrdMap;
 
-use crate::{Char, Edit, Op, graph::Effect, paged::Paged, ranges::union};
+use crate::{
+    Char, Edit, Op, Refusal,
+    archive::Archive,
+    codec::{Put, Reader},
+    graph::Effect,
+    paged::Paged,
+    ranges::union,
+    storable::{Storable, store_fields},
+};
 
 /// One operation's deletion of consecutive characters, or a row of keystrokes that erased them.
 #[derive(Clone, Debug)]
@@ -35,11 +43,24 @@ type Filed = (Deletion, Option<u32>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Deletions {
-    filed: Paged<Filed>,
+    filed: Archive<Filed>,
     /// For each word, the last deletion of part of it.
     words: Paged<Option<u32>>,
     /// `blocks[k][i]` is the last deletion of all the 2ᵏ words from word `i · 2ᵏ`.
     blocks: Vec<OrdMap<u32, u32>>,
+}
+
+store_fields!(Deletions { filed, words, blocks });
+store_fields!(Deletion { chars, first, manner });
+
+impl Storable for Manner {
+    fn store(&self, out: &mut Vec<u8>) {
+        out.put_byte(*self as u8);
+    }
+
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        Ok([Self::AtOnce, Self::Forward, Self::Backward][usize::from(from.byte()?)])
+    }
 }
 
 impl Deletions {

@@ -9,6 +9,7 @@ use crate::{
     bits::Bits,
     graph::{Effect, Graph},
     limits,
+    storable::store_fields,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -22,6 +23,8 @@ pub(super) struct Marks {
     /// Each note of a move, after the first character of its copy and its own id.
     copies: OrdSet<(Char, OpId, Op)>,
 }
+
+store_fields!(Marks { placed, places, settled, copies });
 
 impl Marks {
     pub fn take_in(&mut self, graph: &Graph, op: Op, effect: &Effect) {

@@ -47,7 +47,10 @@ pub(super) use restoration::RestorationNotes;
 pub use survey::Survey;
 pub use wording::Wording;
 
-use crate::graph::{Effect, Graph, Piece};
+use crate::{
+    graph::{Effect, Graph, Piece},
+    storable::store_fields,
+};
 
 /// What the search for collisions needs to look up. It records no verdicts, so none can go stale.
 #[derive(Clone, Debug, Default)]
@@ -56,6 +59,8 @@ pub(super) struct Index {
     sightings: sightings::Sightings,
     marks: marks::Marks,
 }
+
+store_fields!(Index { deletions, sightings, marks });
 
 impl Index {
     /// Indexes the next piece to have arrived.

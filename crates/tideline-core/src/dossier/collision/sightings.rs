@@ -10,6 +10,7 @@ use crate::{
     Dossier, Edit, Key, Log, Op,
     graph::{BranchId, Effect, Graph, Piece},
     limits,
+    storable::store_fields,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -33,6 +34,9 @@ struct OnBranch {
 /// The first branch of a colleague's log, the number of a record, and a tip of that log which the record
 /// names. No tip means nothing at all.
 type Sighting = (BranchId, u32, Option<Op>);
+
+store_fields!(Sightings { by_branch });
+store_fields!(OnBranch { earlier, first_number, records; sightings });
 
 impl OnBranch {
     /// How many records the edit at `seq` reaches, itself included.

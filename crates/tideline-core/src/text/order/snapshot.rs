@@ -15,6 +15,7 @@ const FILL: usize = FANOUT - 6;
 
 impl Order {
     pub fn write_snapshot(&self, out: &mut Vec<u8>) {
+        out.put_count(self.leaf_of.len());
         out.put_count(self.leaves.iter().map(|leaf| leaf.spans.len()).sum());
         let leaves = std::iter::successors(Some(0), |&leaf| self.leaves[leaf as usize].next);
         for span in leaves.flat_map(|leaf| self.spans(leaf)) {
@@ -25,20 +26,24 @@ impl Order {
         }
     }
 
-    /// Reads the order of so many characters, of which these are shown.
-    pub fn read_snapshot(chars: u32, shown: Bits, from: &mut Reader) -> Result<Self, Malformed> {
-        let count = from.number()? as usize;
+    /// Reads the order. `shown_among` is given the number of characters, and says which are shown.
+    pub fn read_snapshot(
+        shown_among: impl FnOnce(u32) -> Bits,
+        from: &mut Reader,
+    ) -> Result<Self, Malformed> {
+        let (chars, count) = (from.number()?, from.number()? as usize);
+        let shown = shown_among(chars);
         if count == 0 {
             return Ok(Self::default());
         }
         let (leaves, inners, leaf_of) = Default::default();
         let mut order = Self { leaves, last_leaf: 0, inners, root: 0, leaf_of, shown };
-        // Scattered writes to shared pages would each wait for the last, so they go to a plain array.
-        let (mut level, mut leaf_of) = (Vec::new(), vec![0; chars as usize]);
-        for first in (0..count).step_by(FILL) {
-            level.push(order.read_leaf(FILL.min(count - first), &mut leaf_of, from)?);
-        }
-        order.leaf_of = Packed::from_slice(&leaf_of);
+        let leaf = |first| order.read_leaf(FILL.min(count - first), from);
+        let mut level = (0..count).step_by(FILL).map(leaf).collect::<Result<Vec<_>, _>>()?;
+        let stretches = (0..)
+            .zip(order.leaves.iter())
+            .flat_map(|(number, leaf)| leaf.spans.iter().map(move |span| (span.chars(), number)));
+        order.leaf_of = Packed::from_stretches(chars as usize, order.last_leaf, stretches);
         let mut over_leaves = true;
         while over_leaves || level.len() > 1 {
             level = level.chunks(FILL).map(|children| order.adopt(children, over_leaves)).collect();
@@ -47,12 +52,7 @@ impl Order {
         Ok(order)
     }
 
-    fn read_leaf(
-        &mut self,
-        count: usize,
-        leaf_of: &mut [u32],
-        from: &mut Reader,
-    ) -> Result<Child, Malformed> {
+    fn read_leaf(&mut self, count: usize, from: &mut Reader) -> Result<Child, Malformed> {
         let leaf = self.leaves.len() as u32;
         let mut spans = ArrayVec::new();
         for _ in 0..count {
@@ -61,9 +61,7 @@ impl Order {
             spans.push(Span { start, depth, length: from.byte()?, shown: 0 });
         }
         for span in &mut spans {
-            let chars = span.chars();
-            leaf_of[chars.start as usize..chars.end as usize].fill(leaf);
-            span.shown = self.count_shown(chars) as u8;
+            span.shown = self.count_shown(span.chars()) as u8;
         }
         if let Some(previous) = self.leaves.last_mut() {
             previous.next = Some(leaf);
