@@ -20,8 +20,8 @@ pub(crate) trait Storable: Sized {
 /// Makes a struct [`Storable`] as its fields in order. Those after a semicolon are caches or scratch
 /// space, and are loaded as their defaults.
 macro_rules! store_fields {
-    ($name:ident { $($field:tt),+ $(; $($skipped:ident),+)? }) => {
-        impl $crate::storable::Storable for $name {
+    ($name:ident $(<$item:ident>)? { $($field:tt),+ $(; $($skipped:ident),+)? }) => {
+        impl$(<$item: $crate::storable::Storable>)? $crate::storable::Storable for $name$(<$item>)? {
             fn store(&self, out: &mut Vec<u8>) {
                 $($crate::storable::Storable::store(&self.$field, out);)+
             }

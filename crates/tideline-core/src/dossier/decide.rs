@@ -78,6 +78,7 @@ impl Dossier {
         });
         update.catalogue |= !documents.is_empty();
         self.reindex(update.added.clone(), revised, documents);
+        self.graph.compact();
         update
     }
 

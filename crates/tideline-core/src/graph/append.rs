@@ -36,6 +36,11 @@ impl Graph {
         }
     }
 
+    /// Frees memory, once no operation that is here will be rolled back.
+    pub(crate) fn compact(&mut self) {
+        self.singles.compact();
+    }
+
     /// Forgets every operation since `mark`.
     pub(crate) fn roll_back(&mut self, mark: Mark) {
         let undone =

@@ -22,7 +22,7 @@ fn any_order_and_any_exclusion_give_the_formatting_of_the_model() -> Result<()> 
         oracle::check_text(&past).with_context(|| format!("seed {seed}, in the past"))?;
         assert_eq!(copy(dossier, &graph.whole())?.now().digest(), now.digest(), "seed {seed}");
         for laptop in &office.laptops {
-            let mut restore = Restore::begin(dossier.id(), &laptop.dossier.snapshot())?;
+            let mut restore = Restore::begin(dossier.id(), laptop.dossier.snapshot())?;
             laptop.disk.iter().try_for_each(|block| restore.feed(&block.pack).map(drop))?;
             for replica in [&laptop.dossier, &laptop.restart()?, &restore.finish()?] {
                 assert_eq!(replica.now().digest(), now.digest(), "seed {seed}");

@@ -123,6 +123,7 @@ impl Deletions {
             };
             self.filed.push((deletion.clone(), earlier));
         }
+        self.filed.compact();
     }
 }
 
