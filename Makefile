@@ -174,6 +174,7 @@ compare-spreading:
 compare-rivals:
 	cargo test $(RIVALS)
 	for run in $(RUNS); do cargo run $(RIVALS) -- compare $(SIZE) || exit 1; done
+	for trace in $(wildcard ../shared/data/traces/*.json.gz); do cargo run $(RIVALS) -- trace $$trace || exit 1; done
 
 compare-reconciliation compare-signatures: compare-%:
 	for run in $(RUNS); do cargo run --release --locked -p $* -- $(SIZE) || exit 1; done

@@ -3,8 +3,8 @@
 use std::{path::Path, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
-use testbed::{Handshake, Case, Opened, Shape, Size, worked};
-use tideline_core::graph::Cut;
+use testbed::{Case, Handshake, Opened, Shape, Size, worked};
+use tideline_harness::size_of_files;
 use tideline_lab::{
     bench::{History, Newsroom, megabytes, milliseconds},
     report,
@@ -22,24 +22,37 @@ use crate::{
 /// The length of the history in which an author forks. The outcome does not depend on it.
 const FORKED_HISTORY: usize = 20_000;
 
+/// The side whose opening is measured. In a recorded session it is the one that holds everything.
+const OPENED: usize = 1;
+
 pub fn run(size: &Size) -> Result<()> {
     let mut case = Case::new(&size.history.newsroom()?, Shape::Recent, size.difference)?;
-    let script = Script::of(&case);
-    report! { "seed": size.history.seed, "changes": script.shared.len() }?;
-    tideline(&mut case)?;
-    rival::<Loro>(&script)?;
-    rival::<Yrs>(&script)?;
-    rival::<Automerge>(&script)?;
+    report! { "seed": size.history.seed, "history": size.history.history }?;
+    everyone(&mut case)?;
     let short = History { history: FORKED_HISTORY, ..size.history };
     forks(&short.newsroom()?, FORKED_HISTORY / 20)
 }
 
+pub fn run_trace(path: &Path) -> Result<()> {
+    let mut case = Case::of_trace(path)?;
+    let operations = case.world.graph().end().0;
+    report! { "trace": path.file_name().and_then(|it| it.to_str()), "operations": operations }?;
+    everyone(&mut case)
+}
+
+fn everyone(case: &mut Case) -> Result<()> {
+    let script = Script::of(case);
+    tideline(case)?;
+    rival::<Loro>(&script)?;
+    rival::<Yrs>(&script)?;
+    rival::<Automerge>(&script)
+}
+
 fn tideline(case: &mut Case) -> Result<()> {
     let home = tempfile::tempdir()?;
-    let blocks = case.world.blocks(&Cut::default(), &case.sides[0])?;
-    let saved = testbed::write_log(home.path(), case.world.dossier().id(), &blocks)?
-        + testbed::write_snapshot(home.path())?;
-    report_opening(TIDELINE, home.path(), saved, &case.world.text(&case.sides[0]))?;
+    case.write_home(OPENED, home.path())?;
+    let text = case.world.text(&case.sides[OPENED]);
+    report_opening(TIDELINE, home.path(), size_of_files(home.path()), &text)?;
     for handshake in Handshake::ALL {
         let talk = testbed::catch_up(case, handshake)?;
         report! {
@@ -58,8 +71,8 @@ fn rival<R: Rival>(script: &Script) -> Result<()> {
     eprintln!("replaying the edits in {}", R::NAME);
     let saved = R::replay(script)?;
     let file = tempfile::NamedTempFile::new()?;
-    std::fs::write(file.path(), &saved[0])?;
-    report_opening(R::NAME, file.path(), saved[0].len() as u64, &script.texts[0])?;
+    std::fs::write(file.path(), &saved[OPENED])?;
+    report_opening(R::NAME, file.path(), saved[OPENED].len() as u64, &script.texts[OPENED])?;
     for way in R::WAYS {
         let (time, wire) = meet::<R>(script, &saved, way)?;
         report! {
@@ -75,7 +88,8 @@ fn rival<R: Rival>(script: &Script) -> Result<()> {
 
 fn report_opening(library: &str, path: &Path, saved: u64, text: &str) -> Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
-    let opened: Opened = testbed::output_of(command.args(["open", library]).arg(path))?;
+    let (opened, keystroke): (Opened, Opened) =
+        testbed::output_of(command.args(["open", library]).arg(path))?;
     opened.check(text)?;
     report! {
         "library": library,
@@ -83,7 +97,9 @@ fn report_opening(library: &str, path: &Path, saved: u64, text: &str) -> Result<
         "resident_mb": opened.resident_mb,
         "peak_mb": opened.peak_mb,
         "load_elapsed_ms": opened.elapsed_ms,
-    "load_ms": opened.work_ms,
+        "load_ms": opened.work_ms,
+        "keystroke_ms": keystroke.work_ms,
+        "resident_after_keystroke_mb": keystroke.resident_mb,
     }
 }
 

@@ -14,6 +14,8 @@ use clap::Parser;
 enum Command {
     /// Measures all four on one history
     Compare(testbed::Size),
+    /// Measures all four on a recorded editing session
+    Trace { path: std::path::PathBuf },
     #[command(hide = true)]
     Open(opening::Arguments),
 }
@@ -21,6 +23,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Compare(size) => contest::run(&size),
+        Command::Trace { path } => contest::run_trace(&path),
         Command::Open(arguments) => opening::run(&arguments),
     }
 }

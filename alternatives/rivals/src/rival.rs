@@ -6,6 +6,9 @@ use anyhow::Result;
 
 use crate::script::{Script, Turn};
 
+/// What is typed first after opening.
+pub const KEYSTROKE: &str = "x";
+
 /// One library's document, with one text in it.
 pub trait Rival: Sized {
     const NAME: &str;
@@ -18,6 +21,9 @@ pub trait Rival: Sized {
     fn load(saved: &[u8]) -> Result<Self>;
 
     fn text(&self) -> Result<String>;
+
+    /// Types the [`KEYSTROKE`] at a position.
+    fn type_at(&mut self, position: usize) -> Result<()>;
 
     /// Brings both up to date. The first one dials.
     fn catch_up(sides: &mut [Self; 2], way: &str, wire: &mut Wire) -> Result<()>;

@@ -7,7 +7,10 @@
 use std::ops::Range;
 
 use testbed::Case;
-use tideline_core::graph::{Cut, Effect, Graph};
+use tideline_core::{
+    Edit,
+    graph::{Cut, Effect, Graph},
+};
 
 /// One author's keystrokes in a row, which a rival may commit as one change.
 pub struct Turn {
@@ -86,6 +89,9 @@ impl Page {
                     vec![self.insert(&Vec::from_iter(graph.chars(chars.clone())), chars)]
                 }
                 Effect::Erased { chars, .. } => self.erase(chars),
+                Effect::Edit(Edit::Delete { ranges }) => {
+                    ranges.iter().flat_map(|chars| self.erase(chars.clone())).collect()
+                }
                 _ => continue,
             };
             // Four bytes, as Yjs has always drawn them. Longer names would cost the rivals bytes.

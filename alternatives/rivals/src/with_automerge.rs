@@ -10,7 +10,7 @@ use testbed::worked;
 use tideline_lab::world::DOCUMENT;
 
 use crate::{
-    rival::{Rival, Wire, replay_sides},
+    rival::{KEYSTROKE, Rival, Wire, replay_sides},
     script::{Script, Turn},
 };
 
@@ -38,6 +38,14 @@ impl Rival for Automerge {
 
     fn text(&self) -> Result<String> {
         Ok(self.0.text(text_in(&self.0)?)?)
+    }
+
+    fn type_at(&mut self, position: usize) -> Result<()> {
+        let text = text_in(&self.0)?;
+        let mut transaction = self.0.transaction();
+        transaction.splice_text(&text, position, 0, KEYSTROKE)?;
+        transaction.commit();
+        Ok(())
     }
 
     fn catch_up(sides: &mut [Self; 2], way: &str, wire: &mut Wire) -> Result<()> {

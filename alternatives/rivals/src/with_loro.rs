@@ -6,7 +6,7 @@ use testbed::worked;
 use tideline_lab::world::DOCUMENT;
 
 use crate::{
-    rival::{Rival, Wire, exchange_versions, replay_sides},
+    rival::{KEYSTROKE, Rival, Wire, exchange_versions, replay_sides},
     script::{Script, Turn},
 };
 
@@ -29,6 +29,12 @@ impl Rival for Loro {
 
     fn text(&self) -> Result<String> {
         Ok(self.0.get_text(DOCUMENT).to_string())
+    }
+
+    fn type_at(&mut self, position: usize) -> Result<()> {
+        self.0.get_text(DOCUMENT).insert(position, KEYSTROKE)?;
+        self.0.commit();
+        Ok(())
     }
 
     fn catch_up(sides: &mut [Self; 2], way: &str, wire: &mut Wire) -> Result<()> {

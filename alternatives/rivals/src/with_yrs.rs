@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::Result;
 use tideline_lab::world::DOCUMENT;
 use yrs::{
-    Doc, GetString, ReadTxn, StateVector, Transact, Update,
+    Doc, GetString, ReadTxn, StateVector, Text, Transact, Update,
     encoding::write::Write,
     updates::{decoder::Decode, encoder::Encode},
 };
 
 use crate::{
-    rival::{Rival, Wire, exchange_versions, replay_sides},
+    rival::{KEYSTROKE, Rival, Wire, exchange_versions, replay_sides},
     script::{Script, Turn},
 };
 
@@ -49,6 +49,12 @@ impl Rival for Yrs {
 
     fn text(&self) -> Result<String> {
         Ok(self.0.get_or_insert_text(DOCUMENT).get_string(&self.0.transact()))
+    }
+
+    fn type_at(&mut self, position: usize) -> Result<()> {
+        let text = self.0.get_or_insert_text(DOCUMENT);
+        text.insert(&mut self.0.transact_mut(), position as u32, KEYSTROKE);
+        Ok(())
     }
 
     fn catch_up(sides: &mut [Self; 2], way: &str, wire: &mut Wire) -> Result<()> {

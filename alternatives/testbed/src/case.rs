@@ -1,7 +1,10 @@
 //! Two laptops that share a history, and differ.
 
-use anyhow::{Context, Result};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
 use tideline_core::{After, Anchor, Edit, Key, Links, Log, Op, Role, graph::Cut};
+use tideline_core_tests::{secret_named, trace::Trace};
 use tideline_lab::{
     bench::Newsroom,
     world::{Bulk, Prose, World},
@@ -73,6 +76,28 @@ impl Case {
         };
         let sides = [write_side(0)?, write_side(1)?];
         Ok(Self { laptops: room.laptops, world: room.world, shared, sides })
+    }
+
+    /// A recorded editing session, of which the laptop that dials lacks the last tenth.
+    pub fn of_trace(path: &Path) -> Result<Self> {
+        let trace = Trace::read(path)?;
+        let dossier = trace.sign()?;
+        let root = dossier.now().documents().first().context("the document is gone")?.root;
+        let mut world = World::of(dossier, root);
+        let laptops = ["founder", "agent 0"].map(|name| world.enrol(secret_named(name)));
+        let (graph, whole) = (world.graph(), world.graph().whole());
+        let is_true = trace.end_content.is_none_or(|text| text == world.text(&whole));
+        ensure!(is_true, "the session ends in other text than it says");
+        let parting = graph.seams()[graph.seams().len() * 9 / 10];
+        let shared = graph.cut_of((0..parting.0).map(Op));
+        Ok(Self { world, laptops, sides: [shared.clone(), whole], shared })
+    }
+
+    /// Makes the home of one side's laptop, with all that it holds.
+    pub fn write_home(&mut self, side: usize, home: &Path) -> Result<()> {
+        self.world.set_view(self.laptops[side], self.sides[side].clone());
+        self.world.write_home(self.laptops[side], &Cut::default(), home)?;
+        crate::write_snapshot(home)
     }
 
     /// How many operations only one side holds.

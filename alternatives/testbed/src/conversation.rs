@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tideline_core::{Key, Pack, graph::Cut};
+use tideline_core::{Key, Pack};
 use tideline_sync::{Incoming, Message, Millis, Opening};
 
-use crate::{Case, Laptop, load, worked, write_log};
+use crate::{Case, Laptop, load, worked};
 
 /// One way on the office link, on the replicas' pretended clock.
 const FLIGHT: Millis = 40;
@@ -53,8 +53,7 @@ pub struct Talk {
 pub fn catch_up(case: &mut Case, handshake: Handshake) -> Result<Talk> {
     let homes = [tempfile::tempdir()?, tempfile::tempdir()?];
     let mut open = |side: usize| {
-        let blocks = case.world.blocks(&Cut::default(), &case.sides[side])?;
-        write_log(homes[side].path(), case.world.dossier().id(), &blocks)?;
+        case.write_home(side, homes[side].path())?;
         load(homes[side].path())
     };
     let laptops = [open(0)?, open(1)?];

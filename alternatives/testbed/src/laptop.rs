@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tideline_core::{Block, Dossier, OpId, Signer};
-use tideline_lab::{bench::timed, world::DOCUMENT};
+use tideline_lab::bench::timed;
 use tideline_store::{Durability, Error, Home, Log};
 use tideline_sync::{Disk, Loader, Position, Replica};
 
@@ -61,12 +61,11 @@ pub fn write_log(home: &Path, dossier: OpId, blocks: &[Block]) -> Result<u64> {
     Ok(std::fs::metadata(home.log_path(&dossier.0))?.len())
 }
 
-/// Leaves the snapshot that a peer does when it closes a dossier, and returns its size.
-pub fn write_snapshot(home: &Path) -> Result<u64> {
+/// Leaves the snapshot that a peer does when it closes a dossier.
+pub fn write_snapshot(home: &Path) -> Result<()> {
     let laptop = load(home)?;
     let (id, snapshot) = (laptop.dossier().id(), laptop.dossier().snapshot());
-    Home::open(home)?.dossier_records(&id.0).put(SNAPSHOT, &snapshot, Durability::Cache)?;
-    Ok(snapshot.len() as u64)
+    Ok(Home::open(home)?.dossier_records(&id.0).put(SNAPSHOT, &snapshot, Durability::Cache)?)
 }
 
 /// That snapshot, or nothing if there is none.
@@ -94,5 +93,5 @@ pub fn load(home: &Path) -> Result<Laptop> {
 /// The text of a world's one document.
 pub fn text_of(dossier: &Dossier) -> Result<String> {
     let shown = dossier.now();
-    Ok(shown.text(shown.document(DOCUMENT).context("the document is missing")?.root))
+    Ok(shown.text(shown.documents().first().context("the document is missing")?.root))
 }

@@ -27,5 +27,10 @@ use tideline_core::Signer;
 
 /// The signer who goes by `name`. Anyone can work out the secret.
 pub fn signer_named(name: &str) -> Signer {
-    Signer::from_seed(blake3::derive_key("tideline check: a person", name.as_bytes()))
+    Signer::from_seed(secret_named(name))
+}
+
+/// The secret of [that signer](signer_named).
+pub fn secret_named(name: &str) -> [u8; 32] {
+    blake3::derive_key("tideline check: a person", name.as_bytes())
 }

@@ -53,6 +53,13 @@ impl Trace {
 
     /// The text shown by a replica that typed none of it, and was sent it all.
     pub fn replay(&self) -> Result<String> {
+        let dossier = self.sign()?;
+        let witness = copy(&dossier, &dossier.graph().whole())?;
+        Ok(witness.now().text(root(&witness)?))
+    }
+
+    /// The session as a dossier of one document, whose people are named "founder", "agent 0" and so on.
+    pub fn sign(&self) -> Result<Dossier> {
         let agents = self.transactions.iter().map(|transaction| transaction.agent);
         let mut signers = BTreeMap::new();
         for agent in agents {
@@ -67,8 +74,7 @@ impl Trace {
                 transaction.sign(index, &mut dossier, root, &signers)?;
             }
         }
-        let witness = copy(&dossier, &dossier.graph().whole())?;
-        Ok(witness.now().text(root(&witness)?))
+        Ok(dossier)
     }
 
     fn start<'a>(&self, editors: impl Iterator<Item = &'a Signer>) -> Result<Dossier> {

@@ -93,19 +93,17 @@ pub struct World {
 impl World {
     /// Makes a dossier with one [document](DOCUMENT). Only the founder holds it.
     pub fn create(founding: Founding, founder: Seed) -> Result<Self> {
-        let dossier = Dossier::create(founding, &Signer::from_seed(founder), 0)?;
-        let mut world = Self {
-            dossier,
-            root: 0,
-            keyring: Keyring::default(),
-            views: BTreeMap::new(),
-            nothing: Cut::default(),
-            protected: BTreeSet::new(),
-        };
+        let mut world = Self::of(Dossier::create(founding, &Signer::from_seed(founder), 0)?, 0);
         let founder = world.enrol(founder);
         world.set_view(founder, world.graph().whole());
         world.root = world.sign(founder, None, |author| author.new_document(DOCUMENT))?;
         Ok(world)
+    }
+
+    /// Takes over a dossier that was made elsewhere, and the document with this root. Nobody holds it.
+    pub fn of(dossier: Dossier, root: Char) -> Self {
+        let (keyring, views, nothing, protected) = Default::default();
+        Self { dossier, root, keyring, views, nothing, protected }
     }
 
     /// Lets the world sign for someone, and returns their key.
