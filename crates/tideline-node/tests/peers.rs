@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
 use tideline_core::{
-    Anchor, Deed, Founding, OpId, Role, Signer,
+    Anchor, Author, Deed, Founding, OpId, Role, Signer,
     rule::{Removal, Standing},
 };
 use tideline_net::{Config, Endpoint};
@@ -476,4 +476,25 @@ async fn a_sync_goes_ahead_though_another_key_now_answers_where_the_peer_was() {
         _ = ann.peer.sync(id, dee.peer.key(), &other.peer.addresses(), |_| {}).await;
         ann.sync_with(id, dee).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dossier_that_is_never_left_alone_still_gets_a_snapshot() {
+    let folder = TempDir::new().unwrap();
+    let ann = Laptop::start(folder.path().into(), false).await;
+    let id = ann.peer.create(Founding::sole(ann.peer.key(), [7; 32]), Vec::new()).await.unwrap();
+    let type_at_length = |author: &mut Author| {
+        let root = author.new_document("notes")?;
+        (root..root + 250_000)
+            .try_for_each(|last| author.insert(Anchor::after(last), "x").map(drop))
+    };
+    ann.peer.with(id, move |open| open.sign(type_at_length)).await.unwrap().unwrap();
+    let keep_busy = async {
+        while !ann.peer.with(id, |open| open.records().contains("snapshot").unwrap()).await.unwrap()
+        {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, keep_busy).await.unwrap();
+    ann.stop().await;
 }

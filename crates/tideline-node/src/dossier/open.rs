@@ -1,6 +1,11 @@
 //! An open dossier, as its callers see it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
 
 use tideline_core::{Author, Dossier, Key, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
@@ -68,6 +73,8 @@ pub struct OpenDossier {
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
+    /// The thread that is writing that snapshot, or that last did.
+    snapshot_writer: Option<JoinHandle<()>>,
     pub(crate) damage_records: DamageRecords,
     pub(crate) set_aside: SetAsideWork,
     pub(super) mailboxes: Mailboxes,
@@ -82,6 +89,7 @@ pub struct OpenDossier {
 impl OpenDossier {
     /// Reads a dossier's log. If it has none, this is the start of a first copy.
     pub(crate) fn load(peer: Peer, id: OpId) -> Result<Self, Error> {
+        let start = Instant::now();
         let mut log = peer.home().log(&id.0)?;
         let records = peer.home().dossier_records(&id.0);
         let mut read = |mut loader: Loader| {
@@ -126,6 +134,7 @@ impl OpenDossier {
             sender: Sender::default(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
+            snapshot_writer: None,
             has_unsaved_notices: false,
             damage_records,
             set_aside,
@@ -133,6 +142,7 @@ impl OpenDossier {
             may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
+        tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
         Ok(open)
     }
 
@@ -384,29 +394,39 @@ impl OpenDossier {
         // The disk may have been full when they came.
         self.has_unsaved_notices = true;
         self.keep_notices();
-        if self.needs_snapshot() {
-            let save = self.take_snapshot();
-            save();
+        self.await_snapshot();
+        if self.snapshot_pause().is_some() {
+            self.start_snapshot();
+            self.await_snapshot();
         }
     }
 
-    /// Whether the next load would have many operations to replay.
-    pub(crate) fn needs_snapshot(&self) -> bool {
-        self.is_complete()
+    /// How long a pause a new snapshot waits for, if the next load would have many operations to replay.
+    pub(crate) fn snapshot_pause(&self) -> Option<Duration> {
+        let lag = self.dossier().graph().end().0 - self.snapshot_covers;
+        let is_needed = lag >= limits::SNAPSHOT_LAG
+            && self.is_complete()
             && !self.replica.is_ahead_of_log()
             && !self.set_aside.is_busy()
-            && self.dossier().graph().end().0 - self.snapshot_covers >= limits::SNAPSHOT_LAG
+            && self.snapshot_writer.as_ref().is_none_or(JoinHandle::is_finished);
+        let is_urgent = lag >= limits::LONGEST_SNAPSHOT_LAG;
+        is_needed.then_some(if is_urgent { Duration::ZERO } else { limits::SNAPSHOT_PAUSE })
     }
 
-    /// Returns the work of making a snapshot and saving it, which any thread can do.
-    pub(crate) fn take_snapshot(&mut self) -> impl FnOnce() + Send + use<> {
+    /// Has another thread make a snapshot and save it.
+    pub(crate) fn start_snapshot(&mut self) {
         self.snapshot_covers = self.dossier().graph().end().0;
         let (records, copy) = (self.records(), self.dossier().clone());
-        move || {
+        self.snapshot_writer = Some(thread::spawn(move || {
             if let Err(error) = records.put(SNAPSHOT, &copy.snapshot(), Durability::Cache) {
                 tracing::debug!(%error, "the next load will be slower");
             }
-        }
+        }));
+    }
+
+    fn await_snapshot(&mut self) {
+        // A writer that panicked has said so, and only a convenience is lost.
+        _ = self.snapshot_writer.take().map(JoinHandle::join);
     }
 
     pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {

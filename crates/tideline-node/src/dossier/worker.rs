@@ -266,9 +266,7 @@ impl OpenDossier {
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
         let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
             .then_some(limits::TIDY_PAUSE);
-        let snapshot = self
-            .needs_snapshot()
-            .then(|| limits::SNAPSHOT_PAUSE.saturating_sub(last_used.elapsed()));
+        let snapshot = self.snapshot_pause().map(|pause| pause.saturating_sub(last_used.elapsed()));
         timeout
             .chain(tidying)
             .chain(snapshot)
@@ -292,8 +290,8 @@ impl OpenDossier {
 
     fn do_chores(&mut self, last_used: Instant) {
         self.tidy();
-        if self.needs_snapshot() && last_used.elapsed() >= limits::SNAPSHOT_PAUSE {
-            std::thread::spawn(self.take_snapshot());
+        if self.snapshot_pause().is_some_and(|pause| last_used.elapsed() >= pause) {
+            self.start_snapshot();
         }
     }
 

@@ -1,7 +1,10 @@
 //! Two people who share many dossiers: doing nothing, and catching up on all of them.
 
 use std::{
-    fs, thread,
+    fs,
+    path::PathBuf,
+    sync::{Mutex, PoisonError},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -71,20 +74,15 @@ impl Shelf {
     /// Writes both homes and starts both peers.
     fn fill(&self, route: Route, divergence: Option<Divergence>) -> Result<(Laptops, Vec<Volume>)> {
         let mut pair = Laptops::new(self.history.laptops(), route, self.history.seed)?;
-        let mut random = ChaCha8Rng::seed_from_u64(self.history.seed);
-        let mut volumes = Vec::new();
-        for number in 0..self.dossiers {
-            let mut newsroom = self.history.nth_newsroom(number)?;
-            if let Some(divergence) = divergence {
-                let difference = divergence.write(&mut newsroom, &mut random)?;
-                newsroom.world.deliver(&difference.views[THERE], &[newsroom.laptops[THERE]]);
-            }
-            let world = &mut newsroom.world;
-            for side in [HERE, THERE] {
-                world.write_home(newsroom.laptops[side], &Cut::default(), &pair.home(side))?;
-            }
-            let (id, digest) = (world.dossier().id(), world.dossier().now().digest());
-            volumes.push(Volume { id, operations: world.graph().end().0, digest });
+        let (homes, mut volumes) = (Mutex::new([HERE, THERE].map(|it| pair.home(it))), Vec::new());
+        let cores = thread::available_parallelism()?.get();
+        for numbers in Vec::from_iter(0..self.dossiers).chunks(cores) {
+            volumes.extend(thread::scope(|scope| {
+                let homes = &homes;
+                let write = |&number| scope.spawn(move || self.write(number, divergence, homes));
+                let writers = Vec::from_iter(numbers.iter().map(write));
+                writers.into_iter().map(|it| joined(it.join())).collect::<Result<Vec<_>>>()
+            })?);
         }
         // A home that was really used has whatever caches a peer leaves when it closes a dossier.
         for volume in &volumes {
@@ -94,6 +92,28 @@ impl Shelf {
         }
         pair.start_both()?;
         Ok((pair, volumes))
+    }
+
+    /// Makes one dossier, and adds it to both homes.
+    fn write(
+        &self,
+        number: u64,
+        divergence: Option<Divergence>,
+        homes: &Mutex<[PathBuf; 2]>,
+    ) -> Result<Volume> {
+        let mut newsroom = self.history.nth_newsroom(number)?;
+        if let Some(divergence) = divergence {
+            let mut random = ChaCha8Rng::seed_from_u64(self.history.seed.wrapping_add(number));
+            let difference = divergence.write(&mut newsroom, &mut random)?;
+            newsroom.world.deliver(&difference.views[THERE], &[newsroom.laptops[THERE]]);
+        }
+        let (world, homes) =
+            (&mut newsroom.world, homes.lock().unwrap_or_else(PoisonError::into_inner));
+        for side in [HERE, THERE] {
+            world.write_home(newsroom.laptops[side], &Cut::default(), &homes[side])?;
+        }
+        let (id, digest) = (world.dossier().id(), world.dossier().now().digest());
+        Ok(Volume { id, operations: world.graph().end().0, digest })
     }
 }
 
