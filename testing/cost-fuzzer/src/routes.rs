@@ -86,6 +86,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("comments", json!({"comment": comment})),
         ("filing", json!({"make": {"name": "New", "text": "x"}})),
         ("import", json!({"documents": {"New": "y"}})),
+        ("versions", json!({"name": "As filed"})),
         ("preview-name", json!({"who": colleague, "name": "Cy"})),
         ("name", json!({"who": colleague, "name": "Cy"})),
         ("preview", json!({"revoke": {"who": attacker}})),
