@@ -67,6 +67,9 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/dossiers/{dossier}/bundle", "is how the history is taken in"),
     ("/api/dossiers/{dossier}/follow", "is the other end of serving"),
     ("/api/dossiers/{dossier}/move", "would take the dossier's name from the requests after it"),
+    ("/api/dossiers/{dossier}/attach", "takes a file, and signs one setting"),
+    ("/api/dossiers/{dossier}/exhibits", "needs an exhibit, which no attack here makes"),
+    ("/api/dossiers/{dossier}/exhibits/{exhibit}/fetch", "is the other end of serving"),
     ("/api/verify", "does part of what verifying a dossier does"),
 ];
 
@@ -183,6 +186,7 @@ fn argument(name: &str, history: &History) -> Result<String> {
         // The present would need no version to be worked out.
         "to" | "version" => (operations - 1).to_string(),
         "until" => latest_name(history),
+        "exhibit" => "0".repeat(64),
         "words" => "nowhere".into(),
         _ => bail!("the parameter {name} needs a value in routes.rs"),
     })
