@@ -68,20 +68,20 @@ A side who had two present sentences as one was offered in place of one half, an
 Keystrokes cross all the time, and each crossing is a collision until the next keystroke. `make bench-together` has three browsers type
 on real peers, with all that reaches each page 160 ms late, and counts the marks that anyone is shown.
 
-| They type, at a load average of 40 to 150 | A crossing lasts 2.5 s | 8 s |
-|---|---|---|
-| Each in a sentence of their own, ten minutes | 0 marks | |
-| Anywhere in five sentences, ten minutes | 16 | |
-| The same for 2.5 minutes, side by side, seeds 1 and 2 | 8 and 10 | 0 and 0 |
-| All in one sentence, ten minutes | 5 | |
+| Marks in ten minutes, when they type | A crossing lasts 2.5 s, load 40 to 150 | 8 s, load 30 to 50 | 15 s, load 50 to 60 |
+|---|---|---|---|
+| Each in a sentence of their own | 0 | 0 | 0 |
+| All in one sentence | 5 | 0 | 0 |
+| Anywhere in five sentences | 16 | 3 | 1 and 6, with seeds 1 and 2 |
 
-The aim is one in ten minutes, and the full ten minutes have not been run at 8 s. Every mark that we traced was signed because a change in
-dispute was older than the limit. A page sends one keystroke for each round trip, so a burst on a slow link is probably still being saved
-seconds after it was typed. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26 in two minutes: two people
+The aim is one in ten minutes. The last row misses it, and none of these was a quiet machine or a release build. Three runs of four minutes at 8 s gave 0, 4 and 2,
+so nothing shows that 15 s is better. A page sends one keystroke for each round trip, and falls seconds behind under load: in the marks that we read, a side had
+often not seen a whole word of the other's. Where neither has heard the other, nothing tells that from work done apart, and the mark stays. Sending all that
+is waiting in one message is the next thing to try. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26 in two minutes: two people
 who type on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
 
 Only a typist's own peer knows that they were watching, so it decides: it signs no mark if everything in dispute arrived in the last
-8 s while a colleague was connected. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
+15 s while a colleague was connected. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
 just heard each other. Without that condition, syncing straight after offline work would have settled "shall not not enter" unasked.
 Two deletions of one character always leave a mark.
 
