@@ -15,6 +15,7 @@ It sets one attribute over a range, as in Peritext. These are the places where w
 | How far does bold grow? | To the next character, as in Peritext; only over the last character's descendants | The descendants. At the end of a document there is no next character, so Peritext's rule would make bold all that a colleague had added there while offline. |
 | What is a footnote? | A value on a placeholder; a paragraph that a placeholder refers to | A paragraph. Of two people's changes to one value, one is lost. Text merges, is searched, and is shown when it is excluded. |
 | What is a table? | A newline for each cell; one for each row, with tabs | Rows. Any subset of the edits is still a table, and `cat` prints what a spreadsheet reads. A cell cannot hold two paragraphs. |
+| What is a picture? | A placeholder; the style of a paragraph | A style, which names an exhibit. The paragraph is its caption, so `cat` prints no stray character. |
 | When is it worked out? | As each format arrives; when it is read | When it is read, in one sweep. A format of low rank would otherwise walk every stretch under it, which is quadratic in a flood. |
 
 Nothing new is in a snapshot: the index of formats is rebuilt with the verdicts, as that of settings is.
@@ -50,7 +51,7 @@ Everything comes in as HTML: the clipboard's, markdown-it's or Mammoth's. The pa
 
 ## Known limits
 
-- Formatting is not compared for collisions, and a comparison of versions shows only the characters. A wording that is chosen for a collision takes the formatting of the character before it.
+- Formatting is not compared for collisions, and a comparison of versions lists its changes in words, without their authors. A wording that is chosen for a collision takes the formatting of the character before it.
 - An excluded format on text that still counts is listed, but *Restore* brings back only the formatting of excluded text.
 - Two people who add a column and a row at once get a row that is one cell short.
 - `move` signs each span afresh, so a long link that an attacker has cut into many pieces costs its length for each.

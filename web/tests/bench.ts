@@ -281,7 +281,7 @@ test("a formatted megabyte", async ({ office }) => {
   const [writer] = await makeHomes(office);
   const page = await office.open(writer);
   await page.addInitScript(installStopwatch);
-  for (const { text, spans } of [pleading(), flooded(pleading())]) {
+  for (const { text, spans } of [{ ...pleading(), spans: [] }, pleading(), flooded(pleading())]) {
     const name = `${text.length} characters in ${spans.length} spans`;
     const make = { name, text, formats: toFormats(textOf(text), spans) };
     const { op: id } = await office.ask(writer, "filing", { make });

@@ -118,7 +118,7 @@ test("Word's own files are read, and what is left out is said", async () => {
     "note #1: A tachyon walks into a bar.",
     "note #2: Fin.",
   ]);
-  expect((await fromDocx(sample("tiny-picture"))).cautions.join()).toContain("pictures");
+  expect((await fromDocx(sample("tiny-picture"))).pictures).toMatchObject([{ extension: "png" }]);
   expect((await fromDocx(sample("comments"))).cautions.join()).toContain("comments");
 });
 

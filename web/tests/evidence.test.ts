@@ -100,15 +100,17 @@ test("a text file is never read as Markdown, and a Markdown file need not be", a
   }
 });
 
-test("a dropped PDF and a pasted picture are explained, and change nothing", async ({ office }) => {
+test("a dropped PDF and a pasted file that is no picture change nothing", async ({ office }) => {
   const [ann] = await office.found("Keep this.");
   const page = await office.open(ann);
   await page.keyboard.press("Control+a");
   await transfer(page, "paste", file("image.png", "image/png", Buffer.from("\x89PNG", "latin1")));
   await expect(notices(page)).toContainText("Nothing was pasted");
   await transfer(page, "drop", file("deed.pdf", "application/pdf", PDF));
-  await expect(notices(page)).toContainText("“deed.pdf” was not added. It is a PDF");
-  expect(await page.evaluate(() => String(getSelection()))).toBe("Keep this.");
+  await expect(dialog(page)).toContainText(/Add exhibits.*deed\.pdf/);
+  await agree(page, "Cancel");
+  await expect.poll(() => page.evaluate(() => String(getSelection()))).toBe("Keep this.");
+  expect((await office.ask(ann, "exhibits")).exhibits).toEqual([]);
 
   await press(page, "Import");
   await page

@@ -273,6 +273,69 @@ test("a paste from the web keeps its formatting, and nothing that could run", as
   expect(await page.evaluate(() => "pwned" in window)).toBe(false);
 });
 
+test("a picture reaches a colleague and Word, and words link to its exhibit", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("The pier", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  const bytes = [...(await anns.screenshot({ clip: { x: 0, y: 0, width: 300, height: 120 } }))];
+  await transfer(anns, "paste", { file: { name: "pier.png", type: "image/png", bytes } });
+  await expect(sheet(anns).locator(".picture img[alt=Picture]")).toBeVisible();
+  await anns.keyboard.type("At low tide\nSee it");
+  await keys(anns, "Shift+Home", "Control+k");
+  await anns.getByLabel("Or an exhibit").selectOption("pier.png");
+  await agree(anns, "Apply");
+  await expect(sheet(bens).locator(".link")).toHaveText("See it");
+  await expect(sheet(bens).locator(".picture img[alt=Picture]")).toHaveJSProperty(
+    "naturalWidth",
+    300,
+  );
+  expect(await office.text(ben)).toBe("The pier\nAt low tide\nSee it");
+
+  await press(bens, "File");
+  const buffer = await downloaded(bens, "Export for Word");
+  await press(bens, "Import");
+  await bens
+    .getByLabel("Markdown or text files")
+    .setInputFiles({ name: "back.docx", mimeType: "application/zip", buffer });
+  await agree(bens, "Import");
+  await expect(bens.getByRole("heading", { name: "back" })).toBeVisible();
+  await expect(sheet(bens).locator(".picture img[alt=Picture]")).toHaveJSProperty(
+    "naturalWidth",
+    300,
+  );
+  await visit(anns, "Open the exhibit");
+  await expect(anns.locator("img.preview")).toBeVisible();
+});
+
+test("a restored version and a moved dossier keep their formatting", async ({ office }) => {
+  const [ann] = await office.found(fromMarkdown("# Pier\n\n1. **Sold** twice\n2. 🌊 *Paid*"));
+  const [{ id: document }] = await office.ask(ann, "documents");
+  const [first, version] = [await saved(office, ann), (await office.ask(ann, "status")).operations];
+  const page = await office.open(ann);
+  await keys(page, "Shift+ArrowUp", "Delete", "Control+a", "Control+u", "Control+Shift+9");
+  await expect.poll(async () => (await saved(office, ann))[0]).toBe("quote: <underline>Pier</>");
+  await office.ask(ann, "versions", { restore: { document, version: String(version) } });
+  expect(await saved(office, ann)).toEqual(first);
+  await expect(sheet(page).locator("em")).toHaveText("Paid");
+
+  await office.ask(ann, "move", {});
+  office.dossier = (await office.ask(ann, "status")).moved.to;
+  expect(await saved(office, ann)).toEqual(first);
+});
+
+test("words that a colleague only struck through are among what changed", async ({ office }) => {
+  const [ann, ben] = await office.found("It was not sold", { Ben: "editor" });
+  const [anns, bens] = [await office.open(ann), await office.open(ben)];
+  const first = (await office.ask(ann, "status")).operations;
+  await keys(bens, "Control+Shift+ArrowLeft", "Control+Shift+x");
+  await expect(sheet(anns).locator("s")).toHaveText("sold");
+  await visit(anns, "History");
+  await press(anns, "Compare");
+  await anns.getByRole("slider", { name: "From" }).fill(String(first));
+  await expect(anns.getByRole("region", { name: "Changes" })).toHaveText("soldnow struck through");
+});
+
 const BRIEF = `# Claim
 
 The **pier** was *sold*[^1] to [Meridian](<https://example.org/>).

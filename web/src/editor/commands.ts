@@ -70,11 +70,11 @@ export function linkAt(state: EditorState): { from: number; to: number; address:
     : { from, to, address: "" };
 }
 
-/** An empty address removes the link. With nothing selected, the address is also the text. */
-export function setLink(address: string): StateCommand {
+/** An empty address removes the link. With nothing selected, `words` are inserted to carry it. */
+export function setLink(address: string, words: string): StateCommand {
   return command((state) => {
     const { from, to } = linkAt(state);
-    const insert = from === to ? address : "";
+    const insert = from === to ? words : "";
     const end = to + insert.length;
     const link: Span = { attribute: "link", from: from + 1, to: end + 1, value: address };
     return { changes: { from, insert }, selection: { anchor: end }, ...formatting([link]) };
@@ -86,14 +86,16 @@ export function currentLine(state: EditorState): Line {
   return state.doc.lineAt(state.selection.main.from);
 }
 
-/** Gives each selected paragraph a style. Rows and footnotes keep theirs unless they are selected alone. */
+/** Gives each selected paragraph a style. Rows, footnotes and pictures keep theirs unless they are selected alone. */
 function restyle(state: EditorState, change: (style: Style, index: number) => Style) {
   const { from, to } = state.selection.main;
   const [first, last] = [from, Math.max(from, to - 1)].map((it) => state.doc.lineAt(it).number);
   const lines = Array.from({ length: last - first + 1 }, (_, index) =>
     state.doc.line(first + index),
   );
-  const prose = lines.filter((line) => !["row", "note"].includes(styleOf(state, line).kind));
+  const prose = lines.filter(
+    (line) => !["row", "note", "picture"].includes(styleOf(state, line).kind),
+  );
   const changed = prose.length ? prose : lines;
   return formatting(
     changed.map((line, index) => styleSpan(line.from, change(styleOf(state, line), index))),
@@ -139,7 +141,8 @@ export function startNumbering(start: number | "+"): StateCommand {
 export const newParagraph = command((state) => {
   const [{ from, to }, line] = [state.selection.main, currentLine(state)];
   const style = styleOf(state, line);
-  if (from === to && !line.length && style.kind !== "plain") return stepOut(line, style);
+  const isEmpty = from === to && !line.length && style.kind !== "picture";
+  if (isEmpty && style.kind !== "plain") return stepOut(line, style);
   const keepsText = to < state.doc.lineAt(to).to;
   const spans = [
     styleSpan(from + 1, style.kind === "heading" && keepsText ? style : nextStyle(style)),
@@ -150,12 +153,12 @@ export const newParagraph = command((state) => {
   return { ...split, ...formatting(spans), userEvent: "input" };
 });
 
-/** Backspace at the start of an item or a quotation removes its style before any text. */
+/** Backspace at the start of an item, a quotation or a caption removes its style before any text. */
 export const removeStyle = command((state) => {
   const [{ from, empty }, line] = [state.selection.main, currentLine(state)];
   const style = styleOf(state, line);
-  const isIndented = isItem(style) || style.kind === "quote";
-  const isDue = empty && from === line.from && (isIndented || (!from && style.kind !== "plain"));
+  const isSetOff = isItem(style) || style.kind === "quote" || style.kind === "picture";
+  const isDue = empty && from === line.from && (isSetOff || (!from && style.kind !== "plain"));
   return isDue ? stepOut(line, style) : undefined;
 });
 

@@ -14,7 +14,8 @@ import {
 } from "@codemirror/view";
 import { EMPHASES } from "../format/formatting";
 import { bulletAt, itemLabel } from "../format/numbering";
-import { NOTE_SIGN, safeAddress, spellStyle, type Style, TAGS } from "../format/styles";
+import { exhibitAt, NOTE_SIGN, safeAddress, spellStyle, type Style, TAGS } from "../format/styles";
+import { PictureWidget } from "./pictures";
 import { formatted, formattingOf, numbering, styleOf } from "./state";
 import { cellsOf } from "./tables";
 
@@ -68,6 +69,12 @@ function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn
   else if ("depth" in style)
     Object.assign(attributes, { class: "item", style: `--depth: ${style.depth}` });
   else if (style.kind === "note") attributes.class = "footnote";
+  else if (style.kind === "picture") {
+    attributes.class = "picture";
+    drawn.push(
+      Decoration.widget({ widget: new PictureWidget(style.exhibit), side: -1 }).range(line.from),
+    );
+  }
   const label = labelOf(state, line, style);
   if (label) attributes["data-label"] = label;
   drawn.push(Decoration.line({ attributes }).range(line.from));
@@ -99,7 +106,7 @@ function drawCharacters(state: EditorState, start: number, end: number, drawn: D
         drawn.push(Decoration.replace({ widget }).range(from + index, from + index + 1));
       }
     } else if (attribute === "link") {
-      const title = safeAddress(value);
+      const title = exhibitAt(value) ? "An exhibit" : safeAddress(value);
       if (title)
         drawn.push(Decoration.mark({ class: "link", attributes: { title } }).range(from, to));
     } else {

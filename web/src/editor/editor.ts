@@ -13,6 +13,7 @@ import {
 } from "@codemirror/state";
 import { Decoration, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import { effect, type Signal, signal } from "@preact/signals";
+import { Pictures } from "../exhibits/pictures";
 import { type Paragraph, paragraphsOf } from "../export/paragraphs";
 import type { Formatting } from "../format/formatting";
 import { Problem } from "../peer/client";
@@ -35,8 +36,8 @@ import {
 } from "./marks";
 import { reading } from "./reader";
 import { shortcuts } from "./shortcuts";
-import { formatted, formattingOf, showFormatting } from "./state";
-import { transfers } from "./transfers";
+import { formatted, formattingOf, showFormatting, unedited } from "./state";
+import { addPictures, transfers } from "./transfers";
 
 /** The line being typed is kept clear of a notice. */
 const NOTICE_HEIGHT_PX = 200;
@@ -65,6 +66,7 @@ export class Editor implements Screen {
   readonly atCursor = signal<AtCursor | null>(null);
   /** What the shortcut for a link does. */
   askForLink?: () => void;
+  readonly pictures: Pictures;
   readonly writer: Writer;
 
   private history = new History();
@@ -79,6 +81,7 @@ export class Editor implements Screen {
     outbox: Outbox,
     private readonly parent: HTMLElement,
   ) {
+    this.pictures = new Pictures(dossier);
     this.writer = new Writer(
       { dossier: dossier.id, document },
       outbox,
@@ -89,13 +92,14 @@ export class Editor implements Screen {
 
   close() {
     this.stopFollowingMode?.();
-    if (this.view) {
+    if (this.view && !this.history.isEmpty) {
       const { history, writer, view } = this;
       left.set(this.document, { history, text: view.state.doc, version: writer.savedVersion });
       if (left.size > REMEMBERED_DOCUMENTS) left.delete(left.keys().next().value!);
     }
     this.writer.leave();
     this.view?.destroy();
+    this.pictures.close();
   }
 
   get text(): string {
@@ -115,6 +119,11 @@ export class Editor implements Screen {
     if (!this.view) return;
     command(this.view);
     this.view.focus();
+  }
+
+  /** Puts pictures in the text at the cursor, and tells the user if that fails. */
+  addPictures(files: File[]) {
+    if (this.view) addPictures(this.view, this.dossier, files);
   }
 
   /** Selects a stretch that is given in code points. */
@@ -164,9 +173,9 @@ export class Editor implements Screen {
 
   open(text: Text, leftUnsaved: ChangeSet, formatting: Formatting) {
     const mode = new Compartment();
-    const state = EditorState.create({ doc: text, extensions: [this.extensions(), mode.of([])] });
+    const extensions = [formatted.init(() => unedited(formatting)), this.extensions(), mode.of([])];
+    const state = EditorState.create({ doc: leftUnsaved.apply(text), extensions });
     const view = (this.view = new EditorView({ state, parent: this.parent }));
-    this.change(leftUnsaved, formatting);
     const earlier = left.get(this.document);
     if (earlier?.text.eq(view.state.doc)) this.history = earlier.history;
     left.delete(this.document);
@@ -231,7 +240,7 @@ export class Editor implements Screen {
 
   private extensions(): Extension {
     return [
-      reading("Document text"),
+      reading("Document text", this.pictures),
       composition,
       keymap.of([
         { key: "Mod-z", run: this.undo },
@@ -244,7 +253,7 @@ export class Editor implements Screen {
       ]),
       EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
-      transfers((message) => (this.dossier.notices.message.value = message)),
+      transfers(this.dossier),
       EditorState.transactionFilter.of((typed) => {
         const changes = typed.docChanged && wholePoints(typed.startState.doc, typed.changes);
         const { selection, effects } = typed;

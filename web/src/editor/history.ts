@@ -37,6 +37,10 @@ export class History {
   private readonly stacks: Record<Direction, Entry[]> = { undo: [], redo: [] };
   private lastTypedAt = -Infinity;
 
+  get isEmpty(): boolean {
+    return !this.stacks.undo.length && !this.stacks.redo.length;
+  }
+
   /** Takes note of an edit that was made here. */
   record(transaction: Transaction) {
     const [entry, direction] = [inverseOf(transaction), transaction.annotation(replayed)];

@@ -3,8 +3,10 @@
 import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, highlightSpecialChars, keymap } from "@codemirror/view";
+import type { Pictures } from "../exhibits/pictures";
 import { drawing } from "./drawing";
 import { followingReferences } from "./footnotes";
+import { pictureSource } from "./pictures";
 import { pointingInTables } from "./pointing";
 import { copying } from "./transfers";
 
@@ -14,7 +16,7 @@ import { copying } from "./transfers";
  */
 const DECEPTIVE = /[\u202d\u202e]/g;
 
-export function reading(label: string): Extension {
+export function reading(label: string, pictures: Pictures): Extension {
   return [
     EditorState.lineSeparator.of("\n"),
     EditorView.cspNonce.of(document.getElementById("nonce")?.nonce ?? ""),
@@ -23,6 +25,7 @@ export function reading(label: string): Extension {
     highlightSpecialChars({ specialChars: DECEPTIVE }),
     search({ top: true }),
     keymap.of(searchKeymap),
+    pictureSource.of(pictures),
     drawing,
     followingReferences,
     pointingInTables,

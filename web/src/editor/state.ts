@@ -54,7 +54,7 @@ export const formatted = StateField.define<Formatted>({
   },
 });
 
-function unedited(formatting: Formatting): Formatted {
+export function unedited(formatting: Formatting): Formatted {
   return { formatting, set: [], next: {}, numbering: {} };
 }
 

@@ -3,14 +3,17 @@
 
 import type { EditorState, Extension, TransactionSpec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
+import { addExhibits } from "../exhibits/Attaching";
+import { typeOf } from "../exhibits/files";
+import { attachPicture, isPicture } from "../exhibits/pictures";
 import { toHtml } from "../export/html";
 import { paragraphsOf } from "../export/paragraphs";
 import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
-import { readDocument } from "../import/files";
+import { readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
+import type { Dossier } from "../peer/dossier";
+import { insertPicture } from "./pictures";
 import { formattingOf, styleOf, styleSpan, wantFormats } from "./state";
-
-type Tell = (message: string) => void;
 
 /** Puts a selection that has formatting on the clipboard as HTML too. CodeMirror sees to any other. */
 export const copying: Extension = EditorView.domEventHandlers({ copy, cut: copy });
@@ -27,37 +30,55 @@ function copy({ clipboardData: data, type }: ClipboardEvent, view: EditorView): 
   return true;
 }
 
-/** `tell` gives the user a message. */
-export function transfers(tell: Tell): Extension {
+export function transfers(dossier: Dossier): Extension {
   return [
     EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
     EditorView.domEventHandlers({
       paste({ clipboardData: data }, view) {
         if (!data || view.state.readOnly) return false;
         const rich = fromHtml(data.getData("text/html"));
-        if (rich.text && rich.pictures) tell("The text was pasted, but not its pictures.");
-        const hasText = data.getData("text/plain") || data.getData("text/uri-list");
-        if (rich.text && (rich.spans.length || !hasText)) {
+        if (rich.text && rich.pictures) tell(dossier, "The text was pasted, but not its pictures.");
+        const hasText = !!(data.getData("text/plain") || data.getData("text/uri-list"));
+        if (rich.spans.length || (rich.text && !hasText)) {
           const { from, to } = view.state.selection.main;
           view.dispatch({ ...insertion(view.state, from, to, rich), userEvent: "input.paste" });
           return true;
         }
-        // Left to itself, CodeMirror would replace the selection with the empty text of a picture.
-        if (!hasText && data.types.length)
-          tell("Nothing was pasted. A document holds only text, and not pictures or files.");
+        // Left to itself, CodeMirror would replace the selection with the empty text of a file.
+        if (!hasText && data.types.length) addPictures(view, dossier, [...data.files]);
         return !hasText;
       },
       drop(event, view) {
-        const [files, point] = [
-          [...(event.dataTransfer?.files ?? [])],
-          { x: event.clientX, y: event.clientY },
-        ];
+        const [files, { x, y }] = [[...(event.dataTransfer?.files ?? [])], event];
         if (!files.length) return moveSelection(view, event);
-        insertFiles(view, files, point, tell).catch(({ message }) => tell(message));
+        insertFiles(view, dossier, files, { x, y }).catch(({ message }) => tell(dossier, message));
         return true;
       },
     }),
   ];
+}
+
+function tell(dossier: Dossier, message: string) {
+  dossier.notices.message.value = message;
+}
+
+/** Attaches pictures and shows them at the cursor. If any file is not one, nothing is added. */
+export async function addPictures(view: EditorView, dossier: Dossier, files: File[]) {
+  try {
+    if (!files.length || (await Promise.all(files.map(isPicture))).includes(false))
+      return tell(
+        dossier,
+        "Nothing was pasted or added. The text can hold only words and pictures. Other files belong in Exhibits.",
+      );
+    for (const file of files) insertPicture(await attachPicture(dossier, file))(view);
+    tell(
+      dossier,
+      "Each picture is also an exhibit, exactly as it was: with the place where it was taken, if it had that.",
+    );
+    view.focus();
+  } catch (error) {
+    tell(dossier, (error as Error).message);
+  }
 }
 
 /** Puts formatted text in place of a range. */
@@ -79,7 +100,8 @@ function insertion(
   const wanted = [...cleared, ...own];
   const lastStart = text.lastIndexOf("\n") + 1;
   // What followed on the line keeps its style, if the text ends by beginning a line for it.
-  if (lastStart === text.length) wanted.push(styleSpan(end, styleOf(state, state.doc.lineAt(to))));
+  if (text && lastStart === text.length && to < state.doc.lineAt(to).to)
+    wanted.push(styleSpan(end, styleOf(state, state.doc.lineAt(to))));
   return {
     changes: { from, to, insert: text },
     selection: { anchor: end },
@@ -110,15 +132,23 @@ function moveSelection(view: EditorView, event: DragEvent): boolean {
   return true;
 }
 
-/** Inserts all of the files, or none. */
+/** Inserts all of the files, or none. A PDF is offered as an exhibit instead. */
 async function insertFiles(
   view: EditorView,
+  dossier: Dossier,
   files: File[],
   point: { x: number; y: number },
-  tell: Tell,
 ) {
-  const read = await Promise.all(files.map((file) => readDocument(file, false)));
-  if (view.state.readOnly) return tell("Nothing was added, because you cannot change this text.");
+  const refusal = "Nothing was added, because you cannot change this text.";
+  const types = await Promise.all(files.map(typeOf));
+  if (view.state.readOnly) return tell(dossier, refusal);
+  if (types.includes("application/pdf")) return addExhibits(dossier, files);
+  if (types.every((type) => type.startsWith("image/"))) {
+    view.dispatch({ selection: { anchor: view.posAtCoords(point, false) } });
+    return addPictures(view, dossier, files);
+  }
+  const read = await readDocuments(dossier, files, false);
+  if (view.state.readOnly) return tell(dossier, refusal);
   let [start, spans] = [0, [] as Span[]];
   for (const file of read)
     [start, spans] = [start + file.text.length + 1, spans.concat(shiftSpans(file.spans, start))];
@@ -127,5 +157,5 @@ async function insertFiles(
   view.dispatch({ ...insertion(view.state, at, at, { text, spans }), userEvent: "input.drop" });
   view.focus();
   const cautions = read.flatMap(({ cautions }) => cautions);
-  if (cautions.length) tell(cautions.join(" "));
+  if (cautions.length) tell(dossier, cautions.join(" "));
 }

@@ -20,9 +20,14 @@ const SIGNATURES = {
 export async function contentOf(dossier: Dossier, exhibit: string): Promise<Blob> {
   await dossier.post("exhibits/{exhibit}/fetch", undefined, { exhibit });
   const content = await dossier.get("exhibits/{exhibit}/content", { exhibit });
+  return content.slice(0, content.size, await typeOf(content));
+}
+
+/** The type of a file by its first bytes, if it is a kind that is shown. */
+export async function typeOf(content: Blob): Promise<string> {
   const start = String.fromCharCode(...new Uint8Array(await content.slice(0, 12).arrayBuffer()));
   const [type] = Object.entries(SIGNATURES).find(([, signature]) => signature.test(start)) ?? [];
-  return content.slice(0, content.size, type ?? "application/octet-stream");
+  return type ?? "application/octet-stream";
 }
 
 /** Attaches a file under its own name, or the nearest that is free. Returns the exhibit's id. */

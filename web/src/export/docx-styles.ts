@@ -33,6 +33,7 @@ export function stylesPart(): string {
       "Quote",
       `<w:pPr><w:ind w:left="${INDENT_TWIPS}" w:right="${INDENT_TWIPS}"/></w:pPr>`,
     ),
+    style("paragraph", "Caption", "caption", '<w:pPr><w:jc w:val="center"/></w:pPr>'),
     style("paragraph", "FootnoteText", "footnote text", '<w:rPr><w:sz w:val="18"/></w:rPr>'),
     style(
       "character",

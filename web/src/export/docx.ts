@@ -2,7 +2,8 @@
 
 import { strToU8, zipSync } from "fflate";
 import type { Emphasis } from "../format/formatting";
-import type { Item } from "../format/styles";
+import { exhibitAt, type Item } from "../format/styles";
+import { drawing, PICTURE_TYPES, type WordPicture } from "./docx-pictures";
 import { numberingPart, stylesPart, TABLE_TWIPS } from "./docx-styles";
 import { blocksOf, cellsOf, type Paragraph, type Run, visible, withoutNotes } from "./paragraphs";
 
@@ -22,12 +23,21 @@ const RUN_PROPERTIES: [Emphasis, string][] = [
 ];
 const NOTE_NUMBER = '<w:rPr><w:rStyle w:val="FootnoteReference"/></w:rPr>';
 
-export function toDocx(paragraphs: Paragraph[]): Uint8Array<ArrayBuffer> {
+/** A picture that is not among `pictures` leaves only its caption. */
+export function toDocx(
+  paragraphs: Paragraph[],
+  pictures = new Map<string, WordPicture>(),
+): Uint8Array<ArrayBuffer> {
   const { body, notes } = withoutNotes(paragraphs);
-  const writer = new Writer(new Set(notes.keys()));
+  const writer = new Writer(new Set(notes.keys()), pictures);
   const main = blocksOf(body).map((block) => writer.block(block));
   const footnotes = [...notes].map(([number, texts]) => writer.footnote(number, texts));
   const links = [...writer.links].map(([address, id]) => relation(id, "hyperlink", address));
+  const media = [...pictures].map(([id, { bytes, type }]) => ({
+    id,
+    bytes,
+    name: `media/${id}.${type}`,
+  }));
   const override = (name: string, type: string) =>
     `<Override PartName="/word/${name}.xml" ContentType="${WORD_TYPE}.${type}+xml"/>`;
   const part = (tag: string, content: string) => `<w:${tag} ${NAMESPACES}>${content}</w:${tag}>`;
@@ -35,11 +45,13 @@ export function toDocx(paragraphs: Paragraph[]): Uint8Array<ArrayBuffer> {
     "[Content_Types].xml":
       `<Types xmlns="${SCHEMAS}/package/2006/content-types">` +
       `<Default Extension="rels" ContentType="application/vnd.openxmlformats-package.relationships+xml"/>` +
+      PICTURE_TYPES.map((it) => `<Default Extension="${it}" ContentType="image/${it}"/>`).join("") +
       `${override("document", "document.main")}${SIDE_PARTS.map((it) => override(it, it)).join("")}</Types>`,
     "_rels/.rels": relations([relation("main", "officeDocument", "word/document.xml")]),
     "word/_rels/document.xml.rels": relations([
       ...SIDE_PARTS.map((it) => relation(it, it, `${it}.xml`)),
       ...links,
+      ...media.map(({ id, name }) => relation(`picture${id}`, "image", name)),
     ]),
     "word/_rels/footnotes.xml.rels": relations(links),
     "word/document.xml": part("document", `<w:body>${main.join("")}</w:body>`),
@@ -49,7 +61,11 @@ export function toDocx(paragraphs: Paragraph[]): Uint8Array<ArrayBuffer> {
   };
   const declaration = '<?xml version="1.0" encoding="UTF-8" standalone="yes"?>';
   const files = Object.entries(parts).map(([name, xml]) => [name, strToU8(declaration + xml)]);
-  return new Uint8Array(zipSync(Object.fromEntries(files)));
+  return new Uint8Array(
+    zipSync(
+      Object.fromEntries([...files, ...media.map(({ name, bytes }) => [`word/${name}`, bytes])]),
+    ),
+  );
 }
 
 const SEPARATORS = ["separator", "continuationSeparator"]
@@ -67,12 +83,25 @@ class Writer {
   readonly lists: { depth: number; start: number }[] = [];
   /** For each depth, the list in use and the number that Word would give its next item. */
   private counters: { id: number; next: number }[] = [];
+  private drawings = 0;
 
   /** Word lets only one reference own a footnote, so `unclaimed` loses each at its first. */
-  constructor(private readonly unclaimed: Set<number>) {}
+  constructor(
+    private readonly unclaimed: Set<number>,
+    private readonly pictures: Map<string, WordPicture>,
+  ) {}
 
   block(paragraphs: Paragraph[]): string {
-    if (paragraphs[0].style.kind === "row") return this.table(paragraphs.map(cellsOf));
+    const [{ style, runs }] = paragraphs;
+    if (style.kind === "row") return this.table(paragraphs.map(cellsOf));
+    const picture = style.kind === "picture" && this.pictures.get(style.exhibit);
+    if (picture) {
+      const caption = runs.length ? paragraph(named("Caption"), this.runs(runs)) : "";
+      return (
+        paragraph(named("Caption"), drawing(picture, `picture${style.exhibit}`, ++this.drawings)) +
+        caption
+      );
+    }
     return paragraphs.map((it) => paragraph(this.properties(it), this.runs(it.runs))).join("");
   }
 
@@ -129,6 +158,8 @@ class Writer {
     const properties = RUN_PROPERTIES.map(([emphasis, xml]) =>
       emphases.includes(emphasis) ? xml : "",
     );
+    // An exhibit has no address outside its dossier.
+    if (link && exhibitAt(link)) link = undefined;
     const style = link ? '<w:rStyle w:val="Hyperlink"/>' : "";
     const run = `<w:r><w:rPr>${style}${properties.join("")}</w:rPr>${text(characters)}</w:r>`;
     if (!link) return run;

@@ -6,7 +6,11 @@ import { blocksOf, cellsOf, type Paragraph, type Run } from "./paragraphs";
 
 const LIST_LOOKS = [{}, { type: "a", class: "letters" }, { type: "i", class: "roman" }] as const;
 
-export function toElements(paragraphs: Paragraph[]): ComponentChild[] {
+/** `draw` gives what stands above a caption. */
+export function toElements(
+  paragraphs: Paragraph[],
+  draw?: (exhibit: string) => ComponentChild,
+): ComponentChild[] {
   return blocksOf(paragraphs).map((block) => {
     const [{ style, number, runs }] = block;
     if ("depth" in style) return lists(block, 0);
@@ -14,9 +18,16 @@ export function toElements(paragraphs: Paragraph[]): ComponentChild[] {
     const content = runs.map(styled);
     if (style.kind === "heading") return h(`h${style.level}`, { dir: "auto" }, content);
     if (style.kind === "quote") return <blockquote dir="auto">{content}</blockquote>;
+    if (style.kind === "picture")
+      return (
+        <p dir="auto" class="picture" data-style={spellStyle(style)}>
+          {draw?.(style.exhibit)}
+          {content}
+        </p>
+      );
     const note = style.kind === "note" && { "data-style": spellStyle(style), "data-label": number };
     return (
-      <p dir="auto" {...note}>
+      <p dir="auto" class={note ? "footnote" : undefined} {...note}>
         {content}
       </p>
     );

@@ -4,6 +4,7 @@ import type { Text } from "@codemirror/state";
 import { EMPHASES, type Emphasis, type Formatting, type Span } from "../format/formatting";
 import { numberingOf } from "../format/numbering";
 import {
+  exhibitAt,
   MOST_CELLS,
   NOTE_SIGN,
   PLAIN,
@@ -15,6 +16,7 @@ import {
 export interface Run {
   text: string;
   emphases: Emphasis[];
+  /** An address that is safe to follow, or that of an exhibit. */
   link?: string;
   /** The footnote that it refers to, if it is the sign of one. */
   note?: Note;
@@ -74,7 +76,11 @@ function runsOf(
     const own = whole.slice(start - from, (starts[index + 1] ?? to) - from);
     const styled = {
       emphases: EMPHASES.filter((it) => values[it]),
-      link: values.link ? safeAddress(values.link) : undefined,
+      link: !values.link
+        ? undefined
+        : exhibitAt(values.link)
+          ? values.link
+          : safeAddress(values.link),
     };
     if (!values.note) return [{ ...styled, text: own }];
     const note = { label: values.note, number: notes.get(values.note)! };
@@ -123,4 +129,11 @@ export function visible(text: string): string {
   return text
     .replace(/[\0-\x08\x0b-\x1f]/g, (char) => String.fromCharCode(0x2400 + char.charCodeAt(0)))
     .replace(/[\ufffe\uffff]/g, "\ufffd");
+}
+
+/** The ids of the exhibits that are shown as pictures. */
+export function picturesIn(paragraphs: Paragraph[]): string[] {
+  return [
+    ...new Set(paragraphs.flatMap(({ style }) => (style.kind === "picture" ? style.exhibit : []))),
+  ];
 }

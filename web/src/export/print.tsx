@@ -1,6 +1,7 @@
 // The editor draws only what is on screen, so a printer is given a copy of the whole.
 
 import { render } from "preact";
+import type { Pictures } from "../exhibits/pictures";
 import { Unsettled } from "../parts/Unsettled";
 import type { Collisions } from "../peer/types";
 import { toElements } from "./html";
@@ -8,15 +9,23 @@ import { type Paragraph, visible } from "./paragraphs";
 
 /** Until the returned function is called, printing the page prints this text, under any warning. */
 export function offerToPrint(
-  read: () => { paragraphs: Paragraph[]; collisions: Collisions },
+  read: () => { paragraphs: Paragraph[]; collisions: Collisions; pictures: Pictures },
 ): () => void {
   const paper = document.getElementById("printed")!;
   const lay = () => {
-    const { paragraphs, collisions } = read();
+    const { paragraphs, collisions, pictures } = read();
     const predicate = "below came out as nobody wrote, and nobody has yet chosen a wording";
     const warning = <Unsettled {...collisions} predicate={predicate} />;
     for (const run of paragraphs.flatMap(({ runs }) => runs)) run.text = visible(run.text);
-    render([warning, toElements(paragraphs)], paper);
+    const draw = (exhibit: string) => {
+      const { address } = pictures.loaded.get(exhibit) ?? {};
+      return address ? (
+        <img src={address} alt="Picture" />
+      ) : (
+        <i>A picture that has not been fetched</i>
+      );
+    };
+    render([warning, toElements(paragraphs, draw)], paper);
   };
   const clear = () => render(null, paper);
   const offer = new AbortController();

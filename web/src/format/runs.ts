@@ -28,7 +28,8 @@ export class Runs {
 
   /** The value in a slot, which is empty beyond the end. */
   at(slot: number): string {
-    return this.between(slot, slot + 1)[0]?.value ?? "";
+    const { chunk, run } = this.find(slot);
+    return this.chunks[chunk]?.runs[run].value ?? "";
   }
 
   /** All the stretches within a range, cut to it. No two neighbours have the same value. */
@@ -51,6 +52,8 @@ export class Runs {
 
   /** Puts some runs in place of a range. */
   replace(from: number, to: number, runs: Run[]): Runs {
+    const lengthened = from === to && runs.length === 1 && this.lengthen(from - 1, runs[0]);
+    if (lengthened) return lengthened;
     const { chunks } = this;
     let [first, start] = [0, 0];
     while (first < chunks.length - 1 && start + chunks[first].length <= from)
@@ -60,6 +63,24 @@ export class Runs {
     const [before, after] = [this.between(start, from), this.between(to, end)];
     const middle = chunksOf([...before.map(runOf), ...runs, ...after.map(runOf)]);
     return new Runs([...chunks.slice(0, first), ...middle, ...chunks.slice(last + 1)]);
+  }
+
+  /** What most keystrokes do: adds slots after one, if it has their value. */
+  private lengthen(slot: number, { length, value }: Run): Runs | undefined {
+    const { chunk, run } = this.find(slot);
+    const old = this.chunks[chunk];
+    if (slot < 0 || old?.runs[run].value !== value) return;
+    const runs = old.runs.with(run, { length: old.runs[run].length + length, value });
+    return new Runs(this.chunks.with(chunk, { length: old.length + length, runs }));
+  }
+
+  /** The index of the chunk that holds a slot, and of the run within it. */
+  private find(slot: number): { chunk: number; run: number } {
+    let [chunk, run] = [0, 0];
+    while (this.chunks[chunk]?.length <= slot) slot -= this.chunks[chunk++].length;
+    const runs = this.chunks[chunk]?.runs ?? [];
+    while (runs[run]?.length <= slot) slot -= runs[run++].length;
+    return { chunk, run };
   }
 }
 

@@ -6,7 +6,9 @@ export type Style =
   | { kind: "bullet"; depth: number }
   /** An item follows the one above it, unless it says where to start or to carry on after a gap. */
   | { kind: "number"; depth: number; start?: number | "+" }
-  | { kind: "note"; label: string };
+  | { kind: "note"; label: string }
+  /** The paragraph's text is the caption. */
+  | { kind: "picture"; exhibit: string };
 
 export type Item = Extract<Style, { depth: number }>;
 
@@ -28,6 +30,8 @@ export function parseStyle(value: string): Style {
   if (kind === "bullet" && depth <= DEEPEST) return { kind, depth };
   if (kind === "number" && depth <= DEEPEST)
     return { kind, depth, start: start === "+" ? start : start ? Number(start) : undefined };
+  const exhibit = /^picture ([0-9a-f]{1,128})$/.exec(value)?.[1];
+  if (exhibit) return { kind: "picture", exhibit };
   return value.startsWith("note ") ? { kind: "note", label: value.slice(5) } : PLAIN;
 }
 
@@ -43,6 +47,8 @@ export function spellStyle(style: Style): string {
       return `number ${style.depth} ${style.start ?? ""}`.trimEnd();
     case "note":
       return `note ${style.label}`;
+    case "picture":
+      return `picture ${style.exhibit}`;
     default:
       return style.kind;
   }
@@ -54,7 +60,7 @@ export function isItem(style: Style): style is Item {
 
 /** The style of a paragraph that is begun in one with this style. */
 export function nextStyle(style: Style): Style {
-  if (style.kind === "heading") return PLAIN;
+  if (style.kind === "heading" || style.kind === "picture") return PLAIN;
   return style.kind === "number" ? { kind: "number", depth: style.depth } : style;
 }
 
@@ -63,6 +69,11 @@ export function safeAddress(address: string): string | undefined {
   const url = URL.canParse(address) ? new URL(address) : undefined;
   const isSafe = url && ["http:", "https:", "mailto:"].includes(url.protocol);
   return isSafe && url.href.length <= LONGEST_VALUE ? url.href : undefined;
+}
+
+/** The id of the exhibit that a link leads to, if it leads to one. */
+export function exhibitAt(address: string): string | undefined {
+  return /^exhibit:([0-9a-f]{1,128})$/.exec(address)?.[1];
 }
 
 /** A label for a footnote, which no colleague will also choose. */

@@ -8,6 +8,8 @@ import { type Emphasis, ON, type RichText } from "../format/formatting";
 import { numberLabelled } from "../format/numbering";
 import {
   DEEPEST,
+  exhibitAt,
+  parseStyle,
   MOST_CELLS,
   NOTE_SIGN,
   newNoteLabel,
@@ -103,7 +105,7 @@ class Reader {
     if (note) {
       this.builder.write(NOTE_SIGN, { note: this.labelOf(note) });
       context.isUnseen = true;
-    } else if (tag === "img") this.pictures++;
+    } else if (tag === "img") this.placePicture(attributes.src ?? "");
     else if (outer.row) this.openInRow(tag, attributes, outer.row);
     else if (tag === "br") this.builder.breakLine();
     else if (tag === "tr") {
@@ -159,6 +161,15 @@ class Reader {
     return { text, spans, pictures: this.pictures };
   }
 
+  /** A picture is a paragraph of its own. One that is not an exhibit, or cannot be that, is left out. */
+  private placePicture(source: string) {
+    const [exhibit, { row, style }] = [exhibitAt(source), this.context];
+    if (!exhibit || row || style.kind === "note") return void this.pictures++;
+    this.builder.breakParagraph({ kind: "picture", exhibit });
+    this.builder.beginParagraph();
+    this.builder.breakParagraph(nextStyle(style));
+  }
+
   /** A cell holds one line, so whatever would begin another in it is only a space. */
   private openInRow(tag: string, attributes: Attributes, row: Row) {
     const isOwnCell = (tag === "td" || tag === "th") && !this.stack.at(-3)?.row;
@@ -176,6 +187,8 @@ class Reader {
       return { kind: "note", label: this.labelOf(note) };
     }
     if (style.kind === "note") return style;
+    const own = parseStyle(attributes["data-style"] ?? "");
+    if (own.kind === "picture") return own;
     if (/^h[1-6]$/.test(tag)) return { kind: "heading", level: Number(tag[1]) };
     if (tag === "blockquote" || /Mso(Intense)?Quote/.test(attributes.class ?? ""))
       return { kind: "quote" };
@@ -234,7 +247,10 @@ function valuesOf(tag: string, attributes: Attributes, css: string, outer: Value
   );
   if (weight) values.bold = /bold|[6-9]00/.test(weight) ? ON : "";
   if (slant) values.italic = /italic|oblique/.test(slant) ? ON : "";
-  if (tag === "a") values.link = safeAddress(attributes.href ?? "");
+  if (tag === "a") {
+    const address = attributes.href ?? "";
+    values.link = exhibitAt(address) ? address : safeAddress(address);
+  }
   if (lines?.includes("underline") && !values.link) values.underline = ON;
   if (lines?.includes("line-through")) values.strike = ON;
   return values;

@@ -1706,6 +1706,8 @@ export interface components {
             hunks: components["schemas"]["Run"][][];
             /** @description Whether there are more changes than those. */
             is_cut_short: boolean;
+            /** @description The changes of formatting to text that both have. */
+            reformatted: components["schemas"]["Reformatted"][];
             /** @description How many only the first has. */
             removed: number;
         };
@@ -2721,6 +2723,14 @@ export interface components {
             /** @description Twenty-four words. Whoever has them can act as this person, and read this home. */
             phrase: string;
         };
+        /** @description Words that two versions both have, and format differently. */
+        Reformatted: {
+            attribute: components["schemas"]["Attribute"];
+            /** @description The words, or their start if they are many. For a paragraph's style they are the paragraph. */
+            text: string;
+            /** @description The value in the second version, which is empty if the attribute has gone. */
+            value: string;
+        };
         /** @description What came of asking the members at hand for their work. */
         Refreshed: {
             /** @description The keys of those with whom a sync finished in time. */
@@ -3320,6 +3330,7 @@ export type Propose = components['schemas']['Propose'];
 export type Prospect = components['schemas']['Prospect'];
 export type Reach = components['schemas']['Reach'];
 export type RecoveryPhrase = components['schemas']['RecoveryPhrase'];
+export type Reformatted = components['schemas']['Reformatted'];
 export type Refreshed = components['schemas']['Refreshed'];
 export type Remark = components['schemas']['Remark'];
 export type Removal = components['schemas']['Removal'];

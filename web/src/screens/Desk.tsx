@@ -4,8 +4,10 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Editor } from "../editor/editor";
 import { describeReach } from "../editor/marks";
 import { toDocx } from "../export/docx";
+import { forWord } from "../export/docx-pictures";
 import { download, fileName } from "../export/download";
 import { toMarkdown } from "../export/markdown";
+import { type Paragraph, picturesIn } from "../export/paragraphs";
 import { offerToPrint } from "../export/print";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
@@ -41,7 +43,11 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
     opening.then(setEditor);
     return () => void opening.then((editor) => editor.close());
   }, []);
-  const printable = () => ({ paragraphs: editor!.paragraphs, collisions });
+  const printable = () => ({
+    paragraphs: editor!.paragraphs,
+    collisions,
+    pictures: editor!.pictures,
+  });
   useEffect(() => (isOpen ? offerToPrint(printable) : undefined), [isOpen, collisions]);
   useEffect(() => editor?.markCollisions(collisions.listed), [collisions, isOpen]);
   const { at, length = 0 } = route.value;
@@ -76,7 +82,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           {isOpen && document && <FileMenu dossier={dossier} editor={editor} document={document} />}
         </div>
       </header>
-      {isOpen && dossier.canEdit.value && <FormatBar editor={editor} />}
+      {isOpen && dossier.canEdit.value && <FormatBar dossier={dossier} editor={editor} />}
       {isGone && <Gone dossier={dossier} document={id} />}
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       {editor && !isOpen && editor.writer.obstacle.value && !isGone && (
@@ -124,18 +130,41 @@ function Legend({ dossier, editor }: AtDesk) {
 
 function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }) {
   const canEdit = dossier.canEdit.value;
-  const exported = (extension: string, write: () => BlobPart) => () =>
-    warnOfCollisions(dossier, document.id, () =>
-      download(fileName(document.name, extension), write()),
+  const exported = (extension: string, write: () => BlobPart | Promise<BlobPart>) => () =>
+    warnOfCollisions(dossier, document.id, async () =>
+      download(fileName(document.name, extension), await write()),
     );
+  const sayLeftOut = (pictures: number, reason: string) => {
+    if (pictures)
+      dossier.notices.message.value = `Left out: ${count(pictures, "picture")}, ${reason}.`;
+  };
+  async function fetchPictures(paragraphs: Paragraph[]) {
+    const [all, { pictures }] = [picturesIn(paragraphs), editor];
+    await Promise.allSettled(all.map((exhibit) => pictures.load(exhibit)));
+    const ready = [...pictures.loaded].filter(([exhibit]) => all.includes(exhibit));
+    sayLeftOut(all.length - ready.length, "which could not be fetched or shown");
+    return ready;
+  }
+  async function word() {
+    const { paragraphs } = editor;
+    const pictures = (await fetchPictures(paragraphs)).map(
+      async ([id, it]) => [id, await forWord(it)] as const,
+    );
+    return toDocx(paragraphs, new Map(await Promise.all(pictures)));
+  }
+  function markdown() {
+    const { paragraphs } = editor;
+    sayLeftOut(picturesIn(paragraphs).length, "which Markdown cannot hold");
+    return toMarkdown(paragraphs);
+  }
   return (
     <Menu
       label="File"
       choices={[
-        ["Export for Word", exported("docx", () => toDocx(editor.paragraphs))],
-        ["Export as Markdown", exported("md", () => toMarkdown(editor.paragraphs))],
+        ["Export for Word", exported("docx", word)],
+        ["Export as Markdown", exported("md", markdown)],
         ["Export as plain text", exported("txt", () => editor.text)],
-        ["Print…", () => print()],
+        ["Print…", () => fetchPictures(editor.paragraphs).then(() => print())],
         canEdit && ["Rename…", () => renameDocument(dossier, document)],
         canEdit && ["Delete…", () => deleteDocument(dossier, document)],
       ]}

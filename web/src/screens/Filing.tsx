@@ -1,7 +1,7 @@
 // Making, importing, renaming and deleting documents.
 
 import { toFormats } from "../format/wire";
-import { readDocument } from "../import/files";
+import { readDocuments } from "../import/files";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import type { Dossier } from "../peer/dossier";
@@ -36,7 +36,7 @@ export function newDocument(dossier: Dossier) {
 export function importDocuments(dossier: Dossier) {
   let files: File[] = [];
   async function bringIn({ markdown }: Fields) {
-    const texts = await Promise.all(files.map((file) => readDocument(file, !!markdown)));
+    const texts = await readDocuments(dossier, files, !!markdown);
     let last: string | undefined;
     for (const [index, { text, spans }] of texts.entries()) {
       const [name, formats] = [

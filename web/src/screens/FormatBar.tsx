@@ -1,24 +1,23 @@
-// The toolbar above the text, and the dialog that makes a link.
+// The toolbar above the text.
 
 import type { StateCommand } from "@codemirror/state";
 import { useEffect } from "preact/hooks";
 import {
   clearFormatting,
   indent,
-  setLink,
   setStyle,
   startNumbering,
   toggleEmphasis,
   toggleStyle,
 } from "../editor/commands";
-import type { Editor } from "../editor/editor";
 import { insertFootnote, leaveFootnote } from "../editor/footnotes";
 import { addColumn, addRow, deleteColumn, deleteRow, insertTable } from "../editor/tables";
 import type { Emphasis } from "../format/formatting";
-import { isItem, PLAIN, safeAddress } from "../format/styles";
-import { closeDialog, openDialog } from "../parts/Dialog";
-import { Field, type Fields, Form } from "../parts/Form";
+import { isItem, PLAIN } from "../format/styles";
 import { type Choice, Menu } from "../parts/Menu";
+import type { Editor } from "../editor/editor";
+import type { Within } from "./Shell";
+import { askForLink, LinkTarget } from "./Linking";
 
 const MOD = navigator.platform.startsWith("Mac") ? "⌘" : "Ctrl+";
 
@@ -50,12 +49,11 @@ const BLOCKS = [
   ["Quotation", "quote", "Shift+9"],
 ] as const;
 
-export function FormatBar({ editor }: { editor: Editor }) {
+export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
   const { emphases, style, link } = editor.atCursor.value!;
   const run = (command: StateCommand) => () => editor.run(command);
   const choice = (label: string, command: StateCommand): Choice => [label, run(command)];
-  const address = safeAddress(link);
-  useEffect(() => void (editor.askForLink = () => askForLink(editor)), [editor]);
+  useEffect(() => void (editor.askForLink = () => askForLink(dossier, editor)), [editor]);
   return (
     <div class="format-bar" role="group" aria-label="Formatting">
       <div>
@@ -82,7 +80,7 @@ export function FormatBar({ editor }: { editor: Editor }) {
             use={run(toggleEmphasis(emphasis))}
           />
         ))}
-        <Tool name="Link" keys="K" isOn={!!link} use={() => askForLink(editor)} />
+        <Tool name="Link" keys="K" isOn={!!link} use={() => askForLink(dossier, editor)} />
       </div>
       <div>
         {BLOCKS.map(([name, kind, keys]) => (
@@ -98,6 +96,7 @@ export function FormatBar({ editor }: { editor: Editor }) {
             style.kind === "note"
               ? choice("Back to the reference", leaveFootnote)
               : choice("Footnote", insertFootnote),
+            ["Picture…", () => choosePictures(editor)],
             style.kind !== "row" && choice("Table", insertTable),
             style.kind === "row" && choice("Row below", addRow),
             style.kind === "row" && choice("Column after", addColumn),
@@ -115,11 +114,7 @@ export function FormatBar({ editor }: { editor: Editor }) {
           ]}
         />
       </div>
-      {address && (
-        <a href={address} target="_blank" rel="noreferrer">
-          {address}
-        </a>
-      )}
+      <LinkTarget dossier={dossier} link={link} />
     </div>
   );
 }
@@ -151,27 +146,13 @@ function Tool({ name, keys, isOn, isOff, use }: ToolProps) {
   );
 }
 
-function askForLink(editor: Editor) {
-  const old = editor.atCursor.peek()!.link;
-  async function submit(fields: Fields) {
-    const typed = fields.address.trim();
-    const scheme = /^[^\s/:]+@/.test(typed)
-      ? "mailto:"
-      : /^[a-z]+:(?!\d)/i.test(typed)
-        ? ""
-        : "https://";
-    const address = typed && safeAddress(scheme + typed);
-    if (address === undefined)
-      throw new Error("That is not the address of a web page or of an email account.");
-    closeDialog();
-    editor.run(setLink(address));
-  }
-  openDialog(
-    old ? "Change the link" : "Add a link",
-    <Form action="Apply" submit={submit} cancel={closeDialog}>
-      <Field label="Address" hint={old && "Leave it empty to remove the link."}>
-        <input name="address" defaultValue={old} inputMode="url" autocomplete="off" />
-      </Field>
-    </Form>,
-  );
+function choosePictures(editor: Editor) {
+  const accept = "image/png,image/jpeg,image/gif,image/webp";
+  const input = Object.assign(document.createElement("input"), {
+    type: "file",
+    multiple: true,
+    accept,
+  });
+  input.onchange = () => editor.addPictures([...input.files!]);
+  input.click();
 }

@@ -5,6 +5,7 @@ import { EditorView } from "@codemirror/view";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { reading } from "../editor/reader";
 import { showFormatting } from "../editor/state";
+import { Pictures } from "../exhibits/pictures";
 import { toFormatting } from "../format/wire";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
@@ -137,9 +138,13 @@ function Past({ dossier, document, version }: Of & { version: Version }) {
   );
   const [sheet, view] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null)];
   useLayoutEffect(() => {
-    const extensions = [reading("Text of this version"), EditorState.readOnly.of(true)];
+    const pictures = new Pictures(dossier);
+    const extensions = [reading("Text of this version", pictures), EditorState.readOnly.of(true)];
     view.current = new EditorView({ parent: sheet.current!, extensions });
-    return () => view.current!.destroy();
+    return () => {
+      view.current!.destroy();
+      pictures.close();
+    };
   }, []);
   useEffect(() => {
     if (!value) return;
@@ -178,8 +183,10 @@ function Changes({
     <>
       <section class="page changes" tabindex={0} aria-label="Changes" aria-busy={isStale}>
         <Failure message={failure} />
-        {value && <Hunks dossier={dossier} hunks={value.hunks} isBackward={isBackward} />}
-        {value?.hunks.length === 0 && <p class="soft">This document is the same in both.</p>}
+        {value && <Hunks dossier={dossier} comparison={value} isBackward={isBackward} />}
+        {value?.hunks.length === 0 && !value.reformatted.length && (
+          <p class="soft">This document is the same in both.</p>
+        )}
         {value?.is_cut_short && (
           <p class="note">
             There are more changes than these. Choose versions that are closer together.

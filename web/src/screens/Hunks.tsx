@@ -1,14 +1,15 @@
 // The differences between two versions of a document, each with some text around it.
 
-import type { Run } from "../peer/types";
+import { exhibitAt, parseStyle } from "../format/styles";
+import type { Comparison, Reformatted, Run } from "../peer/types";
 import { listOf, nameOf } from "../words";
 import type { Within } from "./Shell";
 
 export function Hunks({
   dossier,
-  hunks,
+  comparison: { hunks, reformatted },
   isBackward,
-}: Within & { hunks: Run[][]; isBackward: boolean }) {
+}: Within & { comparison: Comparison; isBackward: boolean }) {
   return (
     <>
       {hunks.map((hunk) => (
@@ -18,8 +19,40 @@ export function Hunks({
           ))}
         </blockquote>
       ))}
+      {reformatted.map((change) => (
+        <blockquote class="excerpt" dir="auto">
+          {change.text}
+          <small class="credit">{describe(change)}</small>
+        </blockquote>
+      ))}
     </>
   );
+}
+
+const LOOKS = {
+  bold: "bold",
+  italic: "in italics",
+  underline: "underlined",
+  strike: "struck through",
+  code: "of fixed width",
+};
+const STYLES = {
+  plain: "normal text",
+  heading: "a heading",
+  bullet: "a bulleted item",
+  number: "a numbered item",
+  quote: "a quotation",
+  row: "a row of a table",
+  note: "a footnote",
+  picture: "the caption of a picture",
+};
+
+function describe({ attribute, value }: Reformatted): string {
+  if (attribute === "paragraph") return `now ${STYLES[parseStyle(value).kind]}`;
+  if (attribute === "note")
+    return value ? "now refers to another footnote" : "no longer refers to a footnote";
+  if (attribute !== "link") return `${value ? "now" : "no longer"} ${LOOKS[attribute]}`;
+  return value ? `now links to ${exhibitAt(value) ? "an exhibit" : value}` : "no longer a link";
 }
 
 /** Some text, with who is behind its being in only one of the two versions. */

@@ -105,7 +105,7 @@ function Changes({ dossier, document, until }: Within & { document: string; unti
   return (
     <>
       <Failure message={failure} />
-      {value && <Hunks dossier={dossier} hunks={value.hunks} isBackward={false} />}
+      {value && <Hunks dossier={dossier} comparison={value} isBackward={false} />}
       {value?.is_cut_short && <p class="note">More has changed than can be listed here.</p>}
     </>
   );

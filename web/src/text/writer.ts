@@ -146,11 +146,14 @@ export class Writer {
 
   private async hear(reply: Reply) {
     switch (reply.type) {
-      case "opened":
+      case "opened": {
         [this.version, this.isInFlight] = [undefined, false];
+        // A first text with no steps to come is shown with its formatting.
+        const isFormatted = !this.queue && !reply.steps.length;
         if (this.queue) this.reopen(this.queue, reply);
         else this.open(reply);
-        return this.catchUp(reply);
+        return this.catchUp(reply, isFormatted ? undefined : reply.formats);
+      }
       case "steps":
         return this.catchUp(reply);
       case "formats":
@@ -196,8 +199,8 @@ export class Writer {
     if (!theirs.eq(queue.confirmed)) this.applyChanges(difference(queue.confirmed, theirs));
   }
 
-  private async catchUp(news: News) {
-    const { version, steps } = news;
+  /** Applies the steps, and then any formats, which are those of the whole document. */
+  private async catchUp({ version, steps }: News, formats?: Formats) {
     const queue = this.queue!;
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask();
@@ -211,7 +214,7 @@ export class Writer {
       this.version = undefined;
       this.applyChanges(theirs);
     }
-    if (news.type === "opened") this.correct([[0, Infinity]], news.formats);
+    if (formats) this.correct([[0, Infinity]], formats);
     [this.version, this.seen, this.isLive] = [version, version.operations, true];
     if (this.obstacle.value === "unreachable" || !queue.length) this.obstacle.value = null;
     this.proceed();

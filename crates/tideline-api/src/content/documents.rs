@@ -1,6 +1,6 @@
 //! Reading and changing text. Positions count Unicode code points.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use axum::{
     Json,
@@ -8,7 +8,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{ActError, Char, Dossier, Op, Revision, Role};
+use tideline_core::{ActError, Char, Dossier, Op, Replaced, Revision, Role};
 use utoipa::ToSchema;
 
 use super::diff;
@@ -186,7 +186,7 @@ impl Import {
         let (mut plans, mut changed) = (Vec::new(), Vec::new());
         for (name, text) in self.documents {
             let plan = match roots.get(&name) {
-                Some(&root) => revision_to(dossier, root, &text)?,
+                Some(&root) => revision_to(dossier, root, &text)?.0,
                 None => Some(new_document(name.clone(), text)?),
             };
             if let Some(plan) = plan {
@@ -203,22 +203,23 @@ fn new_document(name: String, text: String) -> Result<Revision, Problem> {
     Ok(Revision::Make { name, text })
 }
 
-/// The revision that gives a document this text, unless it has it already.
+/// The revision that gives a document this text, unless it has it already, and what that replaces.
 pub(crate) fn revision_to(
     dossier: &Dossier,
     root: Char,
     new: &str,
-) -> Result<Option<Revision>, Problem> {
+) -> Result<(Option<Revision>, Vec<Replaced>), Problem> {
     let old = dossier.now().text(root);
-    let length = |bytes: Range<usize>| old[bytes].chars().count() as u32;
-    let (mut replacements, mut byte, mut position) = (Vec::new(), 0, 0);
+    let length = |text: &str| text.chars().count() as u32;
+    let (mut replacements, mut replaced, mut byte, mut at) = (Vec::new(), Vec::new(), 0, 0);
     for hunk in diff::hunks(&old, new) {
-        position += length(byte..hunk.old.start);
+        at += length(&old[byte..hunk.old.start]);
         byte = hunk.old.start;
-        let splice = dossier.splice(root, position, length(hunk.old))?;
-        replacements.push((splice, new[hunk.new].to_owned()));
+        let (deleted, text) = (length(&old[hunk.old]), &new[hunk.new]);
+        replacements.push((dossier.splice(root, at, deleted)?, text.to_owned()));
+        replaced.push(Replaced { at, deleted, inserted: length(text) });
     }
-    Ok((!replacements.is_empty()).then_some(Revision::Replace { root, replacements }))
+    Ok(((!replaced.is_empty()).then_some(Revision::Replace { root, replacements }), replaced))
 }
 
 impl Character {

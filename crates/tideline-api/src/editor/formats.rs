@@ -6,13 +6,16 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Char, Dossier, Formatting};
+use tideline_core::{self as core, Char, Dossier, Formatting, View};
 use utoipa::ToSchema;
 
 use super::protocol::{Reply, Step};
 
 /// With more ranges than this to keep track of, it is cheaper to send all the formatting again.
 const TRACKED_RANGES: usize = 256;
+/// A comparison lists no more changes of formatting than this, and quotes no more of each.
+pub(super) const LISTED_REFORMATTINGS: usize = 200;
+const QUOTED_CHARS: usize = 200;
 const EVERY_SLOT: Range<u32> = 0..u32::MAX;
 
 /// Values of attributes over ranges of slots. Slot 0 is the start of the document, and slot `n + 1`
@@ -34,7 +37,7 @@ struct FormatSpan {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
-enum Attribute {
+pub(super) enum Attribute {
     Paragraph,
     Bold,
     Italic,
@@ -57,11 +60,17 @@ const ATTRIBUTES: [(Attribute, core::Attribute); 8] = [
     (Attribute::Note, core::Attribute::NOTE),
 ];
 
+impl Attribute {
+    fn named(attribute: core::Attribute) -> Option<Self> {
+        ATTRIBUTES.iter().find(|it| it.1 == attribute).map(|it| it.0)
+    }
+}
+
 impl From<core::Spans> for Formats {
     /// Leaves out the attributes that have no meaning yet.
     fn from(core::Spans { values, spans }: core::Spans) -> Self {
         let named = spans.into_iter().filter_map(|core::Span { attribute, slots, value }| {
-            let &(attribute, _) = ATTRIBUTES.iter().find(|it| it.1 == attribute)?;
+            let attribute = Attribute::named(attribute)?;
             Some(FormatSpan { attribute, from: slots.start, to: slots.end, value })
         });
         Self { values, spans: named.collect() }
@@ -75,6 +84,34 @@ impl From<Formats> for core::Spans {
         });
         Self { values, spans: numbered.collect() }
     }
+}
+
+/// Words that two versions both have, and format differently.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Reformatted {
+    /// The words, or their start if they are many. For a paragraph's style they are the paragraph.
+    text: String,
+    attribute: Attribute,
+    /// The value in the second version, which is empty if the attribute has gone.
+    value: String,
+}
+
+/// How the formatting changed from one version to another, whose characters are `text`.
+pub(super) fn reformatted([old, new]: [&View; 2], root: Char, text: &[char]) -> Vec<Reformatted> {
+    let describe = |(attribute, slots, value): (core::Attribute, Range<u32>, &str)| {
+        let quoted = |from: usize| text[from..].iter().take(QUOTED_CHARS);
+        let text = if attribute == core::Attribute::PARAGRAPH {
+            let start =
+                slots.map(|slot| slot as usize).find(|&it| it == 0 || text[it - 1] == '\n')?;
+            quoted(start).take_while(|&&char| char != '\n').collect()
+        } else {
+            let positions = slots.start.saturating_sub(1)..slots.end - 1;
+            Some(String::from_iter(quoted(positions.start as usize).take(positions.len())))
+                .filter(|it| !it.trim().is_empty())?
+        };
+        Some(Reformatted { text, attribute: Attribute::named(attribute)?, value: value.into() })
+    };
+    old.reformatted(new, root).iter().filter_map(describe).take(LISTED_REFORMATTINGS + 1).collect()
 }
 
 /// What an editor has been told of its document's formatting.

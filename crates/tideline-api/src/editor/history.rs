@@ -10,7 +10,11 @@ use tideline_core::{Char, Deleters, Difference, Dossier, Op, View, graph::Cut};
 use utoipa::ToSchema;
 
 use super::{
-    chars_of, claimed_times::ClaimedTimes, find_document, formats::Formats, slice,
+    chars_of,
+    claimed_times::ClaimedTimes,
+    find_document,
+    formats::{Formats, LISTED_REFORMATTINGS, Reformatted, reformatted},
+    slice,
     versions::find_version,
 };
 use crate::{Person, Problem, Service, bundle};
@@ -38,6 +42,8 @@ pub(super) struct Comparison {
     removed: usize,
     /// The changes, in groups that are near one another, with some text around each.
     hunks: Vec<Vec<Run>>,
+    /// The changes of formatting to text that both have.
+    reformatted: Vec<Reformatted>,
     /// Whether there are more changes than those.
     is_cut_short: bool,
 }
@@ -144,6 +150,8 @@ pub(super) fn compare(old: &View, new: &View, root: Char) -> Comparison {
     if let Some(end) = end.filter(|_| !comparison.is_cut_short) {
         comparison.push(Run::same(&text, end..end + CONTEXT_CHARS));
     }
+    comparison.reformatted = reformatted([old, new], root, &text);
+    comparison.is_cut_short |= comparison.reformatted.len() > LISTED_REFORMATTINGS;
     comparison
 }
 

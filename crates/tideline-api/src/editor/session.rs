@@ -214,7 +214,7 @@ impl Session {
         let Some(steps) = self.sent.carry_edit(base, steps, &mut formats) else {
             return Some(Reply::Stale);
         };
-        Some(match self.save(desk, &steps, &formats, typed_on) {
+        Some(match self.save(desk, &steps, formats, typed_on) {
             Ok(version) => Reply::Saved { version },
             Err(problem) => Reply::Refused { problem },
         })
@@ -224,7 +224,7 @@ impl Session {
         &mut self,
         desk: &mut Desk,
         steps: &[Step],
-        formats: &Spans,
+        mut formats: Spans,
         typed_on: u32,
     ) -> Result<Moment, Problem> {
         desk.require(Role::Editor)?;
@@ -244,15 +244,20 @@ impl Session {
             deleted: step.delete,
             inserted: step.insert.chars().count() as u32,
         }));
+        // A span that has strayed beyond the text must not keep the typing from being saved.
+        let lengthen =
+            |length: u32, it: &Replaced| (length + it.inserted).saturating_sub(it.deleted);
+        let slots = 1 + replaced.iter().fold(desk.dossier().length(root), lengthen);
+        formats.spans.iter_mut().for_each(|span| span.slots.end = span.slots.end.min(slots));
         desk.sign(|author| {
             watched_since.iter().for_each(|&op| author.recorder().watched_since(op));
             seen.iter().for_each(|seen| author.recorder().limit_to(seen));
             author.revise(&[Revision::Replace { root, replacements }])?;
-            author.format(root, &replaced, formats)
+            author.format(root, &replaced, &formats)
         })?;
         if let Some(told) = &mut self.told {
             told.note_steps(steps.iter().rev());
-            told.note_formats(formats);
+            told.note_formats(&formats);
         }
         // The only news is the edit itself, which the editor has.
         self.read_events();

@@ -183,7 +183,7 @@ fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<C
     activities
 }
 
-/// A character from each document whose text, name or listing a piece changes.
+/// A character from each document whose text, formatting, name or listing a piece changes.
 fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
     match piece.effect() {
         Effect::NewDocument { root, .. } => vec![root],
@@ -191,6 +191,7 @@ fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
             setting: Setting::DocumentName(document, _) | Setting::DocumentDeleted(document, _),
             ..
         }) => vec![graph.chars_of(document).start],
+        Effect::Edit(Edit::Format(format)) => vec![format.first],
         _ => piece.chars().map(|chars| chars.start).collect(),
     }
 }

@@ -9,7 +9,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Edit, Op, Revision, Setting, View};
+use tideline_core::{Char, Dossier, Edit, Op, Replaced, Revision, Setting, Spans, View};
 use utoipa::ToSchema;
 
 use super::{claimed_times::ClaimedTimes, find_document, view_after};
@@ -43,7 +43,12 @@ pub(super) enum Versioning {
 enum Plan {
     /// An edit, and the edits that it must have in its past.
     Set(Edit, Vec<Op>),
-    Revise(Revision),
+    Restore {
+        root: Char,
+        revision: Option<Revision>,
+        replaced: Vec<Replaced>,
+        formats: Spans,
+    },
 }
 
 /// The named versions, the last to have arrived first.
@@ -86,7 +91,10 @@ pub(super) async fn change(
                 author.put_after(past);
                 author.edit(&edit).map(drop)
             }
-            Plan::Revise(revision) => author.revise(&[revision]),
+            Plan::Restore { root, revision, replaced, formats } => {
+                author.revise(revision.as_slice())?;
+                author.format(root, &replaced, &formats)
+            }
         })?;
         Ok(Json(desk.signed(first)))
     };
@@ -113,10 +121,15 @@ impl Versioning {
             Self::Unname(_) => Err(Kind::NotFound.because("no version has that name", "reload")),
             Self::Restore { document, version } => {
                 let root = find_document(&view, &document)?.root;
-                let text = find_version(dossier, &version)?.0.text(root);
-                let same =
-                    || Kind::Invalid.because("it reads so already", "choose another version");
-                revision_to(dossier, root, &text)?.map(Plan::Revise).ok_or_else(same)
+                let (then, _) = find_version(dossier, &version)?;
+                let (revision, replaced) = revision_to(dossier, root, &then.text(root))?;
+                let formats = dossier.plan_formatting(root, &replaced, &then.spans(root));
+                if revision.is_none() && formats.spans.is_empty() {
+                    return Err(
+                        Kind::Invalid.because("it reads so already", "choose another version")
+                    );
+                }
+                Ok(Plan::Restore { root, revision, replaced, formats })
             }
         }
     }

@@ -157,3 +157,28 @@ fn text_is_formatted_in_the_draft_that_replaces_it() -> Result<()> {
     assert_eq!(words_with(&ann, Attribute::CODE), ["3 fo"]);
     Ok(())
 }
+
+#[test]
+fn an_earlier_formatting_is_brought_back_with_its_text() -> Result<()> {
+    let [mut ann, _] = pair("the old pier was sold")?;
+    let root = root(&ann);
+    format(&mut ann, "the", Attribute::BOLD, "1")?;
+    format(&mut ann, "pier", Attribute::LINK, "https://example.org")?;
+    let (earlier, version) = (ann.dossier.now().spans(root), ann.dossier.graph().whole());
+    ann.splice(3, 9, "")?;
+    format(&mut ann, "sold", Attribute::BOLD, "1")?;
+    let (then, now) = (ann.dossier.at(version), ann.dossier.now());
+    assert_eq!(then.reformatted(&now, root), one_span(Attribute::BOLD, 9..13, "1"));
+    assert_eq!(now.reformatted(&then, root), one_span(Attribute::BOLD, 18..22, ""));
+
+    let (splice, replaced) =
+        (ann.dossier.splice(root, 3, 0)?, [Replaced { at: 3, deleted: 0, inserted: 9 }]);
+    let plan = ann.dossier.plan_formatting(root, &replaced, &earlier);
+    let mut author = ann.dossier.author(&ann.signer, 0);
+    author.replace(&splice, " old pier")?;
+    author.format(root, &replaced, &plan)?;
+    author.seal()?.commit();
+    assert_eq!(ann.dossier.now().spans(root), earlier);
+    assert_eq!(ann.dossier.plan_formatting(root, &[], &earlier), Spans::default());
+    Ok(())
+}

@@ -8,6 +8,7 @@
 
 mod boundary;
 mod index;
+mod reformatting;
 mod restoration;
 mod signing;
 mod spans;

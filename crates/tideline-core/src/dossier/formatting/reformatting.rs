@@ -1,0 +1,95 @@
+//! How one formatting differs from another, when the text under them differs too.
+
+use std::ptr;
+
+use super::{Replaced, Spans, spans::Builder};
+use crate::{Attribute, Char, Dossier, View};
+
+/// What to make of the formatting of text that is only in the second of two versions.
+#[derive(Clone, Copy)]
+enum NewText {
+    Format,
+    Ignore,
+}
+
+impl Dossier {
+    /// What to [format](crate::Author::format) so that a document has exactly `wanted` once some
+    /// stretches have been replaced. Whatever is right already is left to its authors.
+    pub fn plan_formatting(&self, root: Char, replaced: &[Replaced], wanted: &Spans) -> Spans {
+        differing(&self.now(), root, replaced, wanted, NewText::Format)
+    }
+}
+
+impl View<'_> {
+    /// The values in `other`, some of them empty, of the characters that both versions show and
+    /// format differently. The slots are those of `other`.
+    pub fn reformatted(&self, other: &View, root: Char) -> Spans {
+        if !self.has_formats(root) && !other.has_formats(root) {
+            return Spans::default();
+        }
+        let (mut replaced, mut added, mut removed) = (Vec::new(), 0, 0);
+        for difference in self.differences(other, root) {
+            let length = difference.chars.len() as u32;
+            let (deleted, inserted) = if difference.is_added { (0, length) } else { (length, 0) };
+            replaced.push(Replaced { at: difference.at + removed - added, deleted, inserted });
+            (added, removed) = (added + inserted, removed + deleted);
+        }
+        differing(self, root, &replaced, &other.spans(root), NewText::Ignore)
+    }
+}
+
+fn differing(
+    view: &View,
+    root: Char,
+    replaced: &[Replaced],
+    wanted: &Spans,
+    new_text: NewText,
+) -> Spans {
+    let (present, mut found) = (view.spans(root), Builder::default());
+    let old_slots = 1 + view.shown_chars(root).map(|chars| chars.len()).sum::<usize>();
+    let new_slots = replaced
+        .iter()
+        .fold(old_slots, |slots, it| slots + it.inserted as usize - it.deleted as usize);
+    let is_used = |attribute: &Attribute| {
+        present.spans.iter().chain(&wanted.spans).any(|span| span.attribute == *attribute)
+    };
+    for attribute in Attribute::all().filter(is_used) {
+        let (old, new) =
+            (by_slot(&present, attribute, old_slots), by_slot(wanted, attribute, new_slots));
+        // The value that each new slot has already, if that is known.
+        let (mut had, mut done) = (Vec::new(), 0);
+        for &Replaced { at, deleted, inserted } in replaced {
+            had.extend(old[done..=at as usize].iter().copied().map(Some));
+            // Beside a value, what new text will inherit is not known until it is placed.
+            let is_blank = old[at as usize..].iter().take(2).all(|value| value.is_empty());
+            had.extend(new[had.len()..][..inserted as usize].iter().map(|&value| match new_text {
+                NewText::Format => is_blank.then_some(""),
+                NewText::Ignore => Some(value),
+            }));
+            done = (at + deleted) as usize + 1;
+        }
+        had.extend(old[done..].iter().copied().map(Some));
+
+        // Values can be long, so within a run only their addresses are compared.
+        let addresses =
+            |&(new, had): &(&str, Option<&str>)| (ptr::from_ref(new), had.map(ptr::from_ref));
+        let (slots, mut start) = (Vec::from_iter(new.into_iter().zip(had)), 0);
+        for run in slots.chunk_by(|one, next| addresses(one) == addresses(next)) {
+            let ((value, had), end) = (run[0], start + run.len() as u32);
+            if had != Some(value) {
+                found.push_value(attribute, start..end, value);
+            }
+            start = end;
+        }
+    }
+    found.finish()
+}
+
+/// The value of an attribute in each of so many slots.
+fn by_slot(spans: &Spans, attribute: Attribute, count: usize) -> Vec<&str> {
+    let mut values = vec![""; count];
+    for (_, slots, value) in spans.iter().filter(|span| span.0 == attribute) {
+        values[count.min(slots.start as usize)..count.min(slots.end as usize)].fill(value);
+    }
+    values
+}

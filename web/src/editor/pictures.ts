@@ -1,0 +1,57 @@
+// Pictures. One is the style of a paragraph, whose text is its caption.
+
+import { Facet, type StateCommand } from "@codemirror/state";
+import { type EditorView, WidgetType } from "@codemirror/view";
+import type { Pictures } from "../exhibits/pictures";
+import { command, currentLine, formatting } from "./commands";
+import { styleOf, styleSpan } from "./state";
+
+const RETRY_MS = 10_000;
+
+export const pictureSource = Facet.define<Pictures, Pictures>({ combine: ([source]) => source });
+
+/** Puts a picture after the current paragraph, or in its place if it is empty and plain. */
+export function insertPicture(exhibit: string): StateCommand {
+  return command((state) => {
+    const line = currentLine(state);
+    const insert = line.length || styleOf(state, line).kind !== "plain" ? "\n" : "";
+    const anchor = line.to + insert.length;
+    const style = styleSpan(anchor, { kind: "picture", exhibit });
+    return { changes: { from: line.to, insert }, selection: { anchor }, ...formatting([style]) };
+  });
+}
+
+export class PictureWidget extends WidgetType {
+  constructor(private readonly exhibit: string) {
+    super();
+  }
+
+  eq(other: PictureWidget) {
+    return other.exhibit === this.exhibit;
+  }
+
+  toDOM(view: EditorView) {
+    const frame = Object.assign(document.createElement("span"), { className: "frame" });
+    const pictures = view.state.facet(pictureSource);
+    const show = (content: Node | string) => {
+      frame.replaceChildren(content);
+      view.requestMeasure();
+    };
+    const load = async () => {
+      try {
+        const { address, width, height } = await pictures.load(this.exhibit);
+        show(Object.assign(new Image(width, height), { src: address, alt: "Picture" }));
+      } catch (error) {
+        show((error as Error).message);
+        setTimeout(() => frame.isConnected && load(), RETRY_MS);
+      }
+    };
+    frame.append("Fetching a picture…");
+    load();
+    return frame;
+  }
+
+  ignoreEvent() {
+    return false;
+  }
+}

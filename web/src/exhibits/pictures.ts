@@ -1,0 +1,66 @@
+// The pictures that documents show. Each is an exhibit, which is fetched when it is first drawn.
+
+import type { Dossier } from "../peer/dossier";
+import { attachFile, contentOf, sizeOf, typeOf } from "./files";
+
+/** Any editor can put a picture in a document, and nobody is asked before it is fetched. */
+const LARGEST_BYTES = 25 * 2 ** 20;
+
+export interface Picture {
+  content: Blob;
+  /** Where an image element finds it. */
+  address: string;
+  width: number;
+  height: number;
+}
+
+/** The pictures of one open document. */
+export class Pictures {
+  /** Those that are ready, by the id of their exhibit. */
+  readonly loaded = new Map<string, Picture>();
+  private readonly loading = new Map<string, Promise<Picture>>();
+
+  constructor(private readonly dossier: Dossier) {}
+
+  /** Fails with a message for the reader. The next call then tries again. */
+  load(exhibit: string): Promise<Picture> {
+    if (!this.loading.has(exhibit)) {
+      this.loading.set(exhibit, this.fetch(exhibit));
+      this.loading.get(exhibit)!.catch(() => this.loading.delete(exhibit));
+    }
+    return this.loading.get(exhibit)!;
+  }
+
+  close() {
+    for (const { address } of this.loaded.values()) URL.revokeObjectURL(address);
+  }
+
+  private async fetch(exhibit: string): Promise<Picture> {
+    const { exhibits } = await this.dossier.get("exhibits");
+    const listed = exhibits.find(({ id, deleted }) => id === exhibit && !deleted);
+    if (!listed) throw new Error("This picture is not among the exhibits.");
+    if (listed.bytes > LARGEST_BYTES) throw new Error("This picture is too large to show here.");
+    const content = await contentOf(this.dossier, exhibit).catch(() =>
+      Promise.reject(new Error("Nobody who has this picture can be reached just now.")),
+    );
+    const address = content.type.startsWith("image/") ? URL.createObjectURL(content) : "";
+    const image = Object.assign(new Image(), { src: address });
+    await image.decode().catch(() => Promise.reject(new Error("This picture is damaged.")));
+    const picture = { content, address, width: image.naturalWidth, height: image.naturalHeight };
+    this.loaded.set(exhibit, picture);
+    return picture;
+  }
+}
+
+export async function isPicture(file: Blob): Promise<boolean> {
+  return (await typeOf(file)).startsWith("image/");
+}
+
+/** Attaches a file that `isPicture`, and returns its exhibit's id. */
+export async function attachPicture(dossier: Dossier, file: File): Promise<string> {
+  if (file.size > LARGEST_BYTES)
+    throw new Error(
+      `“${file.name}” was not added. A picture in the text can be up to ${sizeOf(LARGEST_BYTES)}.`,
+    );
+  return attachFile(dossier, file);
+}

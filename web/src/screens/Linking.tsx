@@ -1,0 +1,78 @@
+// Making a link to a web page or an exhibit, and following the one at the cursor.
+
+import { setLink } from "../editor/commands";
+import type { Editor } from "../editor/editor";
+import { exhibitAt, safeAddress } from "../format/styles";
+import { closeDialog, openDialog } from "../parts/Dialog";
+import { Field, type Fields, Form } from "../parts/Form";
+import { useAnswer } from "../parts/hooks";
+import type { Dossier } from "../peer/dossier";
+import type { Within } from "./Shell";
+
+const LISTED_EXHIBITS = 1000;
+
+export function askForLink(dossier: Dossier, editor: Editor) {
+  const old = editor.atCursor.peek()!.link;
+  openDialog(
+    old ? "Change the link" : "Add a link",
+    <LinkForm dossier={dossier} editor={editor} old={old} />,
+  );
+}
+
+function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: string }) {
+  const { value } = useAnswer(() => dossier.get("exhibits", { limit: LISTED_EXHIBITS }), []);
+  const exhibits = value?.exhibits.filter(({ deleted }) => !deleted) ?? [];
+  async function submit(fields: Fields) {
+    const typed = fields.address.trim();
+    const id =
+      /#\/\w+\/exhibits\/(\w+)$/.exec(typed)?.[1] ?? (typed && typed !== old ? "" : fields.exhibit);
+    const exhibit = exhibits.find((it) => it.id === id);
+    const address = exhibit ? `exhibit:${id}` : typed && safeAddress(schemeFor(typed) + typed);
+    if (address === undefined)
+      throw new Error("That is not the address of a web page or of an email account.");
+    closeDialog();
+    editor.run(setLink(address, exhibit?.name ?? typed));
+  }
+  return (
+    <Form action="Apply" submit={submit} cancel={closeDialog}>
+      <Field label="Address" hint={old && "With neither this nor an exhibit, the link is removed."}>
+        <input
+          name="address"
+          defaultValue={exhibitAt(old) ? "" : old}
+          inputMode="url"
+          autocomplete="off"
+        />
+      </Field>
+      {exhibits.length > 0 && (
+        <Field label="Or an exhibit">
+          <select name="exhibit">
+            <option value="">None</option>
+            {exhibits.map(({ id, name }) => (
+              <option value={id} selected={id === exhibitAt(old)}>
+                {name}
+              </option>
+            ))}
+          </select>
+        </Field>
+      )}
+    </Form>
+  );
+}
+
+/** What an address needs in front of it, as people type them. */
+function schemeFor(typed: string): string {
+  if (/^[^\s/:]+@/.test(typed)) return "mailto:";
+  return /^[a-z]+:(?!\d)/i.test(typed) ? "" : "https://";
+}
+
+/** A link is followed only from here, where its whole address is shown. */
+export function LinkTarget({ dossier, link }: Within & { link: string }) {
+  const [exhibit, address] = [exhibitAt(link), safeAddress(link)];
+  if (exhibit)
+    return <a href={dossier.link("exhibits", { document: exhibit })}>Open the exhibit</a>;
+  return address ? (
+    <a href={address} target="_blank" rel="noreferrer">
+      {address}
+    </a>
+  ) : null;
+}
