@@ -27,12 +27,15 @@ test-attacks:
 	cargo test -p tideline-cli --locked --test cli -- --include-ignored --test-threads 2 hostile:: never_stopped::
 
 # Real peers behind every kind of router, after every kind of absence, where `make test` tries a
-# few. It needs root, and fails if a catch-up takes over ten seconds.
+# few. It needs root, and fails if a catch-up takes over ten seconds, or stays relayed where it need not.
 GET_ONLINE = target/release/tideline-lab bench get-online --history 50000 --trials 3 --timeout-s 10
 .PHONY: test-networks
 test-networks: build
 	$(GET_ONLINE) --network home,random-ports,stacked,hotel,ipv6,proxy --absence wifi,lid,sleep,line,restart,early-start
 	$(GET_ONLINE) --network home,hotel --link hotel --turnover
+	$(GET_ONLINE) --network ipv6 --colleagues ipv6 --expect-direct
+	$(GET_ONLINE) --network home,stacked --colleagues stacked --expect-direct
+	$(GET_ONLINE) --network random-ports --dialable 1 --expect-direct
 	$(GET_ONLINE) --network home --hubs 0 --dialable 1 --online 5
 	$(GET_ONLINE) --network local --hubs 0 --absence wifi,lid,restart,early-start
 	$(GET_ONLINE) --network hotel --hubs 2 --absence hub-dies,hub-returns

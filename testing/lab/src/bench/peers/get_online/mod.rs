@@ -68,6 +68,9 @@ pub struct Arguments {
     /// When to give up on a trial. It then counts as having taken this long.
     #[arg(long, default_value_t = 30)]
     timeout_s: u64,
+    /// Fail unless the laptop gets a direct path after every trial
+    #[arg(long)]
+    expect_direct: bool,
 }
 
 /// Some of the trials of one case, which one town plays in turn.
@@ -105,6 +108,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     }
     let timeouts = all.iter().filter(|outcome| outcome.time.is_none()).count();
     ensure!(timeouts == 0, "{timeouts} trials timed out");
+    let relayed = all.iter().filter(|outcome| !outcome.is_direct).count();
+    ensure!(!arguments.expect_direct || relayed == 0, "{relayed} trials stayed relayed");
     Ok(())
 }
 
