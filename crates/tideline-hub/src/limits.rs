@@ -23,8 +23,10 @@ pub const RESERVED_FILES: usize = LOBBY_PLACES + 64;
 pub const CLIENT_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// It may send this many seconds' worth at once: a first copy of the largest dossier.
 pub const CLIENT_BURST: Duration = Duration::from_secs(4);
-/// How many reads the connections of one host may make in each round of the scheduler.
-pub const TURNS_PER_HOST: usize = 16;
+/// What the connections of one host may read in each round of the scheduler: the most that TLS reads at once.
+pub const ROUND_BYTES: usize = 4096;
+/// The least that a read counts as.
+pub const READ_BYTES: usize = 128;
 /// A client is pinged when it has said nothing for about this long.
 pub const CLIENT_QUIET: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(20);
 /// It is disconnected if it then says nothing for this long.

@@ -1,10 +1,10 @@
 //! Sharing the processor between hosts, and limiting what each connection sends.
 //!
-//! All the work that a caller causes begins with a read of a few kilobytes from its socket, and each
-//! read takes a turn. A host has only a few turns in each round of the scheduler, however many
-//! connections it has, and they go to those connections in order. So one that floods the hub from
-//! thousands of connections delays others by a few reads. On an idle hub a round takes no time, and
-//! a newsroom behind one router can have the whole processor.
+//! All the work that a caller causes begins with a read from its socket, and each read takes a turn.
+//! A host may read only a few kilobytes in each round of the scheduler, however many connections it
+//! has, and those connections take their turns in order. So one that floods the hub from thousands of
+//! connections delays others by a single read. On an idle hub a round takes no time, and a newsroom
+//! behind one router can have the whole processor.
 
 use std::{
     collections::HashMap,
@@ -37,9 +37,9 @@ impl Throttles {
             self.0.retain(|_, turns| Arc::strong_count(turns) > 1);
             self.0.reserve(self.0.len());
         }
-        let new = || Arc::new(Semaphore::new(limits::TURNS_PER_HOST));
+        let new = || Arc::new(Semaphore::new(limits::ROUND_BYTES));
         let turns = self.0.entry(host).or_insert_with(new).clone();
-        let turn = Some(next_turn(turns.clone(), None));
+        let turn = Some(next_turn(turns.clone(), 0, None));
         Throttled { stream, turns, turn, refilled_at: Instant::now(), slowed: Some(slowed) }
     }
 }
@@ -69,13 +69,16 @@ impl Throttled {
     }
 }
 
+/// Waits until a host has paid for a read of this size, by lacking that much for a round.
+///
 /// A turn is a task of its own, since a reader that polled twice in a row would cut its yield short.
-fn next_turn(turns: Arc<Semaphore>, not_before: Option<Instant>) -> JoinHandle<()> {
+fn next_turn(turns: Arc<Semaphore>, bytes: usize, not_before: Option<Instant>) -> JoinHandle<()> {
     tokio::spawn(async move {
         if let Some(time) = not_before {
             sleep_until(time).await;
         }
-        let _turn = turns.acquire().await;
+        let _turn =
+            turns.acquire_many(bytes.clamp(limits::READ_BYTES, limits::ROUND_BYTES) as u32).await;
         yield_now().await;
     })
 }
@@ -92,8 +95,9 @@ impl AsyncRead for Throttled {
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        let not_before = self.spend(buffer.filled().len() - before);
-        self.turn = Some(next_turn(self.turns.clone(), not_before));
+        let bytes = buffer.filled().len() - before;
+        let not_before = self.spend(bytes);
+        self.turn = Some(next_turn(self.turns.clone(), bytes, not_before));
         Poll::Ready(Ok(()))
     }
 }
