@@ -314,6 +314,7 @@ impl Peer {
         };
         self.reconsider_partners();
         self.0.routes_changed.notify_one();
+        self.0.transfers.keeping_changed.notify_one();
         workers.iter().for_each(Worker::stop);
         if let Some(endpoint) = self.0.endpoint.get() {
             endpoint.close().await;

@@ -18,7 +18,7 @@ pub(crate) struct Transfers {
     /// Held from reading a record of holders until writing it.
     revising_holders: Mutex<()>,
     /// Says that the user has asked for a dossier's exhibits to be kept.
-    pub(super) keeping_changed: Notify,
+    pub(crate) keeping_changed: Notify,
 }
 
 /// One blob that is being fetched, however many callers want it.
