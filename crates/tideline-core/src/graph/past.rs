@@ -54,14 +54,12 @@ impl Graph {
     /// signature is kept. What was added can then be proven to a peer that holds the rest.
     pub fn add_provable_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
         let mut wanted = Vec::from_iter(ops);
-        // A catch-up usually wants all that there is, and then no walk can find more.
-        let mut reached = cut.clone();
+        let (start, mut reached) = (cut.clone(), cut.clone());
         wanted.iter().for_each(|&op| reached.insert(self, op));
-        if reached.count(self) == self.end().0 as usize {
+        // A catch-up usually wants all that arrived up to some point, and then no walk can find more.
+        if wanted.iter().max().is_some_and(|&last| reached.covers(&self.before(last))) {
             *cut = reached;
-            return;
         }
-        let start = cut.clone();
         while !wanted.is_empty() {
             self.add_history(cut, wanted);
             wanted = cut
