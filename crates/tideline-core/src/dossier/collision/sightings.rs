@@ -13,6 +13,9 @@ use crate::{
     storable::store_fields,
 };
 
+/// How many records are indexed at once. A keystroke may be waiting for that.
+const PAGE: usize = 512;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sightings {
     by_branch: Vec<Arc<OnBranch>>,
@@ -27,8 +30,8 @@ struct OnBranch {
     first_number: u32,
     /// Each of its records, with its seq.
     records: Vec<(u32, Op)>,
-    /// What those records say. Most branches are never asked, so this is built when one is.
-    sightings: OnceLock<BTreeSet<Sighting>>,
+    /// What each [`PAGE`] of those records says. Most are never asked, so each is built when it is.
+    pages: OnceLock<Vec<OnceLock<BTreeSet<Sighting>>>>,
 }
 
 /// The first branch of a colleague's log, the number of a record, and a tip of that log which the record
@@ -36,7 +39,7 @@ struct OnBranch {
 type Sighting = (BranchId, u32, Option<Op>);
 
 store_fields!(Sightings { by_branch });
-store_fields!(OnBranch { earlier, first_number, records; sightings });
+store_fields!(OnBranch { earlier, first_number, records; pages });
 
 impl OnBranch {
     /// How many records the edit at `seq` reaches, itself included.
@@ -44,11 +47,16 @@ impl OnBranch {
         self.first_number + self.records.partition_point(|&(it, _)| it <= seq) as u32
     }
 
-    fn sightings(&self, graph: &Graph) -> &BTreeSet<Sighting> {
-        self.sightings.get_or_init(|| {
-            let records = (self.first_number..).zip(&self.records);
+    /// The page with the last record before number `end`, and the number of its first record.
+    fn page_before(&self, graph: &Graph, end: u32) -> (&BTreeSet<Sighting>, u32) {
+        let pages = self.pages.get_or_init(|| vec![OnceLock::new(); self.records.len() / PAGE + 1]);
+        let index = (end - self.first_number).saturating_sub(1) as usize / PAGE;
+        let start = self.first_number + (index * PAGE) as u32;
+        let page = pages[index].get_or_init(|| {
+            let records = (start..).zip(self.records[index * PAGE..].iter().take(PAGE));
             records.flat_map(|(number, &(_, record))| sightings_in(graph, record, number)).collect()
-        })
+        });
+        (page, start)
     }
 }
 
@@ -83,10 +91,17 @@ impl Sightings {
         }
         if let Effect::Edit(Edit::Seen { .. }) = effect {
             let branch = Arc::make_mut(&mut self.by_branch[piece.branch().index()]);
-            let number = branch.first_number + branch.records.len() as u32;
+            let place = branch.records.len();
             branch.records.push((piece.seqs().start, piece.first()));
-            if let Some(sightings) = branch.sightings.get_mut() {
-                sightings.extend(sightings_in(graph, piece.first(), number));
+            if let Some(pages) = branch.pages.get_mut() {
+                pages.resize_with(place / PAGE + 1, OnceLock::new);
+                if let Some(page) = pages[place / PAGE].get_mut() {
+                    page.extend(sightings_in(
+                        graph,
+                        piece.first(),
+                        branch.first_number + place as u32,
+                    ));
+                }
             }
         }
     }
@@ -117,13 +132,14 @@ impl Sightings {
         let mut end = branch.reached_from(seq);
         let oldest = end.saturating_sub(records);
         let mut found = loop {
-            let earlier = branch.sightings(graph).range(..(log, end, None)).rev();
+            let (page, start) = branch.page_before(graph, end);
+            let earlier = page.range(..(log, end, None)).rev();
             let mut named = earlier.take_while(move |it| it.0 == log && it.1 >= oldest).peekable();
             match branch.earlier {
-                Some(earlier) if named.peek().is_none() && branch.first_number > oldest => {
-                    (end, branch) = (branch.first_number, &self.by_branch[earlier.index()]);
-                }
-                _ => break named,
+                _ if named.peek().is_some() || start <= oldest => break named,
+                _ if start > branch.first_number => end = start,
+                Some(earlier) => (end, branch) = (start, &self.by_branch[earlier.index()]),
+                None => break named,
             }
         };
         let latest = found.peek().map(|&&(_, number, _)| number);
@@ -147,5 +163,40 @@ impl Dossier {
     pub(super) fn had_seen(&self, edit: Op, other: Op) -> bool {
         let (branch, seq) = self.graph.position(other);
         seq < self.collision_index.sightings.horizon(&self.graph, edit, branch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Founding, Signer};
+
+    #[test]
+    fn a_sighting_is_found_pages_later_for_as_long_as_it_is_in_force() {
+        let [ann, bob, cy] = [1, 2, 3].map(|seed| Signer::from_seed([seed; 32]));
+        let mut founding = Founding::sole(ann.key(), [7; 32]);
+        founding.admins.extend([bob.key(), cy.key()]);
+        let mut dossier = Dossier::create(founding, &ann, 0).unwrap();
+        let sign = |dossier: &mut Dossier, signer, edit| {
+            let mut author = dossier.author(signer, 0);
+            let op = author.edit(&edit).unwrap();
+            author.seal().unwrap().commit();
+            op
+        };
+        let [bobs, cys] = [&bob, &cy]
+            .map(|signer| sign(&mut dossier, signer, Edit::NewDocument { name: "notes".into() }));
+        let in_force = 2 * PAGE as u32 + 9;
+        for number in 0..3 * PAGE as u32 {
+            let tips = vec![if number == 5 { bobs } else { cys }];
+            let record = sign(&mut dossier, &ann, Edit::Seen { tips, forgotten: Vec::new() });
+            let (sightings, graph) = (&dossier.collision_index.sightings, dossier.graph());
+            let seen =
+                |who: &Signer| Vec::from_iter(sightings.tips(graph, record, who.key(), in_force));
+            assert_eq!(
+                seen(&bob),
+                Vec::from_iter((5..5 + in_force).contains(&number).then_some(bobs))
+            );
+            assert_eq!(seen(&cy), [cys]);
+        }
     }
 }
