@@ -125,11 +125,12 @@ pub const RETRY_LONGEST: Duration = Duration::from_secs(4);
 pub const RETRY_ABSENT: Duration = Duration::from_secs(60);
 /// A peer is long absent after this many failures in a row.
 pub const ABSENT_FAILURES: u32 = 16;
-/// How often one of an open dossier's partners is replaced. This is what heals a split, and what
-/// ends a siege by partners that withhold.
+/// How often an open dossier may seek a new partner. This is what heals a split.
 pub const ROTATION_OPEN: Duration = Duration::from_secs(8);
 /// The same for a closed dossier.
 pub const ROTATION_CLOSED: Duration = Duration::from_secs(120);
+/// How often a partner is replaced with no sign of trouble. This ends a siege by partners that withhold.
+pub const SHUFFLE: Duration = Duration::from_secs(90);
 /// A connection with no stream for this long is closed.
 pub const UNUSED_CONNECTION: Duration = Duration::from_secs(5);
 

@@ -15,6 +15,7 @@ pub struct Cut {
 
 impl Cut {
     /// The end of the seqs held on a branch, or zero for none.
+    #[inline]
     pub fn end(&self, branch: BranchId) -> u32 {
         self.ends.get(branch.index()).copied().unwrap_or(0)
     }
@@ -38,7 +39,9 @@ impl Cut {
 
     /// Whether it holds all that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
-        other.branches().all(|branch| other.end(branch) <= self.end(branch))
+        let (shared, beyond) = other.ends.split_at(other.ends.len().min(self.ends.len()));
+        shared.iter().zip(&self.ends).all(|(theirs, ours)| theirs <= ours)
+            && beyond.iter().all(|&end| end == 0)
     }
 
     /// The number of operations held.
@@ -107,7 +110,8 @@ impl Cut {
 
     /// Adds all that `other` holds.
     pub fn merge(&mut self, other: &Self) {
-        other.branches().for_each(|branch| self.raise(branch, other.end(branch)));
+        self.ends.resize(self.ends.len().max(other.ends.len()), 0);
+        self.ends.iter_mut().zip(&other.ends).for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
     }
 
     /// Keeps only what `other` holds too.

@@ -46,6 +46,8 @@ pub(crate) struct Contact {
     pub dialling_since: Option<Instant>,
     /// How many attempts in a row have come to nothing, and when the last did.
     pub failures: Option<(u32, Instant)>,
+    /// Whether a dial went unanswered, and there has been no connection since.
+    pub is_unreached: bool,
     /// The time in its latest request for a preview, by its own clock.
     pub last_asked_at: Option<SystemTime>,
     /// Each stream about exhibits holds a clone.
@@ -274,6 +276,7 @@ impl Peer {
             return;
         }
         link.connection.admit();
+        contact.is_unreached = false;
         contact.connections.push(link.clone());
         if contact.connections.len() > limits::CONNECTIONS_PER_PEER {
             let oldest = contact.connections[0].since;

@@ -11,6 +11,7 @@ mod neighbours;
 pub(crate) mod partners;
 mod preview;
 pub(crate) mod request;
+mod rotation;
 mod search;
 pub(crate) mod send_queues;
 pub(crate) mod stream;

@@ -1,12 +1,9 @@
 //! Choosing whom to be connected to.
 //!
-//! For each dossier a peer keeps a few partners, and now and then replaces the oldest. Most laptops
-//! are closed, so it first dials those who are likely to answer: members whom a hub says are present,
-//! and then those who answered last time. But a hub can lie, and an attacker can always answer. So the
-//! rest, and half the replacements, are drawn at random from the roster, where nobody can bias the draw.
-//!
-//! Only an admin's own peer can say that it holds the user's edits, which are provisional until it
-//! does. So after the user has signed something, half the replacements go to admins not met since.
+//! For each dossier a peer keeps a few partners. Most laptops are closed, so it first dials those who
+//! are likely to answer: members whom a hub says are present, and then those who answered last time.
+//! But a hub can lie, and an attacker can always answer. So the rest are drawn at random from the
+//! roster, where nobody can bias the draw. [`Rotation`] says when one of them is replaced.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     connections::{Contact, Link},
+    rotation::Rotation,
     search::Search,
     stream::{self, Stream},
 };
@@ -42,7 +40,7 @@ const SAVE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Company {
-    rotations: BTreeMap<OpId, Instant>,
+    rotations: BTreeMap<OpId, Rotation>,
     /// Whether any dossier has fewer partners than it should, and someone left to try.
     is_searching: bool,
     search: Search,
@@ -153,7 +151,8 @@ impl Company {
         retire_a_partner(slot, summary);
         let enough = limits::partners(summary.members.len());
         let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
-        let rotates = self.is_time_to_rotate(summary.id, slot.open_worker().is_some());
+        let rotation = self.rotations.entry(summary.id).or_default();
+        let rotates = rotation.is_due(slot.open_worker().is_some(), Instant::now());
         if (missing == 0 || slot.streams.len() >= limits::ENOUGH_STREAMS) && !rotates {
             return Vec::new();
         }
@@ -164,9 +163,11 @@ impl Company {
                 && (state.book.knows(key) || (review.is_present)(key))
         };
         let findable = Vec::from_iter(summary.dialled.iter().copied().filter(is_findable));
-        self.is_searching |= findable
-            .iter()
-            .any(|&key| summary.is_member(key) && !is_long_absent(state.contacts.get(&key)));
+        let is_lacking = missing > 0 && slot.streams.len() < limits::ENOUGH_STREAMS;
+        self.is_searching |= is_lacking
+            && findable
+                .iter()
+                .any(|&key| summary.is_member(key) && !is_long_absent(state.contacts.get(&key)));
 
         let is_free = |key: &Key| {
             !review.chosen.contains_key(key)
@@ -188,14 +189,10 @@ impl Company {
         // Dials to the absent last long, and must not hold up those to the present.
         let mut picks =
             present.iter().copied().filter(is_free).choose_multiple(rng, lacking(&present));
-        let wanted = lacking(&members).max(rotates.into()).saturating_sub(picks.len());
+        let wanted = lacking(&members).saturating_sub(picks.len());
         let is_new = |key: &Key| is_free(key) && !picks.contains(key);
-        let mut more = if rotates {
-            Vec::from_iter(replacement(slot, &members, &present, is_new))
-        } else {
-            let likely = state.book.likely_to_answer().filter(|key| members.contains(key));
-            Vec::from_iter(likely.filter(is_new).take(wanted / 2))
-        };
+        let likely = state.book.likely_to_answer().filter(|key| members.contains(key));
+        let mut more = Vec::from_iter(likely.filter(is_new).take(wanted / 2));
         let under_way = state.contacts.values().filter(|it| it.dialling_since.is_some()).count();
         let room = limits::DIALS.saturating_sub(under_way + review.chosen.len());
         let others = members.iter().copied().filter(|key| is_new(key) && !more.contains(key));
@@ -205,34 +202,17 @@ impl Company {
             more.extend(removed.into_iter().filter(is_free).choose(rng));
         }
         picks.extend(more);
+        if rotates {
+            let is_idle = |key: &&Key| {
+                !review.chosen.contains_key(key)
+                    && state.contacts.get(key).is_none_or(|it| it.dialling_since.is_none())
+            };
+            let known = members.len() + slot.streams.len();
+            let idle = Vec::from_iter(members.iter().filter(is_idle).copied());
+            picks.extend(rotation.replacement(state, slot, known, &idle, review.is_present));
+        }
         picks
     }
-
-    fn is_time_to_rotate(&mut self, id: OpId, is_open: bool) -> bool {
-        let period = if is_open { limits::ROTATION_OPEN } else { limits::ROTATION_CLOSED };
-        // Peers that started together must not rotate together.
-        let next = || Instant::now() + period.mul_f64(rand::rng().random_range(0.5..1.5));
-        let due = self.rotations.entry(id).or_insert_with(next);
-        let is_due = *due <= Instant::now();
-        if is_due || *due > Instant::now() + 2 * period {
-            *due = next();
-        }
-        is_due
-    }
-}
-
-/// Half the time, a member who is worth more as a new partner than one drawn at random: an admin who
-/// lacks the user's work, or else someone who is present at a hub.
-fn replacement(
-    slot: &Slot,
-    members: &[Key],
-    present: &[Key],
-    is_free: impl Fn(&Key) -> bool,
-) -> Option<Key> {
-    let rng = &mut rand::rng();
-    let unmet = members.iter().copied().filter(|key| slot.unmet_admins.contains(key));
-    let admin = unmet.filter(&is_free).choose(rng);
-    admin.or_else(|| present.iter().copied().filter(is_free).choose(rng)).filter(|_| rng.random())
 }
 
 /// Whether a dossier has other members, and none of them is connected or present at a hub.
@@ -245,20 +225,25 @@ fn is_lonely(state: &State, summary: &Summary, review: &Review) -> bool {
 }
 
 /// The streams that we opened to members.
-fn chosen_streams<'a>(slot: &'a Slot, summary: &Summary) -> impl Iterator<Item = &'a Stream> {
-    let is_chosen = |(key, stream): &(&Key, &Stream)| stream.is_ours && summary.is_member(**key);
-    slot.streams.iter().filter(is_chosen).map(|(_, stream)| stream)
+fn chosen_streams<'a>(
+    slot: &'a Slot,
+    summary: &Summary,
+) -> impl Iterator<Item = (Key, &'a Stream)> {
+    let streams = slot.streams.iter().map(|(&key, stream)| (key, stream));
+    streams.filter(|(key, stream)| stream.is_ours && summary.is_member(*key))
 }
 
-/// Drops the oldest partner, but only once its replacement has had time to prove itself.
+/// Drops a partner, but only once its replacement has had time to prove itself. An admin goes first,
+/// since everyone who writes visits the admins, and otherwise the oldest.
 fn retire_a_partner(slot: &Slot, summary: &Summary) {
-    let is_settled = |stream: &&Stream| stream.since.elapsed() > limits::ROTATION_OPEN;
+    let is_settled = |(_, stream): &(Key, &Stream)| stream.since.elapsed() > limits::ROTATION_OPEN;
     let settled = Vec::from_iter(chosen_streams(slot, summary).filter(is_settled));
+    let place = |(key, stream): &&(Key, &Stream)| (!summary.admins.contains(key), stream.since);
     if settled.len() > limits::partners(summary.members.len())
         && slot.open_worker().is_some()
-        && let Some(oldest) = settled.iter().min_by_key(|stream| stream.since)
+        && let Some((_, stream)) = settled.iter().min_by_key(place)
     {
-        oldest.close();
+        stream.close();
     }
 }
 
@@ -319,6 +304,7 @@ async fn visit(peer: Peer, key: Key, patience: Patience) {
     contact.dialling_since = None;
     // A short dial must not put off the next full one, which a slow line may need.
     if has_failed && patience == Patience::Full {
+        contact.is_unreached = true;
         contact.fail();
     }
     peer.reconsider_partners();
@@ -409,20 +395,6 @@ mod tests {
         Review { me: Key([0; 32]), is_present, has_hub: true, chosen: BTreeMap::new() }
     }
 
-    /// Of 200 replacements of a partner, how many begin with the admin.
-    fn visits_to_the_admin(has_signed: bool) -> usize {
-        let summary = summary();
-        let (id, admin) = (summary.id, summary.admins[0]);
-        let (state, mut slot) = (knowing_everyone(), Slot::default());
-        slot.unmet_admins.extend(has_signed.then_some(admin));
-        let is_visited = |_: &u32| {
-            let mut company = Company::default();
-            company.rotations.insert(id, Instant::now());
-            company.choose(&state, &slot, &summary, &review(&|_| false))[0] == admin
-        };
-        (0..200).filter(is_visited).count()
-    }
-
     #[test]
     fn whoever_is_present_is_dialled_even_while_dials_to_the_absent_are_at_their_limit() {
         let (summary, mut state) = (summary(), knowing_everyone());
@@ -467,12 +439,6 @@ mod tests {
         assert_eq!(picks()[..3], eager[..3]);
         let by_chance = (0..100).flat_map(|_| picks().split_off(3)).filter(|it| eager.contains(it));
         assert!(by_chance.count() < 30);
-    }
-
-    #[test]
-    fn after_the_user_signs_about_half_the_new_partners_are_admins_not_met_since() {
-        assert!((50..150).contains(&visits_to_the_admin(true)));
-        assert!(visits_to_the_admin(false) < 20);
     }
 
     #[test]
