@@ -96,11 +96,17 @@ pub const DIALS: usize = 32;
 /// dials would only make that worse, so a dossier that has a partner already waits.
 pub const fn dial_hope(is_present: bool, partners: usize) -> Duration {
     match (is_present, partners) {
-        (false, _) => Duration::from_millis(400),
-        (true, 0) => Duration::from_secs(1),
+        (false, 0) => Duration::from_millis(400),
+        (false, _) | (true, 0) => Duration::from_secs(1),
         (true, _) => Duration::MAX,
     }
 }
+/// A timer may be this late on a machine that is not busy.
+pub const TIMER_GRAIN: Duration = Duration::from_millis(3);
+/// About how many times a handshake waits for the processor, as a timer does once.
+pub const WAITS_A_HANDSHAKE: u32 = 20;
+/// The most that a busy machine adds, on that account, to its waits for dials.
+pub const DIAL_SLACK: Duration = Duration::from_secs(1);
 /// The time before each batch of a sweep, in which a peer with nobody dials every member.
 pub const SWEEP_PAUSE: Duration = Duration::from_millis(190);
 /// The time before its first batch while a hub may yet find someone.

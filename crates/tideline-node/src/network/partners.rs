@@ -44,14 +44,19 @@ struct Company {
     /// Whether any dossier has fewer partners than it should, and someone left to try.
     is_searching: bool,
     search: Search,
+    /// How much longer than usual a dial may take, because this machine is busy.
+    slack: Duration,
 }
 
-/// How long a dial is given.
+/// Why a member is dialled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Patience {
-    Full,
-    /// That of a dial from the [`Search`].
-    Short,
+enum Errand {
+    /// Some dossier lacks partners.
+    Fill,
+    /// It is this dossier's turn for a new one, however many it has.
+    Rotate(OpId),
+    /// The [`Search`] gives it a short dial.
+    Sweep,
 }
 
 /// What a review knows besides the peer's state.
@@ -61,7 +66,7 @@ struct Review<'a> {
     /// Whether some hub is connected, or may soon be.
     has_hub: bool,
     /// The peers to visit, for the dossiers that have been looked at so far.
-    chosen: BTreeMap<Key, Patience>,
+    chosen: BTreeMap<Key, Errand>,
 }
 
 /// Runs until the peer shuts down.
@@ -91,19 +96,28 @@ pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
             };
             (company.review(&mut peer.state(), &mut review), review.chosen)
         };
-        for (key, patience) in chosen {
-            tokio::spawn(visit(peer.clone(), key, patience));
+        for (key, errand) in chosen {
+            tokio::spawn(visit(peer.clone(), key, errand));
         }
         if let Some(id) = unloaded {
             _ = peer.background_worker(id).await;
         }
+        let due = Instant::now() + PAUSE;
         sleep(PAUSE).await;
+        company.note_lateness(due.elapsed());
         let patience = if company.is_searching { REVIEW_SEARCHING } else { REVIEW };
         _ = timeout(patience, peer.0.partners_changed.notified()).await;
     }
 }
 
 impl Company {
+    /// Takes how late a timer was. A handshake waits for the processor several times over, and more
+    /// dials would only make it wait longer.
+    fn note_lateness(&mut self, lateness: Duration) {
+        let slack = lateness.saturating_sub(limits::TIMER_GRAIN) * limits::WAITS_A_HANDSHAKE;
+        self.slack = slack.min(limits::DIAL_SLACK).max(self.slack.mul_f64(0.9));
+    }
+
     /// Chooses the peers to visit, and returns a dossier that must be loaded to learn its members.
     fn review(&mut self, state: &mut State, review: &mut Review) -> Option<OpId> {
         close_unused_connections(state);
@@ -120,8 +134,11 @@ impl Company {
         for (&id, slot) in slots {
             match &slot.summary {
                 Some(summary) => {
-                    let picks = self.choose(state, slot, summary, review);
-                    review.chosen.extend(picks.into_iter().map(|key| (key, Patience::Full)));
+                    let rotation = self.rotations.entry(id).or_default();
+                    let rotates = rotation.is_due(slot.open_worker().is_some(), Instant::now());
+                    let errand = if rotates { Errand::Rotate(id) } else { Errand::Fill };
+                    let picks = self.choose(state, slot, summary, rotates, review);
+                    review.chosen.extend(picks.into_iter().map(|key| (key, errand)));
                     lonely.extend(is_lonely(state, summary, review).then_some(&**summary));
                 }
                 None if slot.open_worker().is_none() => unloaded = unloaded.or(Some(id)),
@@ -129,9 +146,11 @@ impl Company {
             }
         }
         self.is_searching |= !lonely.is_empty();
-        for key in self.search.next_dials(state, &lonely, review.has_hub, Instant::now()) {
+        for key in
+            self.search.next_dials(state, &lonely, review.has_hub, self.slack, Instant::now())
+        {
             if key != review.me {
-                review.chosen.entry(key).or_insert(Patience::Short);
+                review.chosen.entry(key).or_insert(Errand::Sweep);
             }
         }
         for &key in review.chosen.keys() {
@@ -146,14 +165,12 @@ impl Company {
         state: &State,
         slot: &Slot,
         summary: &Summary,
+        rotates: bool,
         review: &Review,
     ) -> Vec<Key> {
         retire_a_partner(slot, summary);
-        let enough = limits::partners(summary.members.len());
-        let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
-        let rotation = self.rotations.entry(summary.id).or_default();
-        let rotates = rotation.is_due(slot.open_worker().is_some(), Instant::now());
-        if (missing == 0 || slot.streams.len() >= limits::ENOUGH_STREAMS) && !rotates {
+        let missing = missing_partners(slot, summary);
+        if missing == 0 && !rotates {
             return Vec::new();
         }
         let is_findable = |&key: &Key| {
@@ -163,8 +180,7 @@ impl Company {
                 && (state.book.knows(key) || (review.is_present)(key))
         };
         let findable = Vec::from_iter(summary.dialled.iter().copied().filter(is_findable));
-        let is_lacking = missing > 0 && slot.streams.len() < limits::ENOUGH_STREAMS;
-        self.is_searching |= is_lacking
+        self.is_searching |= missing > 0
             && findable
                 .iter()
                 .any(|&key| summary.is_member(key) && !is_long_absent(state.contacts.get(&key)));
@@ -176,7 +192,8 @@ impl Company {
         let is_promising = |key: &&Key| {
             let since = state.contacts.get(key).and_then(|contact| contact.dialling_since);
             let hope = limits::dial_hope((review.is_present)(**key), slot.streams.len());
-            review.chosen.contains_key(key) || since.is_some_and(|it| it.elapsed() < hope)
+            review.chosen.contains_key(key)
+                || since.is_some_and(|it| it.elapsed() < hope.saturating_add(self.slack))
         };
         let (members, removed) = findable.into_iter().partition(|&key| summary.is_member(key));
         let (members, removed): (Vec<Key>, Vec<Key>) = (members, removed);
@@ -209,6 +226,7 @@ impl Company {
             };
             let known = members.len() + slot.streams.len();
             let idle = Vec::from_iter(members.iter().filter(is_idle).copied());
+            let rotation = self.rotations.entry(summary.id).or_default();
             picks.extend(rotation.replacement(state, slot, known, &idle, review.is_present));
         }
         picks
@@ -222,6 +240,13 @@ fn is_lonely(state: &State, summary: &Summary, review: &Review) -> bool {
             || (review.is_present)(key)
     };
     summary.members.len() > 1 && !summary.members.iter().any(is_at_hand)
+}
+
+/// How many more partners this peer should choose for a dossier.
+fn missing_partners(slot: &Slot, summary: &Summary) -> usize {
+    let (enough, room) = (limits::partners(summary.members.len()), limits::ENOUGH_STREAMS);
+    let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
+    missing.min(room.saturating_sub(slot.streams.len()))
 }
 
 /// The streams that we opened to members.
@@ -277,10 +302,10 @@ fn close_unused_connections(state: &mut State) {
     }
 }
 
-async fn visit(peer: Peer, key: Key, patience: Patience) {
+async fn visit(peer: Peer, key: Key, errand: Errand) {
     let news_of = peer.focus_without_partners();
     let dial = async {
-        if patience == Patience::Full {
+        if errand != Errand::Sweep {
             return peer.connect(key, news_of).await.ok();
         }
         tokio::select! {
@@ -292,10 +317,11 @@ async fn visit(peer: Peer, key: Key, patience: Patience) {
         link = dial => (link.clone(), link.is_none()),
         () = peer.0.network_changed.notified() => (None, false),
     };
-    // A search may be answered by many more than were wanted.
-    if let Some(link) = link.filter(|_| patience == Patience::Full || peer.lacks_partners_like(key))
-    {
-        peer.open_shared_streams(&link, key);
+    if let Some(link) = link {
+        // More may answer than were wanted, and each stream costs for as long as it lasts.
+        peer.open_shared_streams(&link, key, |slot, summary| {
+            errand == Errand::Rotate(summary.id) || missing_partners(slot, summary) > 0
+        });
         // Until the streams have registered, this peer must not be drawn again.
         sleep(PAUSE).await;
     }
@@ -303,7 +329,7 @@ async fn visit(peer: Peer, key: Key, patience: Patience) {
     let contact = state.contacts.entry(key).or_default();
     contact.dialling_since = None;
     // A short dial must not put off the next full one, which a slow line may need.
-    if has_failed && patience == Patience::Full {
+    if has_failed && errand != Errand::Sweep {
         contact.is_unreached = true;
         contact.fail();
     }
@@ -311,13 +337,19 @@ async fn visit(peer: Peer, key: Key, patience: Patience) {
 }
 
 impl Peer {
-    /// Opens a stream for each dossier that is shared with a connected peer and has none to it yet.
-    /// The finally removed are left to ask, or they would learn who has joined since.
-    pub(crate) fn open_shared_streams(&self, link: &Link, key: Key) {
+    /// Opens a stream for each dossier that is shared with a connected peer, has none to it yet, and
+    /// `wants_one`. The finally removed are left to ask, or they would learn who has joined since.
+    pub(crate) fn open_shared_streams(
+        &self,
+        link: &Link,
+        key: Key,
+        wants_one: impl Fn(&Slot, &Summary) -> bool,
+    ) {
         let state = self.state();
         let mut slots = Vec::from_iter(
             state.dossiers.iter().filter(|(_, slot)| !slot.streams.contains_key(&key)),
         );
+        slots.retain(|(_, slot)| slot.summary.as_ref().is_none_or(|it| wants_one(slot, it)));
         slots.sort_by_key(|(id, _)| state.focus != Some(**id));
         for (&id, summary) in slots.into_iter().map(|(id, slot)| (id, slot.summary.clone())) {
             let (peer, link) = (self.clone(), link.clone());
@@ -339,14 +371,6 @@ impl Peer {
     fn focus_without_partners(&self) -> Option<OpId> {
         let state = self.state();
         state.focus.filter(|id| state.dossiers.get(id).is_some_and(|slot| slot.streams.is_empty()))
-    }
-
-    /// Whether some dossier of which `key` is a member has fewer partners than it should.
-    fn lacks_partners_like(&self, key: Key) -> bool {
-        self.state().dossiers.values().any(|Slot { summary, streams, .. }| {
-            let summary = summary.as_ref().filter(|summary| summary.is_member(key));
-            summary.is_some_and(|summary| streams.len() < limits::partners(summary.members.len()))
-        })
     }
 
     /// Whether `key` is worth dialling about a dossier that has no summary.
@@ -403,8 +427,13 @@ mod tests {
         }
         let online = summary.members[200];
         let is_present = |key| key == online;
-        let picks =
-            Company::default().choose(&state, &Slot::default(), &summary, &review(&is_present));
+        let picks = Company::default().choose(
+            &state,
+            &Slot::default(),
+            &summary,
+            false,
+            &review(&is_present),
+        );
         assert_eq!(picks, [online]);
     }
 
@@ -419,6 +448,7 @@ mod tests {
                         &state,
                         &[&summary],
                         has_hub,
+                        Duration::ZERO,
                         from + limits::SWEEP_PAUSE * nth,
                     )
                 };
@@ -434,8 +464,15 @@ mod tests {
         let (summary, mut state) = (summary(), knowing_everyone());
         let eager = &summary.members[1..=6];
         eager.iter().rev().for_each(|&key| state.book.note_answer(key));
-        let picks =
-            || Company::default().choose(&state, &Slot::default(), &summary, &review(&|_| false));
+        let picks = || {
+            Company::default().choose(
+                &state,
+                &Slot::default(),
+                &summary,
+                false,
+                &review(&|_| false),
+            )
+        };
         assert_eq!(picks()[..3], eager[..3]);
         let by_chance = (0..100).flat_map(|_| picks().split_off(3)).filter(|it| eager.contains(it));
         assert!(by_chance.count() < 30);
@@ -446,8 +483,13 @@ mod tests {
         let summary = Summary { complete: false, ..summary() };
         let (mut state, inviter) = (State::default(), summary.members[7]);
         state.book.hint(inviter, &["127.0.0.1:1".parse().unwrap()]);
-        let picks =
-            Company::default().choose(&state, &Slot::default(), &summary, &review(&|_| true));
+        let picks = Company::default().choose(
+            &state,
+            &Slot::default(),
+            &summary,
+            false,
+            &review(&|_| true),
+        );
         assert_eq!(picks, [inviter]);
     }
 }

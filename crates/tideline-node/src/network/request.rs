@@ -305,7 +305,7 @@ impl Peer {
             self.redirect(key, addresses);
             return Err(Error::Interrupted);
         }
-        self.open_shared_streams(&link, key);
+        self.open_shared_streams(&link, key, |_, _| true);
         Ok(progress)
     }
 

@@ -6,7 +6,10 @@
 //! Meanwhile it keeps up short dials to the few who answered last, since a router can come back online
 //! with no sign on this machine.
 
-use std::{collections::BTreeSet, time::Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use rand::seq::IteratorRandom;
 use tideline_core::Key;
@@ -26,17 +29,20 @@ struct Sweep {
 }
 
 impl Search {
-    /// Whom to give a short dial at `now`, on behalf of the `lonely` dossiers.
+    /// Whom to give a short dial at `now`, on behalf of the `lonely` dossiers. Each wait for an
+    /// answer is longer by `slack`.
     pub fn next_dials(
         &mut self,
         state: &State,
         lonely: &[&Summary],
         has_hub: bool,
+        slack: Duration,
         now: Instant,
     ) -> Vec<Key> {
         // The likely are given time to answer first. So is a hub's roll call, which costs far less.
         let delay = if has_hub { limits::SWEEP_DELAY_WITH_HUB } else { limits::SWEEP_PAUSE };
-        if lonely.is_empty() || state.network_since.is_some_and(|since| now < since + delay) {
+        if lonely.is_empty() || state.network_since.is_some_and(|since| now < since + delay + slack)
+        {
             return Vec::new();
         }
         let is_idle =
@@ -61,7 +67,7 @@ impl Search {
                 members.difference(&sweep.dialled).copied().filter(|&key| state.book.knows(key));
             let batch = left.filter(is_idle).choose_multiple(&mut rand::rng(), sweep.batch_size);
             sweep.dialled.extend(&batch);
-            sweep.next_batch = now + limits::SWEEP_PAUSE;
+            sweep.next_batch = now + limits::SWEEP_PAUSE + slack;
             sweep.batch_size = limits::SWEEP_LARGEST_BATCH.min(3 * sweep.batch_size);
             dials.extend(batch);
         }
