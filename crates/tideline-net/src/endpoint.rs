@@ -333,12 +333,9 @@ impl Endpoint {
 
 fn connect_options(named: &[SocketAddr], asked: Option<&Asked>) -> ConnectOptions {
     let mut protocols = addressee::encode(named);
-    let mut options = ConnectOptions::new();
-    if let Some(asked) = asked {
-        protocols.push(asked.protocol.clone());
-        options = options.with_transport_config(limits::transport_config_for_asking());
-    }
-    options.with_additional_alpns(protocols)
+    protocols.extend(asked.map(|asked| asked.protocol.clone()));
+    let transport = limits::transport_config_for_dialling(asked.is_some());
+    ConnectOptions::new().with_transport_config(transport).with_additional_alpns(protocols)
 }
 
 /// An endpoint with no socket yet, which knows of no server.

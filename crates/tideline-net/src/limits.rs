@@ -46,9 +46,12 @@ pub(crate) const WAITING_QUESTIONS: usize = WIDE_WINDOWS;
 /// The longest answer that a caller reads.
 pub(crate) const ANSWER_BYTES: usize = 16 * KIB as usize;
 
-/// Silence is noticed after at most the sum of these two.
-const KEEP_ALIVE: Duration = Duration::from_secs(2);
-const SILENCE_MS: u32 = 5000;
+/// How long a connection is idle before its dialler pings. The other side waits a second longer, which
+/// is as long as iroh allows, and so pings only if that was lost. These are most of a quiet peer's work.
+const DIALLERS_KEEP_ALIVE: Duration = Duration::from_secs(4);
+const LISTENERS_KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// A connection ends this long after a ping, or anything else, has gone unanswered.
+const SILENCE_MS: u32 = 5500;
 /// A path that is silent for this long is given up for another. iroh pings each one every five
 /// seconds. While a spare path answers, nothing else would notice that the one in use is dead.
 const PATH_SILENCE: Duration = Duration::from_secs(7);
@@ -135,14 +138,15 @@ pub(crate) const PORT_MAPPING_RETRY: Duration = Duration::from_secs(60);
 /// The kernel's queue must absorb a burst while this process waits for a core.
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
 
-/// The settings with which every connection starts.
+/// The settings with which every call is answered.
 pub(crate) fn transport_config(first_window_bytes: u32) -> QuicTransportConfig {
-    transport_builder(first_window_bytes).build()
+    transport_builder(first_window_bytes).keep_alive_interval(LISTENERS_KEEP_ALIVE).build()
 }
 
-/// The same for a dial with a question, whose answer comes on a one-way stream.
-pub(crate) fn transport_config_for_asking() -> QuicTransportConfig {
-    transport_builder(WIDE_WINDOW_BYTES).max_concurrent_uni_streams(1_u32.into()).build()
+/// The settings for a dial. If it `asks` a question, the answer comes on a one-way stream.
+pub(crate) fn transport_config_for_dialling(asks: bool) -> QuicTransportConfig {
+    let builder = transport_builder(WIDE_WINDOW_BYTES).keep_alive_interval(DIALLERS_KEEP_ALIVE);
+    builder.max_concurrent_uni_streams(u32::from(asks).into()).build()
 }
 
 fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
@@ -155,7 +159,6 @@ fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
         .receive_window(first_window_bytes.into())
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .send_window(ADMITTED_WINDOW_BYTES.into())
-        .keep_alive_interval(KEEP_ALIVE)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS).into()))
         .default_path_max_idle_timeout(PATH_SILENCE)
         // The probes would be a tenth of a catch-up's bytes, and larger packets save one in a hundred.

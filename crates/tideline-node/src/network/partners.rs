@@ -129,7 +129,9 @@ impl Company {
             unmet_admins.retain(|admin| !streams.contains_key(admin));
         }
         let mut slots = Vec::from_iter(&state.dossiers);
-        slots.sort_by_key(|(id, _)| state.focus != Some(**id));
+        // Whoever is drawn for a small dossier can often serve a larger one too, on one connection.
+        let members = |slot: &Slot| slot.summary.as_ref().map(|summary| summary.members.len());
+        slots.sort_by_key(|(id, slot)| (state.focus != Some(**id), members(slot)));
         let (mut unloaded, mut lonely) = (None, Vec::new());
         for (&id, slot) in slots {
             match &slot.summary {
@@ -208,8 +210,14 @@ impl Company {
             present.iter().copied().filter(is_free).choose_multiple(rng, lacking(&present));
         let wanted = lacking(&members).saturating_sub(picks.len());
         let is_new = |key: &Key| is_free(key) && !picks.contains(key);
-        let likely = state.book.likely_to_answer().filter(|key| members.contains(key));
-        let mut more = Vec::from_iter(likely.filter(is_new).take(wanted / 2));
+        let connected = state.contacts.iter().filter(|(_, it)| !it.connections.is_empty());
+        let likely = connected.map(|(&key, _)| key).chain(state.book.likely_to_answer());
+        let mut more = Vec::new();
+        for key in likely.filter(|key| members.contains(key) && is_new(key)) {
+            if more.len() < wanted / 2 && !more.contains(&key) {
+                more.push(key);
+            }
+        }
         let under_way = state.contacts.values().filter(|it| it.dialling_since.is_some()).count();
         let room = limits::DIALS.saturating_sub(under_way + review.chosen.len());
         let others = members.iter().copied().filter(|key| is_new(key) && !more.contains(key));
