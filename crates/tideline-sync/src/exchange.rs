@@ -129,6 +129,7 @@ impl<D: Disk> Replica<D> {
             no_room_for: &self.no_room_for,
             partners: self.sessions.len(),
             is_receiving_bulk: self.is_receiving_bulk(now),
+            lateness: self.load.lateness(),
             now,
         }
     }
@@ -244,6 +245,7 @@ impl<D: Disk> Replica<D> {
             Message::Presence(bytes) if self.access(peer) == Access::Member => {
                 self.events.push_back(Event::Presence(peer, bytes));
             }
+            Message::Place(place) => self.handle_place(peer, place, now),
             Message::Pong(bytes) if bytes > 0 => self.handle_pong(peer, bytes, now),
             other => drop(self.with_session(peer, now, |it, local| it.on_message(local, other))),
         }
@@ -294,6 +296,7 @@ impl<D: Disk> Replica<D> {
         let Arrival { peer, epoch, spare, ref pack } = arrival;
         let origin = Origin::Peer { sender: peer, needed: spare.is_none() };
         let view = self.with_session(peer, now, Session::view).flatten();
+        let repairs_since = self.sessions.get(&peer).and_then(|it| it.fetch.repairs_since());
         let delivery = Delivery {
             from: Some(peer),
             origin,
@@ -301,7 +304,12 @@ impl<D: Disk> Replica<D> {
             is_first_copy: self.is_copying_from(peer),
         };
         let why = match self.take(pack, delivery, is_interrupted, now) {
-            Ok(new) => return Ok(self.follow_up(peer, pack, new, now)),
+            Ok(new) => {
+                if let Some(since) = repairs_since.filter(|_| new > 0) {
+                    self.blame_parent(since);
+                }
+                return Ok(self.follow_up(peer, pack, new, now));
+            }
             Err(NotTaken::Refused(Refusal::Interrupted)) => {
                 let content = Content::Pack { epoch, spare, pack: arrival.pack };
                 return Ok(Handled::PutAside(Incoming { content }));
@@ -334,6 +342,7 @@ impl<D: Disk> Replica<D> {
         let is_news = is_mostly_new(graph, pack, &mut session.delivered)
             && session.orphans.work() <= 4 * pack.work();
         if new > 0 {
+            session.fetch.on_news(now);
             let mut orphans = session.orphans.take();
             self.release(&mut orphans, Origin::Peer { sender: peer, needed: false }, now);
             let session = self.sessions.get_mut(&peer);
@@ -378,9 +387,17 @@ impl<D: Disk> Replica<D> {
 
 /// Speaking, and the clock.
 impl<D: Disk> Replica<D> {
+    /// Whether a peer is known to have no message waiting, so that a host need not poll for one.
+    pub fn is_quiet(&self, peer: Key) -> bool {
+        self.sessions.get(&peer).is_none_or(Session::is_quiet)
+    }
+
     /// The next message for a peer's lane: a stream of its own, which the host sends, reads and
     /// hands over ahead of the main one. Call this only when the lane can take a message.
     pub fn poll_lane(&mut self, peer: Key, now: Millis) -> Option<Message> {
+        if self.is_quiet(peer) {
+            return None;
+        }
         let may_serve = self.may_serve(peer, now);
         let (message, served_bytes) =
             self.with_session(peer, now, |session, local| session.poll_lane(local, may_serve))??;
@@ -390,6 +407,9 @@ impl<D: Disk> Replica<D> {
 
     /// The next message for a peer's main stream. Call this only when the stream can take one.
     pub fn poll_message(&mut self, peer: Key, now: Millis) -> Option<Message> {
+        if self.is_quiet(peer) {
+            return None;
+        }
         let mut underway = Cut::default();
         let others = self.sessions.values().filter(|session| session.peer != peer);
         others.filter_map(Session::recent_upload).for_each(|sent| underway.merge(sent));
@@ -420,9 +440,10 @@ impl<D: Disk> Replica<D> {
         let is_over = |_: &Key, session: &mut Session| session.expiry().is_some_and(|at| at <= now);
         self.events
             .extend(self.sessions.extract_if(.., is_over).map(|(it, _)| Event::Dismissed(it)));
-        self.with_sessions(now, |sessions, local| {
-            sessions.values_mut().for_each(|session| session.tick(local));
+        let earliest = self.with_sessions(now, |sessions, local| {
+            sessions.values_mut().filter_map(|session| session.tick(local)).min()
         });
+        earliest.into_iter().for_each(|due| self.load.on_timer(now - due));
         self.pull_news(now);
     }
 

@@ -18,6 +18,7 @@ use crate::{Access, Disk, Millis, Replica, bucket::Bucket, limits};
 pub(crate) struct Share {
     time: Bucket,
     pub served: Bucket,
+    pub moves: Bucket,
 }
 
 /// A pack of one keystroke needs this much besides, for its signature and the names of its links.

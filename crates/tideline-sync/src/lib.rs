@@ -30,6 +30,7 @@ mod exchange;
 mod fair_share;
 mod incoming;
 pub mod limits;
+mod load;
 mod loader;
 mod message;
 mod notice;
@@ -41,6 +42,7 @@ mod session;
 mod sessionless;
 pub mod set_aside;
 mod sources;
+mod tree;
 
 pub use access::{Access, credentials, is_genuine_chain};
 pub use admission::QuotaUse;
@@ -49,7 +51,9 @@ pub use damage::{Damage, Inventory};
 pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
 pub use loader::Loader;
-pub use message::{CopyState, Decline, End, Hello, Message, Query, Status, TipSummary, Tips};
+pub use message::{
+    CopyState, Decline, End, Hello, Message, Place, Query, Status, Tie, TipSummary, Tips,
+};
 pub use preview::Preview;
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};

@@ -124,10 +124,13 @@ pub(crate) const RETRY_SOON: Millis = 1000;
 pub(crate) const RETRY_LATER: Millis = 30_000;
 /// The longest that it waits for a quota to refill before it asks again.
 pub(crate) const RETRY_LATEST: Millis = 600_000;
-/// How long a peer has to answer a pull, besides two round trips, before another is asked.
+/// How long a peer has to answer a pull, and the tree to make an offer good, besides the round trips
+/// and twice the tree's recent lag.
 pub(crate) const PULL_PATIENCE: Millis = 150;
-/// An author pushes an edit only if at most this many older operations would have to go with it.
-pub(crate) const PUSHED_PAST: usize = 3;
+/// The most that this grows to, which is all that a withholder can gain by making the tree seem slow.
+pub(crate) const LONGEST_PATIENCE: Millis = 2000;
+/// A lag counts for half as much after each such time.
+pub(crate) const LAG_HALF_LIFE: Millis = 4000;
 /// The most live operations that wait to go ahead of a long transfer.
 pub(crate) const LIVE_OPERATIONS: usize = 256;
 /// The most size of one of those, with what it reaches by `prev` that the peer lacks. Anything
@@ -135,17 +138,30 @@ pub(crate) const LIVE_OPERATIONS: usize = 256;
 pub(crate) const LIVE_SIZE: u64 = 64 << 10;
 /// An outsider's session ends after it has been silent for this long.
 pub(crate) const OUTSIDER_SILENCE: Millis = 120_000;
-/// How many partners are pulled from at once. With one, every hop waits; with all, edits come twice.
-pub(crate) const PULLS_AT_ONCE: usize = 2;
-/// The longest that other partners' offers wait for the answer to a pull.
-pub(crate) const PULL_TURN: Millis = 250;
-/// Partners are pulled from in rotation, but each is put back by this many of its round trips.
-pub(crate) const DISTANCE_PENALTY: Millis = 4;
-/// In a busy dossier, news goes to one partner this often. Each announcement costs a packet and its
-/// acknowledgement, which is more than the edits in it do.
-pub(crate) const NEWS_PACE: Millis = 20;
-/// However many partners there are, each is given the news this often.
-pub(crate) const NEWS_PERIOD: Millis = 300;
+/// The most links between a member and its root. When a root has gone, the others find that out by
+/// counting up to this. Three hundred random partners are within five.
+pub(crate) const TREE_DEPTH: u8 = 8;
+/// How often a partner may change its place, in quarters. Each change can set the whole tree moving.
+pub(crate) const MOVES: Rate = Rate { burst: 48 * MOVE, per_second: 1 };
+/// What one change takes of that.
+pub(crate) const MOVE: u64 = 4;
+/// A partner whose round trip exceeds the shortest by more than this is not taken as a parent.
+pub(crate) const PARENT_DETOUR: Millis = 300;
+/// After passing on so many operations, a session waits this long before it passes on more, since a
+/// pack costs more than the edits in it.
+pub(crate) fn push_pause(operations: u32) -> Millis {
+    (80 + 20 * Millis::from(operations)).min(150)
+}
+/// What is added to that, and to the patience, on a machine so busy that its timers are this late.
+pub(crate) fn busy_pause(lateness: Millis) -> Millis {
+    (20 * lateness).min(600)
+}
+/// No one timer counts as later than this. The thread may have been busy with a single long job.
+pub(crate) const LONGEST_LATENESS: Millis = 50;
+/// Receipts, and offers that the tree should make needless, go to one partner this often.
+pub(crate) const NEWS_PACE: Millis = 500;
+/// However many partners there are, each is given those this often.
+pub(crate) const NEWS_PERIOD: Millis = 5000;
 /// How long others wait, besides two round trips, for a partner that has been asked for everything,
 /// or for the next bytes from one that has been cleared to send a bulk.
 pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
@@ -181,6 +197,8 @@ pub(crate) const WALKED_PIECES: usize = 4096;
 pub(crate) const HEAVY_SIZE: u64 = MIB;
 /// How long a dossier must be still before digests are compared.
 pub(crate) const STILLNESS: Millis = 1000;
+/// The same between partners whom the tree joins through others, who are many and seldom differ.
+pub(crate) const STILLNESS_APART: Millis = 3000;
 /// The longest wait between attempts to repair a difference of digests.
 pub(crate) const REPAIR_BACKOFF: Millis = 300_000;
 

@@ -28,6 +28,7 @@ mod tag {
     pub const PING: u8 = 15;
     pub const PONG: u8 = 16;
     pub const GOT_TIPS: u8 = 48;
+    pub const PLACE: u8 = 64;
 }
 
 /// The first frame each way.
@@ -138,6 +139,28 @@ pub enum Decline {
     Allowance(Key),
 }
 
+/// Where the sender is in the spanning tree along which edits are pushed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The lowest key that it has a way to.
+    pub root: Key,
+    /// How many links away that is.
+    pub hops: u8,
+    /// What the receiver is to it.
+    pub tie: Tie,
+}
+
+/// What one member is to another in the spanning tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tie {
+    /// A partner that only makes offers.
+    None = 0,
+    /// Its way to the root.
+    Parent = 1,
+    /// One that has taken it for a parent.
+    Child = 2,
+}
+
 /// One frame.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -196,6 +219,8 @@ pub enum Message {
     },
     /// Answers a ping, with this many bytes of padding.
     Pong(usize),
+    /// See [`Place`].
+    Place(Place),
 }
 
 impl Message {
@@ -259,6 +284,10 @@ impl Message {
                 out.put_bytes(&vec![0; *padding]);
             }
             Self::Pong(padding) => tagged(tag::PONG, out).put_bytes(&vec![0; *padding]),
+            Self::Place(Place { root, hops, tie }) => {
+                tagged(tag::PLACE, out).put(&root.0);
+                out.put(&[*hops, *tie as u8]);
+            }
         }
         frame
     }
@@ -345,6 +374,13 @@ impl Message {
                 padding: from.bytes(limits::PONG_BYTES, "a ping")?.len(),
             },
             tag::PONG => Self::Pong(from.bytes(limits::PONG_BYTES, "a pong")?.len()),
+            tag::PLACE => Self::Place(Place {
+                root: Key::decode(from)?,
+                hops: from.byte()?,
+                tie: *[Tie::None, Tie::Parent, Tie::Child]
+                    .get(usize::from(from.byte()?))
+                    .ok_or(Malformed::Unknown("tie"))?,
+            }),
             _ => return Err(Malformed::Unknown("kind of message")),
         };
         reader.finish()?;

@@ -15,6 +15,7 @@ use crate::{
     damage::Loss,
     fair_share::Share,
     limits,
+    load::Load,
     notice::NoticePacer,
     session::{Essentials, Growth, Session, Source},
     set_aside::SetAside,
@@ -105,6 +106,7 @@ pub struct Replica<D> {
     pub(crate) notice_pacer: NoticePacer,
 
     pub(crate) sessions: BTreeMap<Key, Session>,
+    pub(crate) load: Load,
     /// No partner that waits to send a bulk is pinged before then.
     pub(crate) next_ping: Millis,
     /// The sponsors whose allowance is used up. Our tips tell every member.
@@ -133,6 +135,7 @@ impl<D: Disk> Replica<D> {
             loss,
             notice_pacer: NoticePacer::default(),
             sessions: BTreeMap::new(),
+            load: Load::default(),
             next_ping: 0,
             no_room_for: manifest.sponsors(),
             set_aside: SetAside::new(manifest),
@@ -377,17 +380,34 @@ impl<D: Disk> Replica<D> {
 
     pub(crate) fn updated(&mut self, update: Update, source: Source, now: Millis) {
         self.loss.review(self.dossier.graph());
-        self.essentials = Essentials::new(self.dossier.now().essentials());
+        let (view, graph) = (self.dossier.now(), self.dossier.graph());
+        let pieces = || graph.pieces(update.added.clone());
+        let branches = Vec::from_iter(BTreeSet::from_iter(pieces().map(|piece| piece.branch())));
+        let mut size = 0;
+        let is_large = pieces().any(|piece| {
+            size += piece.size();
+            size > limits::LIVE_SIZE
+        });
+        self.essentials = Essentials::new(match update.permissions {
+            true => view.essentials(),
+            false => view.essentials_after_edits(
+                std::mem::take(&mut self.essentials.cut),
+                branches.iter().copied(),
+            ),
+        });
         // First, so that nobody hears of operations that came along with their own removal.
         if update.permissions {
             self.no_room_for = self.set_aside.manifest.sponsors();
             self.review_access(now);
         }
-        let pieces = self.dossier.graph().pieces(update.added.clone());
-        let branches = Vec::from_iter(BTreeSet::from_iter(pieces.map(|piece| piece.branch())));
         let has_permissions = update.permissions;
-        let growth =
-            Growth { first: update.added.start, branches: &branches, source, has_permissions };
+        let growth = Growth {
+            first: update.added.start,
+            branches: &branches,
+            source,
+            is_large,
+            has_permissions,
+        };
         self.with_sessions(now, |sessions, local| {
             sessions.values_mut().for_each(|session| session.on_growth(local, &growth));
         });

@@ -3,7 +3,7 @@
 use tideline_core::{Key, Permissions, graph::Name, rule::Seat};
 
 use crate::{
-    Access, Disk, Millis, Replica, limits,
+    Access, Disk, Millis, Replica,
     session::{Request, Session},
 };
 
@@ -11,41 +11,43 @@ impl<D: Disk> Replica<D> {
     /// Asks for whatever is on offer and is not already on its way from elsewhere.
     pub(crate) fn pull_news(&mut self, now: Millis) {
         self.clear_senders(now);
-        // Only asking for everything can complete a copy. An outsider offers nothing unasked.
+        self.review_tree(now);
+        self.sessions.values_mut().for_each(|session| session.watch_offers(&mut self.load, now));
+        // Only asking for everything can complete a copy, or end a sync. An outsider offers nothing
+        // unasked.
         let must_be_asked = |session: &&Session| {
-            session.is_in_reserve() && (!self.is_complete || session.access() == Access::Outsider)
+            session.is_in_reserve()
+                && (!self.is_complete
+                    || session.access() == Access::Outsider
+                    || session.may_be_syncing())
         };
         if self.bulk_source().is_some() {
             return;
         } else if let Some(next) = self.sessions.values().find(must_be_asked) {
             return self.resync(next.peer, now);
         }
-        while let Some((peer, names)) = self.next_pull() {
-            self.with_session(peer, now, |session, local| session.pull(local, names));
+        let patience = self.load.patience(now);
+        while let Some((peer, names)) = self.next_pull(now) {
+            self.with_session(peer, now, |session, local| session.pull(local, names, patience));
         }
     }
 
     /// A pull brings the past of what it names, so many at once would bring much of it many times.
-    /// Partners take turns instead, and what is offered meanwhile comes in one pack.
-    fn next_pull(&self) -> Option<(Key, Vec<Name>)> {
+    /// One is made at a time, and what is offered meanwhile comes in one pack.
+    fn next_pull(&self, now: Millis) -> Option<(Key, Vec<Name>)> {
         let sessions = || self.sessions.values();
-        let offering = sessions().filter(|session| session.is_worth_asking());
-        let ready = offering.filter(|session| {
-            let ahead = sessions().filter(|other| session.fetch.must_wait_for(&other.fetch));
-            !session.fetch.must_wait_for(&session.fetch) && ahead.count() < limits::PULLS_AT_ONCE
+        // Once a pull is seen to bring a bulk, it is the clearances that keep that from coming twice.
+        let small = || sessions().filter(|session| !session.download.is_expected(now));
+        let ready = sessions().filter(|session| {
+            session.is_worth_asking() && !small().any(|it| session.fetch.must_wait_for(&it.fetch))
         });
-        // On a return, any newer edit would bring all that was missed again. Once in step, we must
-        // not stand still for each new partner: it may never answer.
-        let is_returning = !sessions().any(Session::has_brought_us_up_to_date);
         let offers = ready.map(|session| {
-            let is_coming = |name: &Name| {
-                let mut others = sessions().filter(|other| other.peer != session.peer);
-                others.any(|other| other.is_fetching(name) || is_returning && other.may_bring_all())
-            };
+            let others = || sessions().filter(|other| other.peer != session.peer);
+            let is_coming = |name: &Name| others().any(|other| other.is_fetching(name));
             (session, Vec::from_iter(session.on_offer().filter(|name| !is_coming(name)).copied()))
         });
         let offers = offers.filter(|(_, names)| !names.is_empty());
-        let (session, names) = offers.min_by_key(|(session, _)| session.fetch.place_in_line())?;
+        let (session, names) = offers.min_by_key(|(it, _)| (it.fetch.is_slow(), it.round_trip))?;
         Some((session.peer, names))
     }
 
@@ -55,11 +57,16 @@ impl<D: Disk> Replica<D> {
         if is_covered { Request::Offers } else { Request::Everything }
     }
 
-    /// Who is bringing a first copy, or all that follows a damaged block. Any operation asked of
-    /// another meanwhile would bring its whole past a second time.
-    fn bulk_source(&self) -> Option<Key> {
-        let is_bulk =
-            |session: &&Session| !self.is_complete || (session.is_source && self.stranded() > 0);
+    /// Who is bringing a first copy, all that follows a damaged block, or all that we missed while
+    /// away. Any operation asked of another meanwhile would bring its whole past a second time.
+    pub(crate) fn bulk_source(&self) -> Option<Key> {
+        // Once in step, we must not stand still for each new partner: it may never answer.
+        let is_returning = || !self.sessions.values().any(Session::has_brought_us_up_to_date);
+        let is_bulk = |session: &&Session| {
+            !self.is_complete
+                || (session.is_source && self.stranded() > 0)
+                || (session.may_bring_all() && is_returning())
+        };
         self.sessions
             .values()
             .filter(|session| session.is_catching_up())

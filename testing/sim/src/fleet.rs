@@ -59,6 +59,8 @@ pub struct Fleet {
     pub sent_bytes: BTreeMap<(Key, Key), usize>,
     /// What each laptop's host has been told, other than of updates, notices and streams.
     pub events: Vec<(Key, Event)>,
+    /// Laptops that follow the protocol and keep their places in the tree, but pass nothing on.
+    pub withholders: BTreeSet<Key>,
     dossier: OpId,
     laptops: BTreeMap<Key, Laptop>,
     attackers: BTreeMap<Key, (Attacker, Link)>,
@@ -82,6 +84,7 @@ impl Fleet {
             tap: Box::new(|_, _, _| Ok(())),
             sent_bytes: BTreeMap::new(),
             events: Vec::new(),
+            withholders: BTreeSet::new(),
             dossier: founder.dossier().id(),
             laptops: BTreeMap::from([(founder.key(), founder)]),
             attackers: BTreeMap::new(),
@@ -400,6 +403,9 @@ impl Fleet {
             Route::Main => replica.poll_message(to, self.now),
         };
         let Some(message) = message else { return Ok(None) };
+        if self.withholders.contains(&from) && matches!(message, Message::Pack { .. }) {
+            return self.next_frame(route, from, to);
+        }
         (self.tap)(replica, to, &message)?;
         let frame = message.encode();
         ensure!(route == Route::Main || Message::is_for_lane(&frame), "a lane has {message:?}");

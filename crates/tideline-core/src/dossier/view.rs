@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Digest, Edit, Key, Log, Op, Setting,
     bits::Bits,
-    graph::{Branch, BranchId, Cut, Effect, Graph},
+    graph::{BranchId, Cut, Effect, Graph},
     rule::{Entry, Ledger, Roster},
     text::Visibility,
 };
@@ -165,11 +165,22 @@ impl<'a> View<'a> {
     /// is shown, and nobody is obliged to fetch the rest.
     pub fn essentials(&self) -> Cut {
         let graph = self.graph();
-        let last_counted = |(id, branch): (BranchId, &Branch)| {
-            self.counted(id).next_back().map(|seqs| branch.op_at(seqs.end - 1))
-        };
         let permissions = self.essential_entries().into_iter().map(|entry| graph.op_of(entry));
-        graph.cut_of(graph.branches().filter_map(last_counted).chain(permissions))
+        self.essentials_after_edits(graph.cut_of(permissions), graph.branches().map(|(id, _)| id))
+    }
+
+    /// The same, given what they were before these branches gained edits and nothing else changed.
+    pub fn essentials_after_edits(
+        &self,
+        mut earlier: Cut,
+        grown: impl IntoIterator<Item = BranchId>,
+    ) -> Cut {
+        for id in grown {
+            if let Some(seqs) = self.counted(id).next_back() {
+                earlier.insert_up_to(self.graph(), id, seqs.end);
+            }
+        }
+        earlier
     }
 
     /// Equal on two replicas exactly when their [essentials](View::essentials) are.

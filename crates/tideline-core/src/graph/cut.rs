@@ -5,6 +5,9 @@ use std::ops::Range;
 use super::{BranchId, Graph};
 use crate::Op;
 
+/// How many branches are compared at once.
+const STRETCH: usize = 64;
+
 /// A set of one graph's operations that holds the `prev` of each: a version, or what a peer has.
 /// It stays valid as the graph grows.
 #[derive(Clone, Debug, Default)]
@@ -39,9 +42,7 @@ impl Cut {
 
     /// Whether it holds all that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
-        let (shared, beyond) = other.ends.split_at(other.ends.len().min(self.ends.len()));
-        shared.iter().zip(&self.ends).all(|(theirs, ours)| theirs <= ours)
-            && beyond.iter().all(|&end| end == 0)
+        other.branches_beyond(self).next().is_none()
     }
 
     /// The number of operations held.
@@ -51,7 +52,19 @@ impl Cut {
 
     /// The number of operations that it holds and `other` does not.
     pub fn count_beyond(&self, graph: &Graph, other: &Self) -> usize {
-        self.branches().map(|branch| (other.seqs(graph, branch).end..self.end(branch)).len()).sum()
+        let beyond = |branch| (other.seqs(graph, branch).end..self.end(branch)).len();
+        self.branches_beyond(other).map(beyond).sum()
+    }
+
+    /// The branches of which it holds more than `other`. Peers in step differ on very few of thousands,
+    /// so equal stretches are passed over at the speed of memory.
+    pub fn branches_beyond(&self, other: &Self) -> impl Iterator<Item = BranchId> {
+        let starts = (0..self.ends.len()).step_by(STRETCH);
+        let stretches = starts.map(|start| start..self.ends.len().min(start + STRETCH));
+        let differing =
+            stretches.filter(|it| self.ends.get(it.clone()) != other.ends.get(it.clone()));
+        let branches = differing.flatten().map(|index| BranchId(index as u32));
+        branches.filter(|&branch| self.end(branch) > other.end(branch))
     }
 
     /// The branches of which it holds anything.

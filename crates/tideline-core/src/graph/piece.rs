@@ -270,7 +270,7 @@ impl Graph {
             Some(Reverse(self.branch(id).op_at(seq)))
         };
         // The next operation of each branch. A reader who stops early pays nothing for the rest.
-        let mut heads = BinaryHeap::from_iter(want.branches().filter_map(first_lacking));
+        let mut heads = BinaryHeap::from_iter(want.branches_beyond(have).filter_map(first_lacking));
         std::iter::from_fn(move || {
             let (id, seq) = self.position(heads.pop()?.0);
             let piece = self.pieces_on(id, seq..want.end(id)).next()?;

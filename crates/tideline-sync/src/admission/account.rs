@@ -22,7 +22,10 @@ pub(crate) enum Account {
 impl Account {
     /// The account of a key. One that no grant names has its own, in which nothing is well formed.
     pub fn of(ledger: &Ledger, roster: &Roster, who: Key) -> Self {
-        accounts_of(ledger, roster, [who])[&who]
+        match maker(ledger, roster, who) {
+            None => Self::Own(who),
+            Some(_) => accounts_of(ledger, roster, [who])[&who],
+        }
     }
 
     /// The person who answers for it.

@@ -1,6 +1,11 @@
-//! Whether something that we asked a peer for is on its way, so that others need not be asked.
+//! When a peer's offers are taken up, and whether what we asked it for is on its way, so that others
+//! need not be asked.
 
-use crate::{Millis, limits};
+use std::collections::BTreeSet;
+
+use tideline_core::graph::Name;
+
+use crate::{Millis, limits, load::Load};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Awaited {
@@ -9,27 +14,37 @@ enum Awaited {
     CatchUp {
         due: Millis,
     },
-    /// The answer to a pull. Until `turn_ends`, other partners' offers wait for it.
+    /// The answer to a pull. If that makes up for the tree: since when it has been on offer.
     Pull {
         due: Millis,
-        turn_ends: Option<Millis>,
+        offered_at: Option<Millis>,
     },
+}
+
+/// Offers that the tree is being given time to make good.
+#[derive(Debug)]
+struct Watch {
+    names: Vec<Name>,
+    since: Millis,
+    /// When they are pulled. There is none once that has passed.
+    due: Option<Millis>,
 }
 
 /// What is awaited from one peer, and how well it has answered.
 #[derive(Debug)]
 pub(crate) struct Fetch {
     awaited: Awaited,
+    watch: Option<Watch>,
     round_trip: Millis,
-    /// When it was last pulled from, or else when the session began.
-    pulled_at: Millis,
-    /// It let an answer fall due, so nobody waits for it until it is prompt again.
+    /// When it last brought anything new, or else when the session began.
+    brought_at: Millis,
+    /// It let something fall due, so nobody waits for it until it is prompt again.
     is_slow: bool,
 }
 
 impl Fetch {
     pub fn new(round_trip: Millis, now: Millis) -> Self {
-        Self { awaited: Awaited::Nothing, round_trip, pulled_at: now, is_slow: false }
+        Self { awaited: Awaited::Nothing, watch: None, round_trip, brought_at: now, is_slow: false }
     }
 
     /// Beginning again earns no more time, or a peer could keep others waiting for ever.
@@ -38,10 +53,9 @@ impl Fetch {
         self.awaited = Awaited::CatchUp { due };
     }
 
-    pub fn await_pull(&mut self, now: Millis) {
-        let due = self.due().unwrap_or(now + limits::PULL_PATIENCE + 2 * self.round_trip);
-        self.awaited = Awaited::Pull { due, turn_ends: Some(now + limits::PULL_TURN) };
-        self.pulled_at = now;
+    pub fn await_pull(&mut self, patience: Millis, now: Millis) {
+        let due = self.due().unwrap_or(now + patience + 2 * self.round_trip);
+        self.awaited = Awaited::Pull { due, offered_at: self.watch.take().map(|it| it.since) };
     }
 
     pub fn await_nothing(&mut self) {
@@ -54,16 +68,45 @@ impl Fetch {
         self.await_nothing();
     }
 
+    pub fn on_news(&mut self, now: Millis) {
+        self.brought_at = now;
+    }
+
+    pub fn doubt_if_silent(&mut self, since: Millis) {
+        self.is_slow |= self.brought_at < since;
+    }
+
+    /// Follows the offers that are left to the tree, if there are any, and notes how long it takes.
+    pub fn watch(&mut self, offers: Option<&BTreeSet<Name>>, load: &mut Load, now: Millis) {
+        let Some(offers) = offers else { return self.watch = None };
+        if let Some(Watch { names, since, due }) = &mut self.watch {
+            while names.pop_if(|name| !offers.contains(name)).is_some() {}
+            if !names.is_empty() {
+                return;
+            } else if due.is_some() {
+                load.on_lag(now - *since, now);
+            }
+        }
+        let due = Some(now + load.patience(now) + self.round_trip);
+        let names = Vec::from_iter(offers.iter().copied());
+        self.watch = (!names.is_empty()).then_some(Watch { names, since: now, due });
+    }
+
     pub fn next_tick(&self) -> Option<Millis> {
-        self.due().into_iter().chain(self.turn_ends()).min()
+        self.due().into_iter().chain(self.watch.as_ref().and_then(|watch| watch.due)).min()
     }
 
     pub fn tick(&mut self, now: Millis) {
         if self.due().is_some_and(|due| due <= now) {
             (self.awaited, self.is_slow) = (Awaited::Nothing, true);
-        } else if let Awaited::Pull { turn_ends, .. } = &mut self.awaited {
-            turn_ends.take_if(|ends| *ends <= now);
         }
+        if let Some(watch) = &mut self.watch {
+            watch.due.take_if(|due| *due <= now);
+        }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
     }
 
     /// Whether an answer is awaited, from a peer that has not let one fall due.
@@ -71,28 +114,26 @@ impl Fetch {
         self.awaited != Awaited::Nothing && !self.is_slow
     }
 
+    /// Whether the tree still has time to bring what the peer offers.
+    pub fn is_left_to_tree(&self) -> bool {
+        self.watch.as_ref().is_some_and(|watch| watch.due.is_some())
+    }
+
+    /// If a pull is making up for the tree: since when its operations have been on offer.
+    pub fn repairs_since(&self) -> Option<Millis> {
+        if let Awaited::Pull { offered_at, .. } = self.awaited { offered_at } else { None }
+    }
+
     /// Whether a pull from `other` is ahead of one from here. Nobody who answers promptly waits for
     /// someone who does not.
     pub fn must_wait_for(&self, other: &Self) -> bool {
-        other.turn_ends().is_some() && (self.is_slow || !other.is_slow)
-    }
-
-    /// Of the peers that have something on offer, the one with the lowest place is pulled from.
-    pub fn place_in_line(&self) -> Millis {
-        self.pulled_at + limits::DISTANCE_PENALTY * self.round_trip
+        matches!(other.awaited, Awaited::Pull { .. }) && (self.is_slow || !other.is_slow)
     }
 
     fn due(&self) -> Option<Millis> {
         match self.awaited {
             Awaited::Nothing => None,
             Awaited::CatchUp { due } | Awaited::Pull { due, .. } => Some(due),
-        }
-    }
-
-    fn turn_ends(&self) -> Option<Millis> {
-        match self.awaited {
-            Awaited::Pull { turn_ends, .. } => turn_ends,
-            Awaited::Nothing | Awaited::CatchUp { .. } => None,
         }
     }
 }

@@ -189,7 +189,7 @@ impl Holdings {
 
     /// Whether they hold, or have been sent, all of `wanted`.
     pub fn covers(&self, wanted: &Cut) -> bool {
-        wanted.branches().all(|id| wanted.end(id) <= self.confirmed.end(id).max(self.sent.end(id)))
+        wanted.branches_beyond(&self.confirmed).all(|id| wanted.end(id) <= self.sent.end(id))
     }
 
     /// What they hold or have been sent, with nothing presumed.
@@ -205,9 +205,9 @@ impl Holdings {
         if matches!(self.listing, Listing::Withheld) || self.offered.len() + self.asked.len() == 0 {
             return estimate;
         }
-        for (id, branch) in graph.branches() {
-            let is_ahead = estimate.held.end(id) < branch.seqs.end
-                && graph.branches_of(branch.author, branch.log).len() == 1
+        for id in Vec::from_iter(graph.whole().branches_beyond(&estimate.held)) {
+            let branch = graph.branch(id);
+            let is_ahead = graph.branches_of(branch.author, branch.log).len() == 1
                 && self.first_unknown(branch, 0..u32::MAX) >= Some(branch.seqs.end)
                 && !self.denied.contains(&id)
                 && !self.probed.contains(&id);
@@ -222,13 +222,13 @@ impl Holdings {
     /// The branches on which `wanted` has more than `held`, and they may hold more than we know.
     pub fn doubts(&self, graph: &Graph, held: &Cut, wanted: &Cut) -> Vec<BranchId> {
         let is_doubtful = |&id: &BranchId| match &self.listing {
-            _ if wanted.end(id) <= held.end(id) || self.probed.contains(&id) => false,
+            _ if self.probed.contains(&id) => false,
             Listing::Withheld => true,
             Listing::CompleteBut(unlisted) => {
                 unlisted.end(id) > 0 || self.first_unknown(graph.branch(id), 0..u32::MAX).is_some()
             }
         };
-        wanted.branches().filter(is_doubtful).collect()
+        wanted.branches_beyond(held).filter(is_doubtful).collect()
     }
 
     /// Asks how much they hold of some branches, naming only operations `within` a cut.
@@ -257,10 +257,9 @@ impl Holdings {
 
     /// Notes that they have been sent what makes an estimate true, presumptions apart.
     pub fn note_sent(&mut self, graph: &Graph, Estimate { held, presumed }: &Estimate) {
-        for id in held.branches().filter(|id| presumed.binary_search(id).is_err()) {
-            if held.end(id) > self.sent.end(id) {
-                self.sent.insert(graph, graph.branch(id).op_at(held.end(id) - 1));
-            }
+        let is_sent = |id: &BranchId| presumed.binary_search(id).is_err();
+        for id in Vec::from_iter(held.branches_beyond(&self.sent).filter(is_sent)) {
+            self.sent.insert(graph, graph.branch(id).op_at(held.end(id) - 1));
         }
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Local<'a> {
     pub partners: usize,
     /// Whether some partner is known to be bringing a bulk.
     pub is_receiving_bulk: bool,
+    /// How late timers have lately been.
+    pub lateness: Millis,
     pub now: Millis,
 }
 

@@ -21,8 +21,8 @@ pub(crate) use download::{Download, Transfer, Waiter};
 use fetch::Fetch;
 use holdings::Holdings;
 pub(crate) use local::{Essentials, Local};
-use member::Member;
 pub(crate) use member::{Growth, Source, urgent_entries};
+use member::{Member, Path};
 use outsider::Outsider;
 pub(crate) use outsider::{next_outsider_pack, outsider_entitlement};
 use phase::Phase;
@@ -34,7 +34,8 @@ use tideline_core::{
 };
 
 use crate::{
-    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Preview, Tips, limits,
+    Access, CopyState, Decline, End, Hello, Message, Millis, Notice, Place, Preview, Tips, limits,
+    load::Load,
     notice::{NoticeInbox, NoticePacer},
 };
 
@@ -85,10 +86,12 @@ pub(crate) struct Session {
     pub delivered: Cut,
     conversation: Conversation,
     treatment: Treatment,
-    round_trip: Millis,
+    pub round_trip: Millis,
     last_heard: Millis,
     /// Whether the peer's latest tips treated us as a member.
     is_welcome: Option<bool>,
+    /// Whether it had nothing to say when last polled, and nothing has happened to it since.
+    is_settled: bool,
     statistics: Statistics,
 }
 
@@ -127,6 +130,7 @@ impl Session {
             round_trip,
             last_heard: now,
             is_welcome: None,
+            is_settled: false,
             statistics: Statistics::default(),
         }
     }
@@ -227,7 +231,7 @@ impl Session {
     }
 
     pub fn on_frame(&mut self, now: Millis) {
-        self.last_heard = now;
+        (self.last_heard, self.is_settled) = (now, false);
     }
 
     /// If our own tips are owed, they ask for `request`.
@@ -263,7 +267,11 @@ impl Session {
             return false;
         }
         let status = match &mut self.treatment {
-            Treatment::Member(member) => member.status(local),
+            Treatment::Member(member) => {
+                // The receipt must not wait for its pace, since the peer may now hang up.
+                member.tell_holdings(&mut self.conversation, local);
+                member.status(local)
+            }
             Treatment::Outsider(_) => None,
         };
         self.conversation.confirm_stored(status);
@@ -351,6 +359,12 @@ impl Session {
         }
     }
 
+    pub fn on_place(&mut self, place: Option<Place>) {
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.on_place(place);
+        }
+    }
+
     /// If the peer is an outsider: all that its packs may refer to.
     pub fn view(&mut self, local: Local) -> Option<Cut> {
         match &mut self.treatment {
@@ -396,6 +410,7 @@ impl Session {
     /// An outsider's session is never told.
     pub fn on_growth(&mut self, local: Local, growth: &Growth) {
         if let Treatment::Member(member) = &mut self.treatment {
+            self.is_settled = false;
             member.on_growth(local, growth);
             if growth.has_permissions {
                 self.conversation.hasten(local.now);
@@ -406,7 +421,16 @@ impl Session {
         }
     }
 
+    /// Gives the tree time to bring what a member offers, if it joins us through others.
+    pub fn watch_offers(&mut self, load: &mut Load, now: Millis) {
+        if let Treatment::Member(member) = &self.treatment {
+            let offers = (member.path() == Path::Tree).then_some(&member.holdings().offered);
+            self.fetch.watch(offers, load, now);
+        }
+    }
+
     pub fn permissions_changed(&mut self) {
+        self.is_settled = false;
         match &mut self.treatment {
             Treatment::Member(member) => member.permissions_changed(),
             Treatment::Outsider(outsider) => outsider.permissions_changed(),
@@ -441,7 +465,10 @@ impl Session {
         [own, resume, self.fetch.next_tick()].into_iter().flatten().min()
     }
 
-    pub fn tick(&mut self, local: Local) {
+    /// Does whatever has fallen due, and says when the first of that did.
+    pub fn tick(&mut self, local: Local) -> Option<Millis> {
+        let due = self.next_tick(local.graph.end(), local.now).filter(|&due| due <= local.now);
+        self.is_settled &= due.is_none();
         self.fetch.tick(local.now);
         if self.conversation.pause().is_some_and(|(until, _)| until <= local.now) {
             self.restart(local, Request::Everything);
@@ -453,6 +480,7 @@ impl Session {
         {
             self.begin_epoch(local, true, Request::Everything);
         }
+        due
     }
 
     /// When an outsider's session ends. If it lasted until the dossier fell idle and closed, that
@@ -464,6 +492,11 @@ impl Session {
 
 /// Speaking.
 impl Session {
+    /// Whether it is known to have no message. Most sessions have none after most events.
+    pub fn is_quiet(&self) -> bool {
+        self.is_settled && self.conversation.is_silent()
+    }
+
     /// The next message for the lane, with what it takes of the peer's budget.
     pub fn poll_lane(&mut self, local: Local, may_serve: bool) -> Option<(Message, usize)> {
         match &mut self.treatment {
@@ -475,9 +508,14 @@ impl Session {
     /// The next message for the main stream, with what it takes of the peer's budget.
     pub fn poll(&mut self, local: Local, serving: Serving) -> Option<(Message, usize)> {
         let conversation = &mut self.conversation;
+        self.is_settled = false;
         let next = match (conversation.next_message(), conversation.phase(), &mut self.treatment) {
             (Some(queued), ..) => (queued, 0),
-            (_, Phase::Open(..), Treatment::Member(it)) => it.poll(conversation, local, serving)?,
+            (_, Phase::Open(..), Treatment::Member(it)) => {
+                let next = it.poll(conversation, local, serving);
+                self.is_settled = next.is_none() && it.is_settled();
+                next?
+            }
             (_, Phase::Open(..), Treatment::Outsider(it)) => {
                 it.poll(conversation, local, serving.is_allowed)?
             }
@@ -488,10 +526,19 @@ impl Session {
     }
 
     /// Asks a member for operations that they have offered.
-    pub fn pull(&mut self, local: Local, names: Vec<Name>) {
+    pub fn pull(&mut self, local: Local, names: Vec<Name>, patience: Millis) {
         if let Treatment::Member(member) = &mut self.treatment {
             member.pull(&mut self.conversation, local, names);
-            self.fetch.await_pull(local.now);
+            self.fetch.await_pull(patience, local.now);
+        }
+    }
+
+    /// Tells a member our place in the tree, if the two are [in step](Session::is_in_step).
+    pub fn tell_place(&mut self, local: Local, place: Place) {
+        if self.is_in_step()
+            && let Treatment::Member(member) = &mut self.treatment
+        {
+            member.tell_place(&mut self.conversation, local, place);
         }
     }
 

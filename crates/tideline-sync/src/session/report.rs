@@ -3,7 +3,7 @@
 use tideline_core::graph::{Cut, Name};
 
 use super::{Local, Opening, Phase, Request, Session, Treatment};
-use crate::{Access, LeftBehind, Obstacle, Outcome, Progress};
+use crate::{Access, LeftBehind, Obstacle, Outcome, Place, Progress, Tie};
 
 /// Figures for people to read. The protocol never looks at them.
 #[derive(Debug, Default)]
@@ -99,9 +99,30 @@ impl Session {
         is_member.then_some(&self.known_holdings().offered).into_iter().flatten()
     }
 
+    /// Where a member last said that it is in the tree.
+    pub fn their_place(&self) -> Option<Place> {
+        let Treatment::Member(member) = &self.treatment else { return None };
+        member.places().1
+    }
+
+    /// Whether the peer is a member who is awake and reading, and neither has any catching up to do.
+    pub fn is_in_step(&self) -> bool {
+        matches!(&self.treatment, Treatment::Member(member) if !member.is_dormant())
+            && self.is_welcome == Some(true)
+            && self.conversation.phase() == Phase::CAUGHT_UP
+            && !self.conversation.is_backed_up()
+    }
+
+    pub fn is_parent(&self) -> bool {
+        let Treatment::Member(member) = &self.treatment else { return false };
+        member.places().0.is_some_and(|ours| ours.tie == Tie::Parent)
+    }
+
     /// Whether to pull from the peer now. Pulls that piled up behind a slow upload would end the stream.
     pub fn is_worth_asking(&self) -> bool {
-        self.on_offer().next().is_some() && !self.conversation.is_backed_up()
+        self.on_offer().next().is_some()
+            && !self.fetch.is_left_to_tree()
+            && !self.conversation.is_backed_up()
     }
 
     /// Whether others may leave it to this session to fetch `name`.
@@ -131,6 +152,12 @@ impl Session {
             Treatment::Member(member) => member.recent_upload(),
             Treatment::Outsider(_) => None,
         }
+    }
+
+    /// Whether the peer is a member who called us and asked for everything, as its user's sync would.
+    pub fn may_be_syncing(&self) -> bool {
+        let Treatment::Member(member) = &self.treatment else { return false };
+        self.opening == Opening::Accepted && member.their_request() == Some(Request::Everything)
     }
 
     /// Whether we have compared tips without asking for everything.

@@ -1,10 +1,11 @@
 //! A busy dossier among many partners.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tideline_core::Key;
 use tideline_sim::Link;
-use tideline_sync::{Message, Millis, Opening};
+use tideline_sync::{Message, Millis, Opening, Place, Tie};
 
-use crate::office::{Office, ROUND_TRIP, key};
+use crate::office::{Office, ROUND_TRIP, Record, key};
 
 const PEERS: usize = 40;
 /// Each peer dials those who are this many places further on.
@@ -12,15 +13,75 @@ const STRIDES: [usize; 4] = [1, 3, 8, 17];
 const EDITS: usize = 300;
 const GAP: Millis = 7;
 
-#[test]
-fn a_busy_dossier_costs_few_copies_and_few_messages_for_each_edit() -> Result<()> {
-    let names = Vec::from_iter((0..PEERS).map(|number| format!("editor {number}")));
-    let names = Vec::from_iter(names.iter().map(String::as_str));
+/// Editors who all have partners, in order of their keys, so that the first is the root of the tree.
+fn crowd() -> Result<(Office, Vec<&'static str>)> {
+    let mut names = Vec::from_iter((0..PEERS).map(|nth| &*format!("editor {nth}").leak()));
     let mut office = Office::of_editors(&names)?;
     for (from, stride) in (0..PEERS).flat_map(|from| STRIDES.map(|stride| (from, stride))) {
         office.connect(names[from], names[(from + stride) % PEERS])?;
     }
     office.fleet.run(5000)?;
+    names.sort_by_key(|name| key(name));
+    Ok((office, names))
+}
+
+fn count(record: &Record, is_counted: impl Fn(&Message) -> bool) -> usize {
+    record.borrow().iter().filter(|(_, message)| is_counted(message)).count()
+}
+
+/// Has these people write in turn, and says how long each edit took to reach them all.
+fn delays(office: &mut Office, names: &[&str], edits: usize) -> Result<Vec<Millis>> {
+    let delay = |edit| {
+        office.write(names[edit * 7 % names.len()], "x")?;
+        office.converge(names, 10_000)?.context("an edit never arrived")
+    };
+    (0..edits).map(delay).collect()
+}
+
+#[test]
+fn an_edit_crosses_each_link_of_the_tree_once_even_after_its_root_has_gone() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    office.fleet.isolate(key(names[0]));
+    office.fleet.run(2000)?;
+    let record = office.record();
+    delays(&mut office, &names[1..], 10)?;
+    assert_eq!(count(&record, |it| matches!(it, Message::Pull(_))), 0);
+    assert_eq!(count(&record, |it| matches!(it, Message::Pack { .. })), 10 * (PEERS - 2));
+    Ok(())
+}
+
+#[test]
+fn the_tree_grows_round_a_third_who_withhold_though_the_root_is_one_of_them() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    let (withholders, honest) = names.split_at(PEERS / 3);
+    office.fleet.withholders.extend(withholders.iter().map(|name| key(name)));
+    let first = delays(&mut office, honest, 20)?;
+    let later = delays(&mut office, honest, 10)?;
+    println!("{first:?} {later:?}");
+    assert!(first.iter().all(|&delay| delay < 5000), "{first:?}");
+    assert!(later.iter().sum::<Millis>() < 10 * 1000, "{later:?}");
+    Ok(())
+}
+
+#[test]
+fn a_member_who_keeps_changing_place_cannot_keep_the_tree_moving() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    office.connect("ann", "bob")?;
+    office.connect("mal", "ann")?;
+    office.fleet.run(1000)?;
+    let record = office.record();
+    for root in [[0; 32], [u8::MAX; 32]].map(Key).into_iter().cycle().take(1000) {
+        office.say("mal", "ann", &Message::Place(Place { root, hops: 0, tie: Tie::None }))?;
+        office.fleet.run(10)?;
+    }
+    let moves = count(&record, |it| matches!(it, Message::Place(_)));
+    assert!((1..300).contains(&moves), "{moves}");
+    Ok(())
+}
+
+#[test]
+fn a_busy_dossier_costs_few_copies_and_few_messages_for_each_edit() -> Result<()> {
+    let (mut office, names) = crowd()?;
     let record = office.record();
     for edit in 0..EDITS {
         office.write(names[edit * 13 % PEERS], "x")?;
@@ -31,11 +92,10 @@ fn a_busy_dossier_costs_few_copies_and_few_messages_for_each_edit() -> Result<()
     let replicas = office.fleet.laptops().values().map(|laptop| &laptop.replica);
     let sessions = replicas.flat_map(|it| it.peers().filter_map(|peer| it.progress(peer)));
     let duplicates: u64 = sessions.map(|progress| progress.duplicates).sum();
-    let is_news = |(_, message): &&(_, Message)| matches!(message, Message::Got(_));
-    let news = record.borrow().iter().filter(is_news).count();
+    let news = count(&record, |message| matches!(message, Message::Got(_)));
     let deliveries = EDITS * (PEERS - 1);
-    assert!(duplicates < deliveries as u64 / 2, "{duplicates} duplicates in {deliveries}");
-    assert!(news < deliveries, "{news} announcements for {deliveries} deliveries");
+    assert!(duplicates < deliveries as u64 / 20, "{duplicates} duplicates in {deliveries}");
+    assert!(news < deliveries / 10, "{news} announcements for {deliveries} deliveries");
     Ok(())
 }
 

@@ -61,8 +61,10 @@ impl Agreement {
         self.theirs = Some(self.tell(local));
     }
 
-    pub fn on_growth(&mut self, is_from_peer: bool, now: Millis) {
-        self.still_since = now;
+    /// `is_apart` if the tree joins the two through others.
+    pub fn on_growth(&mut self, is_from_peer: bool, is_apart: bool, now: Millis) {
+        self.still_since =
+            now + if is_apart { limits::STILLNESS_APART - limits::STILLNESS } else { 0 };
         if is_from_peer {
             self.backoff = limits::STILLNESS;
         } else {
@@ -71,7 +73,7 @@ impl Agreement {
     }
 
     pub fn on_digest(&mut self, digest: Digest, now: Millis) {
-        (self.theirs, self.still_since) = (Some(digest), now);
+        (self.theirs, self.still_since) = (Some(digest), now.max(self.still_since));
     }
 
     /// What to say of ourselves at the end of either half of a catch-up.

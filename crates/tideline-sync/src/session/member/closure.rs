@@ -28,7 +28,7 @@ impl Closure {
 
     /// Whether the peer has only gained since, and the signatures that the rest needs are still kept.
     fn still_serves(&self, graph: &Graph, held: &Cut, tips: &[Op]) -> bool {
-        let unsent = self.history.branches().filter(|&id| self.history.end(id) > held.end(id));
+        let unsent = self.history.branches_beyond(held);
         let mut ends = unsent.filter_map(|id| self.history.last(graph, id));
         held.covers(&self.held)
             && self.tips.iter().filter(|&&tip| !held.contains(graph, tip)).eq(tips)

@@ -23,13 +23,14 @@ use upload::Upload;
 
 use super::{
     Serving,
+    bulk::bulk_mark,
     conversation::{Conversation, Request},
     holdings::{Holdings, Listing},
     local::Local,
     phase::Phase,
 };
 use crate::{
-    Message, Millis, Obstacle, Preview, Query, Status, Tips, access::deciding, limits,
+    Message, Millis, Obstacle, Place, Preview, Query, Status, Tie, Tips, access::deciding, limits,
     notice::NoticeOutbox,
 };
 
@@ -40,6 +41,8 @@ pub(crate) struct Growth<'a> {
     /// The branches that they are on.
     pub branches: &'a [BranchId],
     pub source: Source,
+    /// Whether they make up a bulk, which no link pushes.
+    pub is_large: bool,
     /// Whether there is a permission operation among them, which may change what a peer takes.
     pub has_permissions: bool,
 }
@@ -54,6 +57,17 @@ pub(crate) enum Source {
     Elsewhere,
 }
 
+/// How the spanning tree joins us to a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Path {
+    /// One is the other's parent.
+    Link,
+    /// Through others.
+    Tree,
+    /// Not at all, as far as is known.
+    None,
+}
+
 #[derive(Debug)]
 pub(super) struct Member {
     peer: Key,
@@ -61,7 +75,12 @@ pub(super) struct Member {
     unwanted: Unwanted,
     lane: Lane,
     agreement: Agreement,
-    pace: Pace,
+    /// Where they last said that they are in the tree.
+    their_place: Option<Place>,
+    /// The pace of passing edits on.
+    pushes: Pace,
+    /// The slower pace of receipts, and of offers that back up the tree.
+    news: Pace,
     round_trip: Millis,
     /// No ping is answered with padding before then.
     next_pong: Millis,
@@ -75,6 +94,10 @@ struct Epoch {
     upload: Upload,
     /// What they know us to hold.
     announced: Cut,
+    /// Where they know us to be in the tree.
+    our_place: Option<Place>,
+    /// Their dossier is closed, so they are left out of the tree.
+    is_dormant: bool,
     /// The tips that we named, in order.
     named_tips: Vec<Op>,
     /// The number of the query that named them.
@@ -107,7 +130,9 @@ impl Member {
             unwanted: Unwanted::default(),
             lane: Lane::default(),
             agreement: Agreement::new(round_trip, now),
-            pace: Pace::new(peer),
+            their_place: None,
+            pushes: Pace::default(),
+            news: Pace::default(),
             round_trip,
             next_pong: 0,
         }
@@ -185,7 +210,7 @@ impl Member {
             epoch.announced.clone_from(&whole);
         }
         epoch.holdings = Holdings::exactly(epoch.announced.clone());
-        epoch.their_request = Some(Request::Everything);
+        (epoch.their_request, epoch.is_dormant) = (Some(Request::Everything), true);
         self.lane.open(&epoch.announced);
         if epoch.announced.covers(&whole) {
             self.agreement.agree(local);
@@ -227,6 +252,12 @@ impl Member {
             _ => {}
         }
         upload.on_confirmed(graph, &holdings.confirmed, local.now);
+    }
+
+    /// A new link is pushed whatever it lacks.
+    pub fn on_place(&mut self, place: Option<Place>) {
+        self.their_place = place;
+        self.pushes.on_news(1);
     }
 
     pub fn on_taken(&mut self, graph: &Graph, pack: &Pack) {
@@ -274,27 +305,32 @@ impl Member {
 /// Hearing from the replica.
 impl Member {
     pub fn on_growth(&mut self, local: Local, growth: &Growth) {
-        let (graph, Epoch { holdings, backlog, .. }) = (local.graph, &mut self.epoch);
-        self.agreement.on_growth(growth.source == Source::Peer(self.peer), local.now);
-        let branches = || growth.branches.iter().map(|&id| graph.branch(id));
-        branches().for_each(|branch| holdings.grew(graph, branch, branch.end_before(growth.first)));
+        let (path, is_theirs) = (self.path(), growth.source == Source::Peer(self.peer));
+        let is_backup = path == Path::Tree && !growth.is_large;
+        self.agreement.on_growth(is_theirs, is_backup, local.now);
+        self.pushes.on_news(if is_theirs { 0 } else { local.graph.end().0 - growth.first.0 });
+        self.pushes.tick(local.now);
+        self.news.tick(local.now);
+        if growth.is_large {
+            self.news.hurry();
+        } else if is_backup && self.news.is_idle() {
+            self.news.hush(self.next_news_turn(local));
+        }
+        self.news.on_news(1);
 
-        // Only the author pushes an edit, so nobody gets it twice. Everyone pushes a revocation.
-        let is_urgent = |tip| local.essentials.cut.contains(graph, tip);
-        let permissions = branches().filter(|it| it.log == Log::Permissions && is_urgent(it.tip()));
-        let mut pushed = Vec::from_iter(permissions.map(|branch| branch.tip()));
-        if pushed.is_empty() && growth.source != Source::User {
-            return;
-        }
-        let lacking = graph.whole().count_beyond(graph, &holdings.certain().held);
-        if growth.source == Source::User {
-            // In a busy dossier, an edit's past is already on its way from elsewhere.
-            if lacking <= (graph.end().0 - growth.first.0) as usize + limits::PUSHED_PAST {
-                pushed.extend(branches().map(|branch| branch.tip()));
+        let (graph, Epoch { holdings, backlog, .. }) = (local.graph, &mut self.epoch);
+        for branch in growth.branches.iter().map(|&id| graph.branch(id)) {
+            holdings.grew(graph, branch, branch.end_before(growth.first));
+            // Everyone pushes a revocation to every partner, at once.
+            if branch.log == Log::Permissions && local.essentials.cut.contains(graph, branch.tip())
+            {
+                backlog.requested.insert(graph, branch.tip());
             }
-            branches().for_each(|branch| backlog.expedite(branch.tip()));
+            // Where there is no tree, only the author pushes an edit, so nobody gets it twice.
+            if growth.source == Source::User && path == Path::None {
+                backlog.expedite(branch.tip());
+            }
         }
-        pushed.into_iter().for_each(|tip| backlog.requested.insert(graph, tip));
     }
 
     pub fn permissions_changed(&mut self) {
@@ -308,7 +344,8 @@ impl Member {
 
     pub fn next_tick(&self, conversation: &Conversation, end: Op, now: Millis) -> Option<Millis> {
         let upload = self.epoch.upload.next_tick(now);
-        [self.digest_due(conversation, end), self.pace.news_due, upload].into_iter().flatten().min()
+        let paces = [&self.pushes, &self.news].map(Pace::next_tick);
+        [self.digest_due(conversation, end), upload].into_iter().chain(paces).flatten().min()
     }
 
     /// Says whether tips must be compared again, because the digests still differ.
@@ -318,7 +355,8 @@ impl Member {
         local: Local,
         expects_bulk: bool,
     ) -> bool {
-        self.pace.tick(local.now);
+        self.pushes.tick(local.now);
+        self.news.tick(local.now);
         self.epoch.upload.tick(local.now);
         if self.digest_due(conversation, local.graph.end()).is_some_and(|due| due <= local.now) {
             let upload = &self.epoch.upload;
@@ -362,6 +400,7 @@ impl Member {
         if !(is_open && upload.fills_stream() && holdings.has_answered_tips()) {
             return None;
         }
+        self.spread(conversation, local);
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
         if may_serve
             && conversation.may_send()
@@ -369,7 +408,6 @@ impl Member {
         {
             return Some(pack);
         }
-        self.announce(conversation, local, true);
         Some((conversation.next_overtaking()?, 0))
     }
 
@@ -390,6 +428,8 @@ impl Member {
         if let Some(last) = backlog.settle_guess(local.graph, holdings) {
             upload.on_sent(last, local.now);
         }
+        self.spread(conversation, local);
+        let Epoch { holdings, backlog, .. } = &self.epoch;
         let may_send = conversation.may_send() || conversation.may_send_in_part();
         let owes = may_send && !backlog.is_empty(holdings);
         let progress = match owes {
@@ -406,8 +446,10 @@ impl Member {
             Next::Nothing => !self.epoch.holdings.is_waiting(),
         };
         let is_flushing = is_finished && conversation.owes_flushed();
-        // The end of a catch-up never waits for the pace.
-        self.announce(conversation, local, !is_flushing);
+        if is_flushing {
+            // The end of a catch-up never waits for the pace.
+            self.send_news(conversation, local);
+        }
         if let Some(message) = conversation.next_message() {
             return Some((message, 0));
         } else if is_finished {
@@ -448,10 +490,6 @@ impl Member {
         if mark.is_some() {
             upload.on_sent(last, local.now);
         }
-        if !backlog.is_empty(holdings) {
-            // Others' live edits are offered between the packs of a long transfer.
-            self.announce(conversation, local, true);
-        }
         Next::Pack(message, cost)
     }
 
@@ -468,6 +506,17 @@ impl Member {
     pub fn tell_holdings(&mut self, conversation: &mut Conversation, local: Local) {
         if self.epoch.their_request.is_some() {
             self.send_news(conversation, local);
+        }
+    }
+
+    /// Tells them our place in the tree, if it has changed.
+    pub fn tell_place(&mut self, conversation: &mut Conversation, local: Local, place: Place) {
+        if self.epoch.our_place.replace(place) != Some(place) {
+            if place.tie != Tie::None {
+                // They must first hear what we hold, or they would push that too.
+                self.tell_holdings(conversation, local);
+            }
+            conversation.say(Message::Place(place));
         }
     }
 
@@ -494,20 +543,43 @@ impl Member {
         Some(Message::Notices(notices))
     }
 
-    fn announce(&mut self, conversation: &mut Conversation, local: Local, is_paced: bool) {
-        if !is_paced || !self.pace.is_hushed(local.now) {
-            if self.send_news(conversation, local) {
-                self.pace.announced(local.partners, local.now);
-            }
-        } else if self.pace.news_due.is_none() && !self.epoch.announced.covers(&local.graph.whole())
+    /// Passes on what we have gained, as the paces allow. A link of the tree is pushed it, unless that
+    /// would be a bulk. Whoever the tree does not reach is offered it as promptly.
+    fn spread(&mut self, conversation: &mut Conversation, local: Local) {
+        let (path, essentials) = (self.path(), &local.essentials.cut);
+        if path != Path::Tree
+            && let Some(operations) = self.pushes.take()
         {
-            self.pace.defer_news();
+            self.pushes.hush(
+                local.now + limits::push_pause(operations) + limits::busy_pause(local.lateness),
+            );
+            let Epoch { holdings, backlog, .. } = &mut self.epoch;
+            let is_small =
+                || bulk_mark(local.graph, &holdings.certain().held, essentials).is_none();
+            if path == Path::Link && backlog.is_empty(holdings) && is_small() {
+                backlog.requested.merge(essentials);
+            } else {
+                self.send_news(conversation, local);
+            }
         }
+        // An offer that came ahead of its own push would be pulled.
+        let is_pushing = path == Path::Link && !self.pushes.is_idle();
+        if !is_pushing && self.news.take().is_some() {
+            self.news.hush(self.next_news_turn(local));
+            self.send_news(conversation, local);
+        }
+    }
+
+    /// Partners are given the news in turn, so that someone is always about to be.
+    fn next_news_turn(&self, local: Local) -> Millis {
+        let period = limits::NEWS_PERIOD.min(limits::NEWS_PACE * local.partners as Millis);
+        let offset = Millis::from(u16::from_le_bytes([self.peer.0[0], self.peer.0[1]]));
+        local.now + period - (local.now + offset) % period
     }
 
     /// Tells them what we have gained, if anything. For its sender that is the receipt, and for the
     /// others an offer, which they take up from whoever makes it first.
-    fn send_news(&mut self, conversation: &mut Conversation, local: Local) -> bool {
+    fn send_news(&mut self, conversation: &mut Conversation, local: Local) {
         let (graph, whole) = (local.graph, local.graph.whole());
         let mut tips = ends_beyond(graph, &whole, &self.epoch.announced);
         self.epoch.announced = whole;
@@ -529,7 +601,6 @@ impl Member {
         let receipt = self.epoch.awaited_tips.receipt(&mut names);
         let offers = names.chunks(limits::NAMES).map(|part| Message::Got(part.into()));
         receipt.into_iter().chain(offers).for_each(|message| conversation.say(message));
-        !tips.is_empty()
     }
 }
 
@@ -537,6 +608,37 @@ impl Member {
 impl Member {
     pub fn holdings(&self) -> &Holdings {
         &self.epoch.holdings
+    }
+
+    /// Whether nothing is owed to them or under way, so that only some event can call for a message.
+    pub fn is_settled(&self) -> bool {
+        let Epoch { holdings, backlog, upload, standing_outbox, .. } = &self.epoch;
+        matches!(&self.lane, Lane::Open { outbox, .. } if !outbox.is_due())
+            && standing_outbox.is_none()
+            && !upload.fills_stream()
+            && backlog.is_empty(holdings)
+    }
+
+    pub fn their_request(&self) -> Option<Request> {
+        self.epoch.their_request
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        self.epoch.is_dormant
+    }
+
+    /// Our place in the tree and theirs, as each has told the other.
+    pub fn places(&self) -> (Option<Place>, Option<Place>) {
+        (self.epoch.our_place, self.their_place)
+    }
+
+    pub fn path(&self) -> Path {
+        let (Some(ours), Some(theirs)) = self.places() else { return Path::None };
+        match (ours.tie, theirs.tie) {
+            (Tie::Parent, Tie::Child) | (Tie::Child, Tie::Parent) => Path::Link,
+            (Tie::None, Tie::None) if ours.root == theirs.root => Path::Tree,
+            _ => Path::None,
+        }
     }
 
     /// All that they have been sent, if a bulk of it is on its way or has only just arrived.

@@ -1,39 +1,45 @@
-//! When a session may announce news, so that a busy dossier costs by the second and not by the edit.
-//! A quiet one never waits. `journal/spreading.md` has the measurements.
+//! Keeps news back for a while, so that a busy dossier costs by the second and not by the edit.
+//! `journal/spreading.md` has the measurements.
 
-use tideline_core::Key;
+use crate::Millis;
 
-use crate::{Millis, limits};
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Pace {
-    /// When news that is being kept back may go.
-    pub news_due: Option<Millis>,
-    hushed_until: Millis,
-    /// Spreads a replica's sessions over the period, so that someone is always about to be told.
-    offset: Millis,
+    /// How many items of news wait.
+    waiting: u32,
+    hushed_until: Option<Millis>,
 }
 
 impl Pace {
-    pub fn new(peer: Key) -> Self {
-        let offset = u16::from_le_bytes([peer.0[0], peer.0[1]]).into();
-        Self { news_due: None, hushed_until: 0, offset }
+    pub fn on_news(&mut self, items: u32) {
+        self.waiting = self.waiting.saturating_add(items);
     }
 
-    pub fn announced(&mut self, partners: usize, now: Millis) {
-        let period = limits::NEWS_PERIOD.min(limits::NEWS_PACE * partners as Millis);
-        self.hushed_until = now + period - (now + self.offset) % period;
+    /// Keeps back the news until then, unless it is kept back already.
+    pub fn hush(&mut self, until: Millis) {
+        self.hushed_until.get_or_insert(until);
     }
 
-    pub fn is_hushed(&self, now: Millis) -> bool {
-        now < self.hushed_until
+    /// Lets the news go at once.
+    pub fn hurry(&mut self) {
+        self.hushed_until = None;
     }
 
-    pub fn defer_news(&mut self) {
-        self.news_due = Some(self.hushed_until);
+    /// How many items go now, if any do.
+    pub fn take(&mut self) -> Option<u32> {
+        (!self.is_idle() && self.hushed_until.is_none()).then(|| std::mem::take(&mut self.waiting))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting == 0
+    }
+
+    /// When news that is being kept back may go.
+    pub fn next_tick(&self) -> Option<Millis> {
+        self.hushed_until.filter(|_| !self.is_idle())
     }
 
     pub fn tick(&mut self, now: Millis) {
-        self.news_due.take_if(|due| *due <= now);
+        self.hushed_until.take_if(|until| *until <= now);
     }
 }

@@ -341,8 +341,5 @@ fn lightest_first(graph: &Graph, held: &Cut, needed: &Cut, heavy: Option<Key>) -
 
 /// The last operation of `cut` on each branch where it has more than `other`.
 pub(super) fn ends_beyond(graph: &Graph, cut: &Cut, other: &Cut) -> Vec<Op> {
-    cut.branches()
-        .filter(|&id| cut.end(id) > other.end(id))
-        .filter_map(|id| cut.last(graph, id))
-        .collect()
+    cut.branches_beyond(other).filter_map(|id| cut.last(graph, id)).collect()
 }
