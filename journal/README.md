@@ -18,7 +18,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Ids](hashes.md) | The first of each run and one in sixteen are kept, and the rest recomputed |
 | [Reconciliation](reconciliation.md) | Peers compare authors' tips, and probe only where there is a fork |
 | [Admission](admission.md) | Each author has two daily quotas, which replaced a total for life and turns |
-| [Spreading](spreading.md) | Edits are announced and pulled among partners drawn at random; revocations are pushed |
+| [Spreading](spreading.md) | Edits are pushed along a tree that spans partners drawn at random, and pulled where it fails; revocations are flooded |
 | [The slowest catch-ups](slowest.md) | A receiver clears one sender of a bulk at a time, and small work overtakes it everywhere |
 | [Opening](opening.md) | Narrow pages, an index that is built when asked, and leases on memory for dossiers that open only to catch up |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
