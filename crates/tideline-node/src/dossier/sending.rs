@@ -125,6 +125,9 @@ impl OpenDossier {
 
     /// Sends the next message for a peer's main stream, and says whether there was one.
     fn send_next(&mut self, peer: Key) -> bool {
+        if self.replica.is_quiet(peer) {
+            return false;
+        }
         let (now, start) = (self.peer.now(), ThreadTime::now());
         let message = self.replica.poll_message(peer, now);
         // A member's packs have a budget of their own, and it must not pay for being polled after

@@ -326,9 +326,24 @@ impl Member {
             {
                 backlog.requested.insert(graph, branch.tip());
             }
-            // Where there is no tree, only the author pushes an edit, so nobody gets it twice.
-            if growth.source == Source::User && path == Path::None {
-                backlog.expedite(branch.tip());
+        }
+        if growth.source == Source::User && (path == Path::None || self.epoch.upload.fills_stream())
+        {
+            self.push_own(graph, growth);
+        }
+    }
+
+    /// Where the tree does not serve, only its author pushes an edit, so that nobody gets it twice.
+    fn push_own(&mut self, graph: &Graph, growth: &Growth) {
+        let Epoch { holdings, backlog, .. } = &mut self.epoch;
+        let mut coming = holdings.certain().held;
+        coming.merge(&backlog.requested);
+        // Any of its past that they lack is probably on its way from elsewhere.
+        let has_past = coming.covers(&graph.before(growth.first));
+        for tip in growth.branches.iter().map(|&id| graph.branch(id).tip()) {
+            backlog.expedite(tip);
+            if has_past {
+                backlog.requested.insert(graph, tip);
             }
         }
     }
@@ -553,10 +568,11 @@ impl Member {
             self.pushes.hush(
                 local.now + limits::push_pause(operations) + limits::busy_pause(local.lateness),
             );
-            let Epoch { holdings, backlog, .. } = &mut self.epoch;
+            let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
+            let is_clear = backlog.is_empty(holdings) && !upload.fills_stream();
             let is_small =
                 || bulk_mark(local.graph, &holdings.certain().held, essentials).is_none();
-            if path == Path::Link && backlog.is_empty(holdings) && is_small() {
+            if path == Path::Link && is_clear && is_small() {
                 backlog.requested.merge(essentials);
             } else {
                 self.send_news(conversation, local);
