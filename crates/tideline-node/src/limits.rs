@@ -106,11 +106,12 @@ pub const TIMER_GRAIN: Duration = Duration::from_millis(3);
 /// About how many times a handshake waits for the processor, as a timer does once.
 pub const WAITS_A_HANDSHAKE: u32 = 20;
 /// The most that a busy machine adds, on that account, to its waits for dials.
-pub const DIAL_SLACK: Duration = Duration::from_secs(1);
-/// The time before each batch of a sweep, in which a peer with nobody dials every member.
-pub const SWEEP_PAUSE: Duration = Duration::from_millis(190);
-/// The time before its first batch while a hub may yet find someone.
-pub const SWEEP_DELAY_WITH_HUB: Duration = Duration::from_millis(1500);
+pub const DIAL_SLACK: Duration = Duration::from_secs(4);
+/// The time before each batch of a sweep, in which a peer with nobody dials every member. The
+/// dials before it must have had time to be answered, even when hundreds come online at once.
+pub const SWEEP_PAUSE: Duration = Duration::from_millis(400);
+/// How much later it begins while a hub may yet find someone.
+pub const SWEEP_DELAY_WITH_HUB: Duration = Duration::from_millis(1100);
 /// The size of its first batch. Each is three times the last,
 pub const SWEEP_FIRST_BATCH: usize = 16;
 /// up to this, which is about 150 kB for each address that a member has.

@@ -55,8 +55,8 @@ enum Errand {
     Fill,
     /// It is this dossier's turn for a new one, however many it has.
     Rotate(OpId),
-    /// The [`Search`] gives it a short dial.
-    Sweep,
+    /// The [`Search`] gives it a dial that lasts only this long.
+    Sweep(Duration),
 }
 
 /// What a review knows besides the peer's state.
@@ -152,7 +152,7 @@ impl Company {
             self.search.next_dials(state, &lonely, review.has_hub, self.slack, Instant::now())
         {
             if key != review.me {
-                review.chosen.entry(key).or_insert(Errand::Sweep);
+                review.chosen.entry(key).or_insert(Errand::Sweep(limits::SHORT_DIAL + self.slack));
             }
         }
         for &key in review.chosen.keys() {
@@ -313,12 +313,10 @@ fn close_unused_connections(state: &mut State) {
 async fn visit(peer: Peer, key: Key, errand: Errand) {
     let news_of = peer.focus_without_partners();
     let dial = async {
-        if errand != Errand::Sweep {
-            return peer.connect(key, news_of).await.ok();
-        }
+        let Errand::Sweep(patience) = errand else { return peer.connect(key, news_of).await.ok() };
         tokio::select! {
             Ok(link) = peer.connect(key, news_of) => Some(link),
-            () = sleep(limits::SHORT_DIAL) => None,
+            () = sleep(patience) => None,
         }
     };
     let (link, has_failed) = tokio::select! {
@@ -337,7 +335,7 @@ async fn visit(peer: Peer, key: Key, errand: Errand) {
     let contact = state.contacts.entry(key).or_default();
     contact.dialling_since = None;
     // A short dial must not put off the next full one, which a slow line may need.
-    if has_failed && errand != Errand::Sweep {
+    if has_failed && !matches!(errand, Errand::Sweep(_)) {
         contact.is_unreached = true;
         contact.fail();
     }
@@ -460,7 +458,7 @@ mod tests {
                         from + limits::SWEEP_PAUSE * nth,
                     )
                 };
-                BTreeSet::from_iter((0..4).flat_map(batch)).len()
+                BTreeSet::from_iter((0..=4).flat_map(batch)).len()
             };
             assert_eq!(sweep(began), 250);
             assert_eq!(sweep(began + limits::SWEEP_PERIOD), expected_later);

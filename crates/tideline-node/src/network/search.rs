@@ -39,10 +39,9 @@ impl Search {
         slack: Duration,
         now: Instant,
     ) -> Vec<Key> {
-        // The likely are given time to answer first. So is a hub's roll call, which costs far less.
-        let delay = if has_hub { limits::SWEEP_DELAY_WITH_HUB } else { limits::SWEEP_PAUSE };
-        if lonely.is_empty() || state.network_since.is_some_and(|since| now < since + delay + slack)
-        {
+        // A hub's roll call costs far less, and is given time first.
+        let delay = if has_hub { limits::SWEEP_DELAY_WITH_HUB } else { Duration::ZERO };
+        if lonely.is_empty() || state.network_since.is_some_and(|since| now < since + delay) {
             return Vec::new();
         }
         let is_idle =
@@ -58,7 +57,7 @@ impl Search {
         let sweep = self.sweep.get_or_insert_with(|| Sweep {
             began: now,
             dialled: BTreeSet::new(),
-            next_batch: now,
+            next_batch: now + limits::SWEEP_PAUSE + slack,
             batch_size: limits::SWEEP_FIRST_BATCH,
         });
         if now >= sweep.next_batch {
