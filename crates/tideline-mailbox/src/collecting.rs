@@ -57,11 +57,31 @@ impl<D: Disk> Collector<'_, D> {
         !self.knows(named_removals(parcel))
     }
 
+    /// Takes the packs at the front of `parcels` as one, as far as they are at hand and may be taken.
+    /// Returns how many were tried. Each parcel must still be [taken](Self::take), for its label.
+    pub fn take_packs_together<'p>(
+        &mut self,
+        parcels: impl Iterator<Item = &'p Received>,
+    ) -> usize {
+        let ready = |parcel: &'p Received| {
+            let Unsealed { label, body, .. } = parcel.contents.as_ref()?;
+            let (Label::Pack { ends, removals, is_needed: true, .. }, Body::Checked(frame)) =
+                (label, body)
+            else {
+                return None;
+            };
+            (self.knows(removals) && !self.lacking(ends).is_empty())
+                .then_some((parcel.poster, frame))
+        };
+        let packs = parcels.filter(|parcel| parcel.holds_pack()).take(limits::JOINED_PACKS);
+        let packs = Vec::from_iter(packs.map_while(ready));
+        self.replica.take_posted_together(packs, self.now)
+    }
+
     /// Whether a parcel is a pack that may be taken only thanks to a notice.
     pub fn rests_on_notices(&self, parcel: &Received) -> bool {
         let applied = self.replica.dossier().graph().ledger();
-        !parcel.holds_notices()
-            && named_removals(parcel).iter().any(|&id| applied.find(id).is_none())
+        parcel.holds_pack() && named_removals(parcel).iter().any(|&id| applied.find(id).is_none())
     }
 
     /// Takes a parcel, and says whether it shows the first copy to be whole.
@@ -160,7 +180,7 @@ impl<D: Disk> Collector<'_, D> {
             Label::Copy { served, tips } => (served.keys(audience).collect(), &tips[..]),
             Label::Report(_) => return,
         };
-        let ends = graph.cut_of(ends.iter().filter_map(|name| graph.locate(name)));
+        let ends = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
         let others = named.into_iter().filter(|_| is_believed || poster == me);
         for key in others.chain([poster]).filter(|&key| key != me && roster.standing(key).is_some())
         {
@@ -171,7 +191,7 @@ impl<D: Disk> Collector<'_, D> {
             });
             // The user's own parcels always count, or a repair would be posted for ever.
             if poster == me || !recipient.doubts.contains(&poster) {
-                recipient.covered.merge(&ends);
+                ends.iter().for_each(|&end| recipient.covered.insert(graph, end));
                 recipient.has_copy |= key == poster || matches!(label, Label::Copy { .. });
                 if let Label::Notices { removals } = label {
                     recipient.told = Digest::of_set(removals.iter().copied()).0;

@@ -62,6 +62,8 @@ pub(crate) const POSTED_KEYS: usize = 8;
 pub(crate) const REMEMBERED_STRANGERS: usize = 256;
 /// How many parcels of notices a visit keeps, to try again once their past has come.
 pub(crate) const RETRIED_NOTICES: usize = 64;
+/// The most packs that are taken as one, which keeps the dossier's thread for about a time slice.
+pub(crate) const JOINED_PACKS: usize = 128;
 /// A visit ends after this many posts that had room to spare, or it would last as long as the user types.
 pub(crate) const VISIT_POSTS: u32 = 3;
 

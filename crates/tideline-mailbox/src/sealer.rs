@@ -58,6 +58,10 @@ pub(crate) struct Received {
 }
 
 impl Received {
+    pub fn holds_pack(&self) -> bool {
+        self.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Pack { .. }))
+    }
+
     pub fn holds_notices(&self) -> bool {
         self.contents.as_ref().is_some_and(|it| matches!(it.label, Label::Notices { .. }))
     }

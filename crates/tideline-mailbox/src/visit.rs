@@ -89,6 +89,8 @@ pub struct Visit {
     awaits_receipt: bool,
     /// Whether every removal that was waiting at the start is enforced, or never will be.
     has_heard: bool,
+    /// How many of the waiting packs have been tried as one. If that failed, they are taken singly.
+    tried_packs: usize,
     /// Whether a page has passed over a poster, who may turn out to be an admin.
     has_skipped: bool,
     /// The size of the ledger when the waiting notices were last tried, unless a reply has come since.
@@ -214,15 +216,20 @@ impl Visit {
             let fetch = Drafted::Fetch(bodies.collect());
             return Ok(self.send(fetch));
         }
-        if parcels.front().is_some_and(|parcel| collector.rests_on_notices(parcel))
-            && std::mem::take(&mut self.has_unsaved_notices)
-        {
+        if self.has_unsaved_notices && parcels.iter().any(|it| collector.rests_on_notices(it)) {
+            self.has_unsaved_notices = false;
             return Ok(Step::SaveNotices);
+        }
+        // A first copy's packs are full, and are taken from its sources without a quota.
+        let is_at_pack = parcels.front().is_some_and(Received::holds_pack);
+        if is_at_pack && self.tried_packs == 0 && collector.replica.is_complete() {
+            self.tried_packs = collector.take_packs_together(parcels.iter());
         }
         let Some(parcel) = parcels.pop_front() else {
             let end = *end;
             return self.end_page(collector, end).map(|()| Step::Again);
         };
+        self.tried_packs = self.tried_packs.saturating_sub(is_at_pack.into());
         self.has_whole_copy |= collector.take(&parcel)?;
         self.awaits_receipt &= !parcel.contents.as_ref().is_some_and(|it| it.is_receipt);
         let is_pending = parcel.holds_notices() && collector.lacks_removals(&parcel);

@@ -324,16 +324,27 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn take(
         &mut self,
         pack: &VerifiedPack,
-        Delivery { from, origin, view, is_first_copy }: Delivery,
+        delivery: Delivery,
         is_interrupted: &dyn Fn() -> bool,
+        now: Millis,
+    ) -> Result<u32, NotTaken<D::Error>> {
+        let view = delivery.view;
+        self.take_staged(|it| it.stage_within(pack, view, is_interrupted), delivery, &[], now)
+    }
+
+    /// As [`Replica::take`], for whatever `stage` stages, which `co_senders` have sent between them.
+    pub(crate) fn take_staged(
+        &mut self,
+        stage: impl FnOnce(&mut Dossier) -> Result<Batch<'_>, Refusal>,
+        Delivery { from, origin, is_first_copy, .. }: Delivery,
+        co_senders: &[Key],
         now: Millis,
     ) -> Result<u32, NotTaken<D::Error>> {
         let is_member = matches!(origin, Origin::Peer { sender, .. }
             if self.access(sender) == Access::Member || is_first_copy);
         let is_exempt = matches!(origin, Origin::Peer { sender, .. }
             if is_first_copy || self.forced.contains(&sender));
-        let batch =
-            self.dossier.stage_within(pack, view, is_interrupted).map_err(NotTaken::Refused)?;
+        let batch = stage(&mut self.dossier).map_err(NotTaken::Refused)?;
         let count = batch.added().end.0 - batch.added().start.0;
         if count == 0 {
             return Ok(0);
@@ -343,6 +354,7 @@ impl<D: Disk> Replica<D> {
             let offer = Offer {
                 batch: &batch,
                 sender,
+                co_senders,
                 is_member,
                 is_needed: needed,
                 is_exempt,

@@ -1,13 +1,16 @@
 //! Exchanging operations with no session, as through a mailbox. A poster is admitted, and a former
 //! member is served, exactly as they would be on a stream.
 
+use std::collections::BTreeMap;
+
 use tideline_core::{
     Key, Notice, Op, OpId, Permissions, Role,
     graph::{Cut, Graph},
+    limits::PACK_WORK,
 };
 
 use crate::{
-    Decline, Disk, Event, Incoming, Message, Millis, Replica,
+    Access, Decline, Disk, Event, Incoming, Message, Millis, Replica,
     incoming::Content,
     notice::{NoticeInbox, NoticePacer},
     replica::{Delivery, NotTaken, Origin},
@@ -105,6 +108,35 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Declined(_)) => return Err(Rejection::Declined),
         }
         Ok(())
+    }
+
+    /// Takes the first few of some members' needed packs as one, so that the disk is synced once, and
+    /// returns how many it tried. If any is amiss then none is taken, and each must be offered alone.
+    pub fn take_posted_together<'a>(
+        &mut self,
+        posted: impl IntoIterator<Item = (Key, &'a Incoming)>,
+        now: Millis,
+    ) -> usize {
+        let (mut packs, mut work, mut total) = (Vec::new(), BTreeMap::<Key, u64>::new(), 0);
+        for (poster, frame) in posted {
+            let Content::Pack { pack, .. } = &frame.content else { break };
+            total += pack.work();
+            if total > PACK_WORK || self.access(poster) != Access::Member {
+                break;
+            }
+            *work.entry(poster).or_default() += pack.work();
+            packs.push(pack);
+        }
+        // Whoever brought most answers for the work of anyone who is not among the posters.
+        let heaviest = work.iter().max_by_key(|&(_, work)| work).filter(|_| packs.len() > 1);
+        if let Some((&sender, _)) = heaviest {
+            let delivery = Origin::Peer { sender, needed: true }.into();
+            let posters = Vec::from_iter(work.into_keys());
+            if self.take_staged(|it| it.stage_together(&packs), delivery, &posters, now).is_ok() {
+                self.release_held(now);
+            }
+        }
+        packs.len()
     }
 
     /// Holds and enforces those of the notices in some frames that live keys signed or that are

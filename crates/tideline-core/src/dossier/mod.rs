@@ -210,6 +210,16 @@ impl Dossier {
         pack.read_into(self.draft(), view, is_interrupted)
     }
 
+    /// Stages several packs as one, which then takes one write to the disk. Together they should be
+    /// within one pack's work, or a block might have to end where there is no signature.
+    pub fn stage_together(&mut self, packs: &[&VerifiedPack]) -> Result<Batch<'_>, Refusal> {
+        let (mut draft, mut proofs) = (self.draft(), std::collections::BTreeMap::new());
+        for pack in packs {
+            proofs.extend(pack.read_proven(&mut draft, None, &|| false)?);
+        }
+        draft.seal(|_, op| proofs.get(&op).copied())
+    }
+
     /// Decodes, verifies, stages and commits a pack, for a host with nothing to do in between.
     pub fn receive(&mut self, pack: &[u8]) -> Result<Update, Refusal> {
         Ok(self.stage(&Pack::decode(pack)?.verify()?)?.commit_with_changes())

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{LaneStart, Pack, ShortWitness, confinement::Confinement, scout::scout, tag, work};
 use crate::{
-    After, Anchor, Batch, Char, Draft, Edit, Key, Links, Malformed, Op, OpId, Permission, Refusal,
-    Salt,
+    After, Anchor, Batch, Char, Draft, Edit, Key, Links, Malformed, Op, OpId, Permission, Proof,
+    Refusal, Salt,
     codec::Reader,
     error::require,
     graph::{BranchId, Cut, Graph},
@@ -17,13 +17,14 @@ impl Pack {
     /// Adds the pack's operations to `draft`, and seals it with the pack's signatures.
     pub(crate) fn read_into<'a>(
         &self,
-        draft: Draft<'a>,
+        mut draft: Draft<'a>,
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Batch<'a>, Refusal> {
         // A short name may have found the wrong fork. Anything can then go wrong, through no fault of
         // the sender's, and the cure is that for a missing ancestor: a pack that is not lean.
-        self.read_and_seal(draft, view, is_interrupted).map_err(|refusal| {
+        let proofs = self.read_proven(&mut draft, view, is_interrupted);
+        proofs.and_then(|proofs| draft.seal(|_, op| proofs.get(&op).copied())).map_err(|refusal| {
             if self.has_short_names() && refusal != Refusal::Interrupted {
                 Refusal::MissingAncestor
             } else {
@@ -32,19 +33,20 @@ impl Pack {
         })
     }
 
-    fn read_and_seal<'a>(
+    /// Adds the pack's operations to `draft`, and returns the pack's signatures of them.
+    pub(crate) fn read_proven(
         &self,
-        mut draft: Draft<'a>,
+        draft: &mut Draft,
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
-    ) -> Result<Batch<'a>, Refusal> {
+    ) -> Result<BTreeMap<Op, Proof>, Refusal> {
         // What a short name finds depends on the forks that lie outside a view.
         if view.is_some() && self.has_short_names() {
             return Err(Refusal::MissingAncestor);
         }
         let signed = BTreeSet::from_iter(self.witnesses.iter().map(|it| (it.author, it.id)));
         let mut confinement = view.map(Confinement::to);
-        self.read_records(&mut draft, Some(&signed), confinement.as_mut(), is_interrupted)?;
+        self.read_records(draft, Some(&signed), confinement.as_mut(), is_interrupted)?;
         let graph = draft.graph();
         let mut proofs = BTreeMap::new();
         for witness in &self.witnesses {
@@ -56,7 +58,7 @@ impl Pack {
         }
         proofs.extend(ShortWitness::verify_all(&self.short_witnesses, graph, is_interrupted)?);
         confinement.map_or(Ok(()), |it| it.check(graph, &self.lanes, &proofs))?;
-        draft.seal(|_, op| proofs.get(&op).copied())
+        Ok(proofs)
     }
 
     fn read_records(

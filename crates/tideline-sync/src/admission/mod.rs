@@ -31,6 +31,8 @@ use crate::{Decline, limits, set_aside::Manifest};
 pub(crate) struct Offer<'a> {
     pub batch: &'a Batch<'a>,
     pub sender: Key,
+    /// If the batch joins several members' packs: all of those. Each has sent their own work.
+    pub co_senders: &'a [Key],
     /// Whether the sender is taken for a member already. The batch may also bring their grant.
     pub is_member: bool,
     /// The sender says that the batch is in the past of something that counts.
@@ -63,7 +65,8 @@ impl Offer<'_> {
         let mut charges = Vec::new();
         for (account, branches) in branches {
             let (sponsor, author) = (account.sponsor(), graph.branch(branches[0]).author);
-            let is_relayed = self.is_needed && may_relay && sponsor != self.sender;
+            let sender = if self.co_senders.contains(&sponsor) { sponsor } else { self.sender };
+            let is_relayed = self.is_needed && may_relay && sponsor != sender;
             let is_wanted = is_relayed || (self.is_needed && is_member);
             let needs_allowance = |log| !is_wanted && !self.may_write(&roster, account, log);
             let logs = BTreeSet::from_iter(branches.iter().map(|&id| graph.branch(id).log));
@@ -94,7 +97,7 @@ impl Offer<'_> {
                 let charge = Charge {
                     holder: Holder { account, is_removed },
                     work: self.work(account, &branches, &growth),
-                    sender: self.sender,
+                    sender,
                 };
                 if let Some(wait_s) = quotas.wait_s(&charge, is_relayed) {
                     return Err(Decline::Quota { author, wait_s });

@@ -40,6 +40,30 @@ fn nor_can_he_keep_two_colleagues_apart_by_calling_his_garbage_optional() -> Res
 }
 
 #[test]
+fn small_parcels_share_a_block_and_one_that_lacks_an_ancestor_spoils_no_other() -> Result<()> {
+    for hides_first in [false, true] {
+        let mut office = Office::of_editors(&["ben", "cy"])?;
+        office.write("ann", "x")?;
+        office.visits(&["ann", "ben", "cy"])?;
+        let first = office.hub.last_serial() + 1;
+        for name in ["ann", "ann", "cy", "cy"] {
+            office.write(name, name)?;
+            // Cy is not shown Ann's parcels, so her own do not build on them.
+            office.hub.hidden.extend(first..=office.hub.last_serial());
+            office.visits(&[name])?;
+        }
+        office.hub.hidden = hides_first.then_some(first).into_iter().collect();
+        let seams = |office: &Office| office.people["ben"].laptop.dossier().graph().seams().len();
+        let before = seams(&office);
+        office.visits(&["ben"])?;
+        let (text, blocks) = (office.text("ben"), seams(&office) - before);
+        let expected = if hides_first { (0, 2, 2) } else { (2, 2, 1) };
+        assert_eq!((text.matches("ann").count(), text.matches("cy").count(), blocks), expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_parcel_that_the_hub_spoilt_is_asked_for_again() -> Result<()> {
     let mut office = Office::of_editors(&["ben"])?;
     office.write("ann", "Urgent")?;
