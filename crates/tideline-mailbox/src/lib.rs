@@ -29,6 +29,6 @@ mod visit;
 pub mod wire;
 
 pub use mailbox::{Bookmark, Mailbox};
-pub use sealer::{Draft, Opened, Sealer};
+pub use sealer::{Draft, KeyDraft, Opened, Sealer};
 pub use visit::{Outcome, Step, Visit, VisitError};
 pub use wire::{Reply, Request};

@@ -64,6 +64,8 @@ pub(crate) const REMEMBERED_STRANGERS: usize = 256;
 pub(crate) const RETRIED_NOTICES: usize = 64;
 /// The most packs that are taken as one, which keeps the dossier's thread for about a time slice.
 pub(crate) const JOINED_PACKS: usize = 128;
+/// A page is opened on two threads if each would have this many parcels.
+pub(crate) const PARCELS_FOR_A_THREAD: usize = 16;
 /// A visit ends after this many posts that had room to spare, or it would last as long as the user types.
 pub(crate) const VISIT_POSTS: u32 = 3;
 

@@ -14,7 +14,7 @@ use crate::{
     posting::Outgoing,
     wire::{
         Audience, Collect, KeyId, Listed, ListedKey, MailboxId, Page, Parcel, Refusal, Reply,
-        Request, Serial,
+        Request, Serial, WrappedKey,
     },
 };
 
@@ -34,6 +34,14 @@ pub(crate) enum Drafted {
         members: Audience,
     },
     Fetch(Vec<BodyKey>),
+}
+
+/// The key under which a visit will probably post.
+#[derive(Debug)]
+pub struct KeyDraft {
+    pub(crate) audience: Audience,
+    pub(crate) generation: u32,
+    pub(crate) posted_keys: Vec<KeyId>,
 }
 
 /// A reply that has been opened.
@@ -113,6 +121,8 @@ pub struct Sealer {
     fetching: Vec<BodyKey>,
     /// The signature of the last parcel that was posted.
     last_posted: Option<Signature>,
+    /// A key that was wrapped ahead of the post that needs it.
+    wrapped: Option<WrappedKey>,
 }
 
 impl Sealer {
@@ -127,7 +137,26 @@ impl Sealer {
             members,
             fetching: Vec::new(),
             last_posted: None,
+            wrapped: None,
         }
+    }
+
+    /// Wraps a key, unless the hub holds it already. That takes about 50 ms for 300 people, so a host
+    /// may have a second sealer do it while packs are taken, and have the first [keep](Self::keep) it.
+    pub fn wrap_ahead(&self, draft: &KeyDraft, random: &[u8; 32]) -> Option<WrappedKey> {
+        let key = self.own_key(&draft.audience, draft.generation);
+        let is_new = !draft.posted_keys.contains(&key.id);
+        is_new.then(|| key.wrap(&draft.audience, &mut Entropy::new(random)))
+    }
+
+    /// Keeps a wrapped key for the next post that needs it.
+    pub fn keep(&mut self, wrapped: Option<WrappedKey>) {
+        self.wrapped = wrapped;
+    }
+
+    fn own_key(&self, audience: &Audience, generation: u32) -> ParcelKey {
+        let poster = (self.signer.key(), &self.seed);
+        ParcelKey::derive(poster, MailboxId::of(self.dossier), audience, generation)
     }
 
     /// Seals a draft. `random` must be secret, and drawn afresh for each call.
@@ -151,15 +180,11 @@ impl Sealer {
                 let (mut keys, mut parcels) = (Vec::new(), Vec::new());
                 let is_urgent = outgoing.iter().any(|it| matches!(it.label, Label::Notices { .. }));
                 for Outgoing { audience, label, body } in outgoing {
-                    let key = ParcelKey::derive(
-                        (self.signer.key(), &self.seed),
-                        mailbox,
-                        &audience,
-                        generation,
-                    );
+                    let key = self.own_key(&audience, generation);
                     if !posted_keys.contains(&key.id) {
                         posted_keys.push(key.id);
-                        keys.push(key.wrap(&audience, entropy));
+                        let wrapped = self.wrapped.take_if(|wrapped| wrapped.id == key.id);
+                        keys.push(wrapped.unwrap_or_else(|| key.wrap(&audience, entropy)));
                     }
                     parcels.push(self.seal_parcel(
                         &key,
@@ -215,23 +240,39 @@ impl Sealer {
 
     fn open_parcels(&mut self, listed: Vec<Listed>, page: &Page) -> Vec<Received> {
         let keys = Vec::from_iter(page.keys.iter().map(|key| (key.poster, self.unwrap(key, page))));
-        let with_key = |it: Listed| Some((keys.get(it.key_index as usize)?, it));
-        let listed = Vec::from_iter(listed.into_iter().filter_map(with_key));
-        let are_all_genuine = verify_all(
-            listed
-                .iter()
-                .map(|((poster, _), it)| (*poster, it.parcel.message(), it.parcel.signature)),
-        );
-        let open = |(&(poster, ref key), Listed { serial, parcel, .. })| {
-            let is_genuine =
-                are_all_genuine || verify(poster, &parcel.message(), &parcel.signature);
-            let key: Option<&(ParcelKey, Audience)> = Option::as_ref(key).filter(|_| is_genuine);
-            Received {
-                poster,
-                contents: key.and_then(|key| self.open_parcel(serial, &parcel, key)),
-            }
+        let (first, second) = listed.split_at(listed.len() / 2);
+        if second.len() < limits::PARCELS_FOR_A_THREAD {
+            return self.open_listed(&listed, &keys);
+        }
+        // Checking the signatures of a long page takes as long as a round trip.
+        std::thread::scope(|scope| {
+            let other = scope.spawn(|| self.open_listed(second, &keys));
+            let mut received = self.open_listed(first, &keys);
+            received.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            received
+        })
+    }
+
+    /// Opens some of a page's parcels, given the poster of each of its keys and what that unwrapped to.
+    fn open_listed(
+        &self,
+        listed: &[Listed],
+        keys: &[(Key, Option<(ParcelKey, Audience)>)],
+    ) -> Vec<Received> {
+        let listed = listed.iter().filter_map(|it| Some((keys.get(it.key_index as usize)?, it)));
+        let signed = |((poster, _), it): (&(Key, _), &Listed)| {
+            (*poster, it.parcel.message(), it.parcel.signature)
         };
-        listed.into_iter().map(open).collect()
+        let are_all_genuine = verify_all(listed.clone().map(signed));
+        let open =
+            |((poster, key), Listed { serial, parcel, .. }): (&(Key, Option<_>), &Listed)| {
+                let is_genuine =
+                    are_all_genuine || verify(*poster, &parcel.message(), &parcel.signature);
+                let key = key.as_ref().filter(|_| is_genuine);
+                let contents = key.and_then(|key| self.open_parcel(*serial, parcel, key));
+                Received { poster: *poster, contents }
+            };
+        listed.map(open).collect()
     }
 
     fn unwrap(&mut self, listed: &ListedKey, page: &Page) -> Option<(ParcelKey, Audience)> {

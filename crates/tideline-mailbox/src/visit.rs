@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use tideline_sync::{Access, Disk, Millis, Replica};
 
 use crate::{
-    Draft, Mailbox, Opened,
+    Draft, KeyDraft, Mailbox, Opened,
     collecting::Collector,
     limits,
     mailbox::audience,
@@ -37,6 +37,8 @@ pub enum VisitError {
 pub enum Step {
     /// Poll again, after doing anything more urgent.
     Again,
+    /// Poll again. There is work to post, and its key may be [wrapped](crate::Sealer::wrap_ahead) meanwhile.
+    WrapAhead(KeyDraft),
     /// Make the replica's notices durable, and poll again. A pack is about to be stored that must
     /// not outlast them in a crash.
     SaveNotices,
@@ -205,7 +207,7 @@ impl Visit {
                 self.notices.iter().chain(&*parcels).any(|it| collector.lacks_removals(it));
             if !(self.has_heard || is_lacking || end.has_more || self.has_skipped) {
                 self.has_heard = true;
-                return Ok(Step::Again);
+                return Ok(wrap_ahead(collector.mailbox, collector.replica));
             }
         }
         if parcels.front().is_some_and(|parcel| collector.wanted_body(parcel).is_some()) {
@@ -268,6 +270,17 @@ fn exchange<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>, parcels: Vec<Outgo
         collect: mailbox.collect(replica),
         members: audience(replica),
     }
+}
+
+/// The audience is settled once the removals have been heard, unless a grant is yet to come.
+fn wrap_ahead<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> Step {
+    if !replica.is_complete()
+        || mailbox.left(replica).is_none_or(|left| left.covers(replica.essentials()))
+    {
+        return Step::Again;
+    }
+    let (generation, posted_keys) = (mailbox.generation, mailbox.posted_keys.clone());
+    Step::WrapAhead(KeyDraft { audience: audience(replica), generation, posted_keys })
 }
 
 fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body) {

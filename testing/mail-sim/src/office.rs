@@ -145,6 +145,12 @@ impl Office {
             let Person { laptop, mailbox, sabotage } = &mut person;
             match visit.poll(mailbox, &mut laptop.replica, 0, self.now_s)? {
                 Step::Again | Step::SaveNotices => {}
+                // This draws nothing from the story's source, so its seeds keep their meaning.
+                Step::WrapAhead(key) => {
+                    let random =
+                        blake3::hash(&[&seed(name)[..], &self.now_s.to_le_bytes()].concat());
+                    sealer.keep(sealer.wrap_ahead(&key, random.as_bytes()));
+                }
                 Step::Over(_) => return Ok(()),
                 Step::Send(draft) => {
                     let mut request = sealer.seal(draft, &self.hub.random.random());

@@ -138,7 +138,7 @@ impl Trip<'_> {
         worker: &Worker,
         mut sealer: OwnedMutexGuard<Sealer>,
     ) -> Result<Outcome, MailError> {
-        let (mut visit, mut reply) = (Visit::new(self.is_volunteer), None);
+        let (mut visit, mut reply, mut wrapping) = (Visit::new(self.is_volunteer), None, None);
         loop {
             let step;
             (visit, step) = advance(worker, self.route.hub_key, visit, reply.take()).await?;
@@ -147,9 +147,18 @@ impl Trip<'_> {
             }
             let draft = match step {
                 Step::Again | Step::SaveNotices => continue,
+                Step::WrapAhead(key) => {
+                    let second = Sealer::new(self.peer.0.seed, self.route.dossier);
+                    wrapping =
+                        Some(spawn_blocking(move || second.wrap_ahead(&key, &rand::random())));
+                    continue;
+                }
                 Step::Send(draft) => draft,
                 Step::Over(outcome) => return Ok(outcome),
             };
+            if let Some(wrapping) = wrapping.take() {
+                sealer.keep(wrapping.await.map_err(|_| MailError::Interrupted)?);
+            }
             let (request, opened);
             (sealer, request) = aside(sealer, |it| it.seal(draft, &rand::random())).await?;
             let answer = self.route.client.ask(self.endpoint, &self.route.hub, &request).await?;
