@@ -27,3 +27,12 @@ test("a passphrase is offered, and is then needed after every start", async ({ o
   await page.locator(".cards a").first().click({ timeout: 30_000 });
   await expect(sheet(page)).toHaveText("The port sold the pier.");
 });
+
+test("the keychain is offered too, and says how strong it is", async ({ office }) => {
+  const [ann] = await office.found("The port sold the pier.");
+  const page = await office.browse(ann);
+  // Using it here would write to the keychain of whoever runs the tests, so the CLI's tests do that.
+  await press(page, "Use this computer’s keychain…");
+  await expect(page.getByRole("dialog")).toContainText("password of your login");
+  await expect(page.getByLabel("New passphrase")).toHaveCount(0);
+});
