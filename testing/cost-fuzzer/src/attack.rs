@@ -6,15 +6,15 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    After, Anchor, Attribute, Char, Deed, Dossier, Draft, Edit, Format, Growth, Key, Links, Op,
-    Role, Setting, Signer,
+    After, Anchor, Attachment, Attribute, Char, Deed, Digest, Dossier, Draft, Edit, Format, Growth,
+    Key, Links, Op, Role, Setting, Signer,
     graph::{Effect, Graph},
     limits,
 };
 
 use crate::{
     history::Person,
-    program::{Pick, Step, Subject},
+    program::{EXHIBIT, Pick, Step, Subject},
 };
 
 /// A batch ends at about this size, even if the program does not end it.
@@ -216,6 +216,11 @@ impl Attack {
             }
             Subject::Resolved(which) => {
                 Setting::Resolved(picker.among(which, &self.comments)?, picker.dice.random())
+            }
+            Subject::Exhibit => {
+                let (hash, key) = (Digest(picker.dice.random()), [0; 32]);
+                let attachment = Box::new(Attachment { hash, key, size_bytes: 1 });
+                Setting::Exhibit { attachment, name: EXHIBIT.into(), is_deleted: false }
             }
         })
     }

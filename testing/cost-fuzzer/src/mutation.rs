@@ -78,6 +78,7 @@ fn step(dice: &mut impl Rng) -> Step {
             Subject::DocumentName(one),
             Subject::DocumentDeleted(one, dice.random()),
             Subject::Resolved(one),
+            Subject::Exhibit,
         ],
         dice,
     );

@@ -70,6 +70,9 @@ pub(crate) enum Step {
     Send,
 }
 
+/// The name of every exhibit that an attacker lists.
+pub(crate) const EXHIBIT: &str = "scan";
+
 /// What a setting is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -79,6 +82,8 @@ pub(crate) enum Subject {
     DocumentName(Pick),
     DocumentDeleted(Pick, bool),
     Resolved(Pick),
+    /// A new exhibit, with the same name as all the others.
+    Exhibit,
 }
 
 /// Which of a list of things.

@@ -4,7 +4,10 @@
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 
-use crate::history::{History, Person, STORY};
+use crate::{
+    history::{History, Person, STORY},
+    program::EXHIBIT,
+};
 
 /// One request to measure.
 #[derive(Clone)]
@@ -64,12 +67,10 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/join", "is the other end of serving"),
     ("/api/dossiers/{dossier}/sync", "is the other end of serving"),
     ("/api/dossiers/{dossier}/refresh", "is the other end of serving"),
+    ("/api/dossiers/{dossier}/exhibits/{exhibit}/fetch", "is the other end of serving"),
     ("/api/dossiers/{dossier}/bundle", "is how the history is taken in"),
     ("/api/dossiers/{dossier}/follow", "is the other end of serving"),
     ("/api/dossiers/{dossier}/move", "would take the dossier's name from the requests after it"),
-    ("/api/dossiers/{dossier}/attach", "takes a file, and signs one setting"),
-    ("/api/dossiers/{dossier}/exhibits", "needs an exhibit, which no attack here makes"),
-    ("/api/dossiers/{dossier}/exhibits/{exhibit}/fetch", "is the other end of serving"),
     ("/api/verify", "does part of what verifying a dossier does"),
 ];
 
@@ -88,8 +89,10 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("edit", json!({"document": STORY, "at": 0, "insert": "x"})),
         ("comments", json!({"comment": comment})),
         ("filing", json!({"make": {"name": "New", "text": "x"}})),
-        ("import", json!({"documents": {"New": "y"}})),
+        ("attach", json!("the file")),
+        ("exhibits", json!({"delete": EXHIBIT})),
         ("versions", json!({"name": "As filed"})),
+        ("import", json!({"documents": {"New": "y"}})),
         ("preview-name", json!({"who": colleague, "name": "Cy"})),
         ("name", json!({"who": colleague, "name": "Cy"})),
         ("preview", json!({"revoke": {"who": attacker}})),
@@ -179,6 +182,7 @@ fn argument(name: &str, history: &History) -> Result<String> {
     Ok(match name {
         "dossier" => history.dossier.id().to_string(),
         "document" => history.story.to_string(),
+        "exhibit" => EXHIBIT.into(),
         "name" => STORY.into(),
         "op" => history.last_attack.to_string(),
         "who" | "key" => Person::Attacker.key().to_string(),
@@ -186,7 +190,6 @@ fn argument(name: &str, history: &History) -> Result<String> {
         // The present would need no version to be worked out.
         "to" | "version" => (operations - 1).to_string(),
         "until" => latest_name(history),
-        "exhibit" => "0".repeat(64),
         "words" => "nowhere".into(),
         _ => bail!("the parameter {name} needs a value in routes.rs"),
     })
