@@ -10,7 +10,7 @@ export interface Route {
   page?: Page;
   /** The id of a document, or on the page of exhibits that of an exhibit. */
   document?: string;
-  /** A stretch of the document to select, in code points. */
+  /** A stretch of the document to select, in code points, or the page of an exhibit. */
   at?: number;
   length?: number;
 }

@@ -74,14 +74,17 @@ export const naturally = new Intl.Collator("en", { numeric: true }).compare;
 
 const PLAIN_LETTERS = new Map([..."øłđς‘’“”"].map((letter, at) => [letter, `oldσ''""`[at]]));
 
-/** Whether a text has some words in it, whatever their case and accents. The peer searches alike. */
+/** A text in lower case and without accents. The peer searches alike. */
+export function fold(text: string): string {
+  return text
+    .toLowerCase()
+    .normalize("NFD")
+    .replace(/[\u0300-\u036f]/g, "")
+    .replace(/[^\x00-\x7f]/g, (letter) => PLAIN_LETTERS.get(letter) ?? letter);
+}
+
+/** Whether a text has some words in it, whatever their case and accents. */
 export function contains(text: string, words: string): boolean {
-  const fold = (it: string) =>
-    it
-      .toLowerCase()
-      .normalize("NFD")
-      .replace(/[\u0300-\u036f]/g, "")
-      .replace(/[^\x00-\x7f]/g, (letter) => PLAIN_LETTERS.get(letter) ?? letter);
   return fold(text).includes(fold(words));
 }
 

@@ -132,3 +132,23 @@ test("a dropped file is added once that is confirmed, and can be renamed, delete
   await manage("2.bin", "Undelete");
   await expect(names).toHaveText(["2.bin", "3.bin", "10.bin"]);
 });
+
+test("a search finds the page of a PDF, and says which PDFs it could not read", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "editor" });
+  const page = await office.open(ann);
+  const files = await evidence(page);
+  await add(page, { ...files, "Torn.pdf": Buffer.from("%PDF-") });
+  await office.ask(ben, "attach?name=Bens.pdf", new Blob([new Uint8Array(files["Deed.pdf"])]));
+  await office.sync(ben, ann);
+  await visit(page, "Search");
+  await page.getByRole("searchbox").fill("PIÉR");
+  await expect(page.locator(".hits a")).toHaveText([
+    "Page 2 of Deed.pdfSigned at the pier",
+    "ExhibitPier.png",
+  ]);
+  await expect(page.getByText("Not searched: 2 PDFs")).toBeVisible();
+  await visit(page, "Page 2 of Deed.pdf");
+  await expect(page.locator(".page-words")).toHaveText("Signed at the pier");
+});

@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { dialog, DOCUMENT, press, test, visit } from "./support/office";
+import { dialog, DOCUMENT, press, sheet, test, visit } from "./support/office";
 
 test("a named version reads alike on every laptop, and can be compared and restored", async ({
   office,
@@ -85,4 +85,29 @@ test("documents are in natural order, search and the filter forgive accents, and
   await expect(page.getByRole("list", { name: "People" }).getByRole("listitem")).toHaveText([
     /Zoë/,
   ]);
+});
+
+test("documents are filed in folders by their names, and any one is a few keys away", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Text.", { Ben: "editor" });
+  const page = await office.open(ann);
+  const names = ["Minutes 3/4/2026", "Pleadings/Défence", "Pleadings/Old/Claim"];
+  names.push(...Array.from({ length: 40 }, (_, number) => `Letters/${number}`));
+  const documents = Object.fromEntries(names.map((name) => [name, `This is ${name}.`]));
+  await office.ask(ben, "import", { documents });
+  await office.sync(ben, ann);
+  const list = page.getByRole("list", { name: "Documents", exact: true });
+  const pleadings = list.getByRole("button", { name: "Pleadings" });
+  await expect(pleadings).toHaveClass(/unread/);
+  await expect(list.getByRole("link")).toHaveText([DOCUMENT, "Minutes 3/4/2026"]);
+
+  await page.keyboard.press("Control+o");
+  await page.keyboard.type("defence plea");
+  await expect(page.getByRole("option")).toHaveText(["Pleadings/Défence"]);
+  await page.keyboard.press("Enter");
+  await expect(sheet(page)).toHaveText("This is Pleadings/Défence.");
+  await expect(list.locator("[aria-current=page]")).toHaveText("Défence");
+  await press(page, "Old");
+  await expect(list.getByRole("link", { name: "Claim" })).toBeVisible();
 });

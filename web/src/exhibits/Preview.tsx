@@ -6,8 +6,9 @@ import type { Pdf } from "./pdf";
 
 const UNREADABLE = "This file cannot be shown. It may be damaged, or protected by a password.";
 
-export function Preview({ content, name }: { content: Blob; name: string }) {
-  if (content.type === "application/pdf") return <Pages content={content} />;
+/** A PDF opens at `page`. */
+export function Preview({ content, name, page }: { content: Blob; name: string; page?: number }) {
+  if (content.type === "application/pdf") return <Pages content={content} first={page ?? 1} />;
   if (content.type.startsWith("image/")) return <Picture content={content} name={name} />;
   return (
     <p class="soft">Only PDFs and photographs are shown here. Save a copy to open this one.</p>
@@ -22,18 +23,18 @@ function Picture({ content, name }: { content: Blob; name: string }) {
   return <img class="preview" src={address} alt={name} onError={() => setBroken(true)} />;
 }
 
-function Pages({ content }: { content: Blob }) {
+function Pages({ content, first }: { content: Blob; first: number }) {
   const pdf = useMemo<Promise<Pdf>>(
     async () => new (await import("./pdf")).Pdf(content),
     [content],
   );
   useEffect(() => () => void pdf.then((opened) => opened.close()), [pdf]);
-  const [number, setNumber] = useState(1);
+  const [number, setNumber] = useState(first);
   const frame = useRef<HTMLDivElement>(null);
   const { value, failure } = useAnswer(async () => {
     const opened = await pdf;
-    const page = await opened.draw(number, frame.current!.clientWidth * devicePixelRatio);
-    return { ...page, number, pages: await opened.pages() };
+    const canvas = await opened.draw(number, frame.current!.clientWidth * devicePixelRatio);
+    return { canvas, text: await opened.text(number), number, pages: await opened.pages() };
   }, [pdf, number]);
   useEffect(() => frame.current!.replaceChildren(...(value ? [value.canvas] : [])), [value]);
   const turn = (to: number) => to >= 1 && to <= value!.pages && setNumber(to);

@@ -40,11 +40,8 @@ export class Pdf {
     return (await this.document).numPages;
   }
 
-  /** Returns a picture of a page, as wide as is asked if that is sensible, and the page's words. */
-  async draw(
-    number: number,
-    widthPx: number,
-  ): Promise<{ canvas: HTMLCanvasElement; text: string }> {
+  /** Returns a picture of a page, as wide as is asked if that is sensible. */
+  async draw(number: number, widthPx: number): Promise<HTMLCanvasElement> {
     const page = await (await this.document).getPage(number);
     const { width, height } = page.getViewport({ scale: 1 });
     const scale = Math.min(widthPx / width, Math.sqrt(MOST_PIXELS / (width * height)));
@@ -52,9 +49,14 @@ export class Pdf {
     const size = { width: viewport.width, height: viewport.height };
     const canvas = Object.assign(document.createElement("canvas"), size);
     await page.render({ canvas, viewport }).promise;
-    const { items } = await page.getTextContent();
+    return canvas;
+  }
+
+  /** The words of a page. A scan has none, unless its scanner recognised them. */
+  async text(number: number): Promise<string> {
+    const { items } = await (await (await this.document).getPage(number)).getTextContent();
     const words = items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : ""));
-    return { canvas, text: words.join("") };
+    return words.join("");
   }
 
   /** Stops the worker, even if a hostile file has sent it round in circles. */

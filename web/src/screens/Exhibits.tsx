@@ -12,7 +12,8 @@ import { Menu } from "../parts/Menu";
 import { Name } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
 import type { Exhibit } from "../peer/types";
-import { listOf, nameOf } from "../words";
+import { route } from "../route";
+import { listOf, nameOf, naturally } from "../words";
 import type { Within } from "./Shell";
 
 /** How often the list is read again, for the progress of a fetch. */
@@ -21,7 +22,6 @@ const READ_MS = 700;
 const ASK_MS = 10_000;
 /** A flood of exhibits must not freeze the page. The peer shares these among authors. */
 const LISTED_AT_FIRST = 1000;
-const NATURAL_ORDER = new Intl.Collator(undefined, { numeric: true });
 
 type OfExhibit = Within & { exhibit: Exhibit };
 
@@ -35,7 +35,7 @@ export function Exhibits({ dossier, id }: Within & { id?: string }) {
   );
   const chosen = value?.exhibits.find((exhibit) => exhibit.id === id);
   if (chosen) return <OneExhibit key={id} dossier={dossier} exhibit={chosen} />;
-  const all = [...(value?.exhibits ?? [])].sort((a, b) => NATURAL_ORDER.compare(a.name, b.name));
+  const all = [...(value?.exhibits ?? [])].sort((a, b) => naturally(a.name, b.name));
   const [listed, deleted] = [false, true].map((is) => all.filter(({ deleted }) => deleted === is));
   return (
     <div class="page">
@@ -162,7 +162,7 @@ function OneExhibit({ dossier, exhibit }: OfExhibit) {
       </div>
       {!isShown && <p class="soft">It is too large to show here.</p>}
       {isShown && shown.isStale && <p class="soft">{here ? "Opening…" : "Fetching…"}</p>}
-      {shown.value && <Preview content={shown.value} name={name} />}
+      {shown.value && <Preview content={shown.value} name={name} page={route.value.at} />}
     </div>
   );
 }

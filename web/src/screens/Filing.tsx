@@ -9,6 +9,8 @@ import type { Document, Filing } from "../peer/types";
 import { go } from "../route";
 import { textOf } from "../text/units";
 
+const FOLDER_HINT = "To put it in a folder, begin with that and a slash: Pleadings/Defence.";
+
 async function file(dossier: Dossier, filing: Filing): Promise<string> {
   const { op } = await dossier.post("filing", filing);
   await dossier.readDocuments();
@@ -26,7 +28,7 @@ export function newDocument(dossier: Dossier) {
   openDialog(
     "New document",
     <Form action="Make the document" submit={make} cancel={closeDialog}>
-      <Field label="Name of the document">
+      <Field label="Name of the document" hint={FOLDER_HINT}>
         <input name="name" required dir="auto" />
       </Field>
     </Form>,
@@ -88,7 +90,7 @@ export function renameDocument(dossier: Dossier, { id, name }: Document) {
   openDialog(
     "Rename the document",
     <Form action="Rename" submit={rename} cancel={closeDialog}>
-      <Field label="Name of the document">
+      <Field label="Name of the document" hint={FOLDER_HINT}>
         <input name="name" defaultValue={name} required dir="auto" />
       </Field>
     </Form>,

@@ -1,4 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
+import { useExhibitSearch } from "../exhibits/search";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
@@ -26,10 +27,11 @@ export function Search({ dossier }: Within) {
   const titles = (dossier.documents.value ?? [])
     .filter(({ name }) => words && contains(name, words))
     .slice(0, MOST_HITS);
+  const exhibits = useExhibitSearch(dossier, words, MOST_HITS);
   const nameOf = (document: string) => <bdi>{dossier.document(document)?.name}</bdi>;
   const total =
     hits.length < MOST_HITS
-      ? count(titles.length + hits.length + remarks.length, "result")
+      ? count(titles.length + hits.length + remarks.length + exhibits.hits.length, "result")
       : `The first ${MOST_HITS} results`;
   return (
     <div class="page">
@@ -39,13 +41,19 @@ export function Search({ dossier }: Within) {
         type="search"
         dir="auto"
         aria-label="Search the dossier"
-        placeholder="Words in any title, document or comment"
+        placeholder="Words in any title, document, comment or PDF"
         onInput={({ currentTarget }) => setWords(currentTarget.value)}
       />
       <Failure message={failure} />
       <p class="soft" role="status">
-        {words && (isStale ? "Searching…" : total)}
+        {words && (isStale || exhibits.isReading ? "Searching…" : total)}
       </p>
+      {words && exhibits.unread > 0 && !exhibits.isReading && (
+        <p class="soft">
+          Not searched: {count(exhibits.unread, "PDF")}, for being only on other laptops, too large,
+          or without text.
+        </p>
+      )}
       <ul class="cards hits">
         {titles.map(({ id, name }) => (
           <li>
@@ -74,6 +82,22 @@ export function Search({ dossier }: Within) {
                 Comment by <Name person={author} /> in {nameOf(document)}
               </small>
               <span dir="auto">{text}</span>
+            </a>
+          </li>
+        ))}
+        {exhibits.hits.map(({ exhibit, page, passage }) => (
+          <li>
+            <a href={dossier.link("exhibits", { document: exhibit.id, at: page })}>
+              <small>
+                {page ? (
+                  <>
+                    Page {page} of <bdi>{exhibit.name}</bdi>
+                  </>
+                ) : (
+                  "Exhibit"
+                )}
+              </small>
+              <span dir="auto">{passage}</span>
             </a>
           </li>
         ))}

@@ -4,14 +4,13 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import { catchDroppedFiles } from "../exhibits/Attaching";
 import { Failure } from "../parts/Form";
 import { Dossier } from "../peer/dossier";
-import type { Document } from "../peer/types";
 import { go, type Page, route } from "../route";
-import { Outbox } from "../text/outbox";
 import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
 import { hasBanner, WorkWaiting } from "./Attention";
 import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
+import { DocumentList } from "./DocumentList";
 import { Excluded } from "./Excluded";
 import { Exhibits } from "./Exhibits";
 import { importDocuments, newDocument } from "./Filing";
@@ -20,9 +19,13 @@ import { MovedAway } from "./Moving";
 import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Search } from "./Search";
+import { listenForSwitcher, openSwitcher } from "./Switcher";
 import { Sync } from "./Sync";
 import { UnfinishedChanges } from "./Unfinished";
 import { Unread } from "./Unread";
+
+/** So many are taken in at a glance. */
+const FEW_DOCUMENTS = 10;
 
 export interface Within {
   dossier: Dossier;
@@ -36,6 +39,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
   useEffect(() => () => dossier.close(), []);
   useEffect(() => rescueUnsaved(dossier), []);
   useEffect(() => catchDroppedFiles(dossier), []);
+  useEffect(() => listenForSwitcher(dossier), []);
   useEffect(() => setListOpen(false), [route.value]);
   return (
     <div class={`shell ${isListOpen ? "list-open" : ""}`}>
@@ -81,40 +85,16 @@ function Title({ dossier }: Within) {
   );
 }
 
-function Links({ dossier, documents, label }: Within & { documents: Document[]; label: string }) {
-  const { page, document: current } = route.value;
-  const unread = new Set(dossier.unread.value?.documents.map(({ id }) => id));
-  return (
-    <ul aria-label={label}>
-      {documents.map(({ id, name }) => (
-        <li key={id}>
-          <a
-            href={dossier.link("write", { document: id })}
-            class={unread.has(id) ? "unread" : undefined}
-            title={unread.has(id) ? "Changed since you last looked" : undefined}
-            aria-current={id === current && (page === "write" || page === "history") && "page"}
-          >
-            <bdi>{name}</bdi>
-            {dossier.collisions.value.some(({ document }) => document === id) && (
-              <small class="badge warning">to settle</small>
-            )}
-            {id !== current && Outbox.isLeftIn(id) && (
-              <small class="badge warning" title="Kept in this browser until Tideline can save it">
-                unsaved
-              </small>
-            )}
-          </a>
-        </li>
-      ))}
-    </ul>
-  );
-}
-
 function Documents({ dossier }: Within) {
   const deleted = dossier.deleted.value;
   return (
     <div class="nav-group documents">
-      <Links dossier={dossier} documents={dossier.documents.value ?? []} label="Documents" />
+      {(dossier.documents.value?.length ?? 0) > FEW_DOCUMENTS && (
+        <button class="quiet" title="Ctrl+O" onClick={() => openSwitcher(dossier)}>
+          Go to…
+        </button>
+      )}
+      <DocumentList dossier={dossier} documents={dossier.documents.value ?? []} label="Documents" />
       {dossier.isCutShort.value && (
         <p class="soft">
           Some documents or comments are not shown.{" "}
@@ -134,7 +114,7 @@ function Documents({ dossier }: Within) {
       {deleted.length > 0 && (
         <details class="deleted">
           <summary>{deleted.length} deleted</summary>
-          <Links dossier={dossier} documents={deleted} label="Deleted documents" />
+          <DocumentList dossier={dossier} documents={deleted} label="Deleted documents" />
         </details>
       )}
     </div>

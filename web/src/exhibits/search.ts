@@ -1,0 +1,68 @@
+// Finding words in the names of exhibits, and in the PDFs that are on this laptop. A search fetches
+// nothing from colleagues, and what it reads is kept only in this page's memory.
+
+import { useMemo } from "preact/hooks";
+import { useAnswer } from "../parts/hooks";
+import type { Dossier } from "../peer/dossier";
+import type { Exhibit } from "../peer/types";
+import { contains, fold, fromWholeWord, toWholeWord } from "../words";
+import { contentOf, PREVIEW_BYTES } from "./files";
+
+/** A file that takes longer to read is passed over. */
+const PATIENCE_MS = 20_000;
+const CONTEXT_CHARS = 70;
+
+/** One page's words, on one line. Folding seldom moves a letter far from its place. */
+type PageText = { text: string; folded: string };
+
+/** A passage on a page, or with no page the exhibit's name. */
+type Hit = { exhibit: Exhibit; page?: number; passage: string };
+
+/** By the id of the exhibit, whose bytes never change. */
+const texts = new Map<string, PageText[]>();
+
+export function useExhibitSearch(dossier: Dossier, words: string, mostHits: number) {
+  const isWanted = words !== "";
+  const listed = useAnswer(async () => {
+    const { exhibits } = await dossier.get("exhibits");
+    return exhibits.filter(({ deleted }) => !deleted);
+  }, []);
+  const exhibits = listed.value ?? [];
+  const pdfs = exhibits.filter(({ name }) => /\.pdf( \(\d+\))?$/i.test(name));
+  const next = pdfs.find(({ id, here, bytes }) => here && bytes <= PREVIEW_BYTES && !texts.has(id));
+  useAnswer(async () => {
+    if (isWanted && next) texts.set(next.id, await readPages(dossier, next.id).catch(() => []));
+  }, [isWanted, next?.id]);
+  const hits = useMemo(
+    () => (isWanted ? exhibits.flatMap((it) => hitsIn(it, words)).slice(0, mostHits) : []),
+    [words, listed.value, next?.id],
+  );
+  const unread = pdfs.filter(({ id }) => !texts.get(id)?.some(({ text }) => text)).length;
+  return { hits, unread, isReading: listed.isStale || !!next };
+}
+
+function hitsIn(exhibit: Exhibit, words: string): Hit[] {
+  const wanted = fold(words).replace(/\s+/g, " ");
+  const onPages = (texts.get(exhibit.id) ?? []).flatMap(({ text, folded }, index) => {
+    const at = folded.indexOf(wanted);
+    if (at < 0) return [];
+    const [from, to] = [Math.max(0, at - CONTEXT_CHARS), at + wanted.length + CONTEXT_CHARS];
+    const start = from ? fromWholeWord(text.slice(from, to)) : text.slice(0, to);
+    return { exhibit, page: index + 1, passage: to < text.length ? toWholeWord(start) : start };
+  });
+  return contains(exhibit.name, words) ? [{ exhibit, passage: exhibit.name }, ...onPages] : onPages;
+}
+
+async function readPages(dossier: Dossier, exhibit: string): Promise<PageText[]> {
+  const pdf = new (await import("./pdf")).Pdf(await contentOf(dossier, exhibit));
+  const read = async () => {
+    const pages = [];
+    for (let number = 1; number <= (await pdf.pages()); number++) {
+      const text = (await pdf.text(number)).normalize("NFKC").replace(/\s+/g, " ").trim();
+      pages.push({ text, folded: fold(text) });
+    }
+    return pages;
+  };
+  const giveUp = new Promise<never>((_, reject) => setTimeout(reject, PATIENCE_MS));
+  return Promise.race([read(), giveUp]).finally(() => pdf.close());
+}
