@@ -41,6 +41,18 @@ the hash. A plain list of hashes would have been about as short to write, but it
 
 A file's kind goes by its first bytes. Four formats of photograph are shown, and SVG is not among them.
 
+## Measured
+
+`tideline-lab bench exhibit`, once for each link, with two cores for each peer. The holder types throughout, and the copy is compared with the original.
+
+| Link | File | Share of the link | A peer's memory grew by | A keystroke's delay at the median, before and during | During, at worst |
+|---|---|---|---|---|---|
+| Office | 1 GB | 90% | 6 MB | 46 and 97 ms | 165 ms |
+| Hotel | 40 MB | 93% | 5 MB | 81 and 197 ms | 232 ms |
+| Field | 5 MB | 84% | 6 MB | 307 and 405 ms | 1.8 s |
+
+A keystroke overtakes the file inside the peer, but not in the router, whose queue the transfer fills. So edits are delayed, by up to a round trip.
+
 ## What is missing
 
 - **Hubs hold no exhibits**, so two laptops that are never online together cannot pass one. The blob would suit a hub, but a hub knows no
