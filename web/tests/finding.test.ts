@@ -12,7 +12,7 @@ test("a named version reads alike on every laptop, and can be compared and resto
   await ann.up();
   const anns = await office.open(ann);
   await anns.getByRole("link", { name: "History" }).click();
-  await press(anns, "Name or restore a version");
+  await press(anns, "Versions: name or restore one");
   await anns.getByRole("button", { name: "Name the latest version…" }).click();
   await dialog(anns).getByLabel("Name").fill("As filed");
   await press(anns, "Name it");
@@ -29,7 +29,7 @@ test("a named version reads alike on every laptop, and can be compared and resto
   await expect(bens.locator("del")).toHaveText(["4.2"]);
   await press(bens, "Compare");
   await bens.getByLabel("Version, by name").selectOption("As filed");
-  await press(bens, "Name or restore a version");
+  await press(bens, "Versions: name or restore one");
   await bens.getByRole("button", { name: "Restore this version…" }).click();
   await press(bens, "Restore");
   await expect.poll(() => office.text(ben)).toBe("The pier sold for $4.2m.");

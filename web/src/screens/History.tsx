@@ -60,7 +60,7 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
           {dossier.canEdit.value && (
             <Menu
               label="Versions"
-              description="Name or restore a version"
+              description="Versions: name or restore one"
               choices={[
                 [
                   "Name the latest version…",
