@@ -428,10 +428,15 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn a_stream_outlives_gossip_that_overtakes_a_busy_peers_hello() {
         let (_homes, [ann, dee], id) = two_admins().await;
-        ann.announce_addresses();
-        ann.worker(id, ()).unwrap().post(|_| std::thread::sleep(2 * limits::GOSSIP_PAUSE));
-        let link = dee.connect(ann.key(), None).await.unwrap();
-        let stream = open(dee.clone(), link, id, Opening::Chosen);
-        assert!(timeout(3 * limits::GOSSIP_PAUSE, stream).await.is_err());
+        let (release, released) = oneshot::channel::<()>();
+        ann.worker(id, ()).unwrap().post(|_| _ = released.blocking_recv());
+        let (link, began) = (dee.connect(ann.key(), None).await.unwrap(), Instant::now());
+        let stream = tokio::spawn(open(dee.clone(), link, id, Opening::Chosen));
+        let newest = || Some(ann.state().dossiers[&id].streams.get(&dee.key())?.since);
+        wait_until(|| newest() > Some(began)).await;
+        let gossip_of_nobody = vec![0x80, 0, 0];
+        ann.state().dossiers[&id].streams[&dee.key()].queues.main.send_frame(gossip_of_nobody);
+        drop(release);
+        assert!(timeout(Duration::from_secs(1), stream).await.is_err());
     }
 }
