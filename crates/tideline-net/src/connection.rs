@@ -7,6 +7,7 @@ use tokio::sync::Notify;
 
 use crate::{
     Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limits, pinned, question::Asked,
+    throttle,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
@@ -14,6 +15,7 @@ use crate::{
 pub struct Connection {
     pub(crate) quic: iroh::endpoint::Connection,
     admitted: Arc<Notify>,
+    junk: Arc<Notify>,
     /// The question that we dialled with, if any.
     pub(crate) asked: Option<Arc<Asked>>,
 }
@@ -29,7 +31,7 @@ pub struct Traffic {
 
 impl Connection {
     pub(crate) fn new(quic: iroh::endpoint::Connection, admitted: Arc<Notify>) -> Self {
-        Self { quic, admitted, asked: None }
+        Self { quic, admitted, junk: Arc::default(), asked: None }
     }
 
     /// The key whose secret the peer proved that it holds.
@@ -46,6 +48,26 @@ impl Connection {
     /// pushed it out, and gets full windows. A connection that we dialled is admitted already.
     pub fn admit(&self) {
         self.quic.set_receive_window(limits::ADMITTED_WINDOW_BYTES.into());
+        self.leave_lobby();
+    }
+
+    /// As [`Connection::admit`], but a caller gets its full window only after a few round trips, and
+    /// any peer can be [throttled](Connection::throttle). Call it once.
+    pub fn admit_on_probation(&self) {
+        if self.quic.side().is_server() {
+            self.quic.set_receive_window(limits::WIDE_WINDOW_BYTES.into());
+        }
+        let probation = self.round_trip().unwrap_or_default() * limits::PROBATION_ROUND_TRIPS;
+        tokio::spawn(throttle::regulate(self.quic.weak_handle(), probation, self.junk.clone()));
+        self.leave_lobby();
+    }
+
+    /// Says that the peer is sending junk. Until that stops, it can take only a part of a slow link.
+    pub fn throttle(&self) {
+        self.junk.notify_one();
+    }
+
+    fn leave_lobby(&self) {
         self.quic.set_max_concurrent_bi_streams(limits::ADMITTED_STREAMS.into());
         self.admitted.notify_one();
     }

@@ -53,6 +53,7 @@ mod pinned;
 mod port_mapping;
 mod question;
 mod received;
+mod throttle;
 
 pub use changes::Change;
 pub use connection::{Connection, Traffic};

@@ -31,6 +31,14 @@ pub(crate) const REMEMBERED_STRANGERS: usize = 16_384;
 const STRANGER_STREAMS: u32 = 32;
 /// Unread bytes that an admitted peer may have us hold, and unconfirmed bytes that we hold for it.
 pub(crate) const ADMITTED_WINDOW_BYTES: u32 = 8 * MIB;
+/// A caller on probation has only the wide window for so many round trips.
+pub(crate) const PROBATION_ROUND_TRIPS: u32 = 8;
+/// The window of a peer that is sending junk: a third of what the hotel or the field link holds.
+pub(crate) const THROTTLED_WINDOW_BYTES: u32 = 48 * KIB;
+/// That window is widened again once the junk has stopped for this long,
+pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(2);
+/// but only so often in one connection, since each time adds to the bytes that may lie unread.
+pub(crate) const WIDENINGS: usize = 2;
 pub(crate) const ADMITTED_STREAMS: u32 = 256;
 /// Enough to fill the office link while a loss is repaired, yet well under the connection's
 /// window, so that one stalled stream does not stop the others.

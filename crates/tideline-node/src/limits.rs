@@ -51,6 +51,8 @@ pub const COURTESIES: u32 = 2;
 /// What a frame is charged besides the time that it is seen to take. Each wakes the dossier's thread,
 /// which then looks at every timer and session.
 pub const FRAME_OVERHEAD: Duration = Duration::from_micros(100);
+/// How long after a flood of junk its sender's new connections begin throttled.
+pub const FLOOD_REMEMBERED: Duration = Duration::from_secs(60);
 /// A longer chain of grants than this is checked off the network's threads.
 pub const LIGHT_CHAIN: usize = 16;
 /// After each frame, a lane rests for this many times as long as the dossier's thread spent on it.

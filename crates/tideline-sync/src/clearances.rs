@@ -107,10 +107,10 @@ impl<D: Disk> Replica<D> {
     }
 
     /// The transfers that others wait for. Those of outsiders count only towards a first copy, or a
-    /// removed member could keep members waiting.
+    /// removed member could keep members waiting. A flood of orphans never counts.
     fn transfers(&self, now: Millis) -> impl Iterator<Item = &Transfer> {
         let counted =
             self.sessions.values().filter(|it| it.access() == Access::Member || !self.is_complete);
-        counted.filter_map(move |session| session.download.live(now))
+        counted.filter(|it| !it.is_flooding()).filter_map(move |session| session.download.live(now))
     }
 }

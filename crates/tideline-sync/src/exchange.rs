@@ -34,6 +34,9 @@ pub enum Violation {
 pub enum Handled {
     /// It was a pack of mostly new operations, so its sender is not charged for the time it took.
     News,
+    /// It was a pack that lacks an ancestor, from a peer who has sent a flood of those. The host should
+    /// charge its sender, and keep them from filling the link.
+    Junk,
     /// It was anything else. The host should [charge](Replica::charge_time) its sender.
     NoNews,
     /// It was interrupted and nothing has changed. It must come again before the peer's next frame.
@@ -318,8 +321,11 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Refused(refusal))
                 if refusal == Refusal::MissingAncestor || view.is_some() =>
             {
+                let size_bytes = pack.size_bytes();
                 self.handle_orphan(arrival, now);
-                return Ok(Handled::NoNews);
+                let is_flood =
+                    self.sessions.get_mut(&peer).is_some_and(|it| it.count_orphan(size_bytes));
+                return Ok(if is_flood { Handled::Junk } else { Handled::NoNews });
             }
             Err(NotTaken::Refused(refusal)) => return Err(refusal.into()),
             Err(NotTaken::Declined(why)) => why,

@@ -35,6 +35,10 @@ pub const PRESENCE_BYTES: usize = 1024;
 /// taking one full pack.
 pub(crate) const SESSION_ORPHANS: OrphanLimits =
     OrphanLimits { packs: 16, bytes: MIB as usize, work: PACK_WORK, attempts: 16 };
+/// A peer whose orphans come to more than this is flooding us.
+pub(crate) const FLOOD_BYTES: usize = 64 << 10;
+/// One orphan counts for at most this much, so that a few large packs after a wrong guess are no flood.
+pub(crate) const COUNTED_ORPHAN_BYTES: usize = 8 << 10;
 /// The bytes that all of a dossier's sessions may have waiting.
 pub(crate) const ORPHAN_BYTES: usize = 8 * MIB as usize;
 /// The packs that may wait from bundles that the user imports.

@@ -341,7 +341,9 @@ impl Fleet {
             handled => Ok(handled),
         };
         match checked.map_err(Violation::from).and_then(handle) {
-            Ok(Handled::NoNews) => replica.charge_time(from, time_to_handle(&frame), now),
+            Ok(Handled::NoNews | Handled::Junk) => {
+                replica.charge_time(from, time_to_handle(&frame), now)
+            }
             Ok(_) => {}
             Err(violation)
                 if violation == Violation::Stranger || self.attackers.contains_key(&from) =>

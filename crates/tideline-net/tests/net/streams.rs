@@ -146,3 +146,17 @@ async fn a_crowd_of_strangers_uses_up_the_wide_windows_and_admission_opens_a_nar
     to_ana.admit();
     Ok(sending.await?)
 }
+
+#[tokio::test]
+async fn a_throttled_caller_gets_its_full_window_only_once_the_junk_has_stopped() -> Result<()> {
+    let (to_ben, to_ana, _endpoints) = pair().await?;
+    to_ana.throttle();
+    to_ana.admit_on_probation();
+    let (mut sender, _) = to_ben.open_stream().await?;
+    let mut sending = Box::pin(sender.send(vec![1; MIB]));
+    for _ in 0..5 {
+        assert!(timeout(MOMENT, &mut sending).await.is_err(), "junk filled a full window");
+        to_ana.throttle();
+    }
+    Ok(sending.await?)
+}

@@ -134,8 +134,11 @@ impl Delivery {
             open.replica.charge_time(self.remote, spent, now);
             open.sender.just_heard = Some(self.remote);
         }
+        if matches!(outcome, Ok(Handled::Junk)) {
+            open.peer.throttle(self.remote);
+        }
         match outcome {
-            Ok(Handled::News | Handled::NoNews) => {
+            Ok(Handled::News | Handled::NoNews | Handled::Junk) => {
                 _ = done.send(self.next_read(open, start.elapsed()))
             }
             Ok(Handled::PutAside(frame)) => {

@@ -52,6 +52,8 @@ pub(crate) struct Contact {
     pub last_asked_at: Option<SystemTime>,
     /// Each stream about exhibits holds a clone.
     pub exhibit_streams: Arc<()>,
+    /// When it last sent a flood of junk.
+    flooded_at: Option<Instant>,
     /// What connections that have ended carried.
     traffic: Traffic,
 }
@@ -248,6 +250,14 @@ impl Peer {
         link
     }
 
+    /// Keeps a peer that is sending junk from filling the link, even if it dials again.
+    pub(crate) fn throttle(&self, key: Key) {
+        if let Some(contact) = self.state().contacts.get_mut(&key) {
+            contact.flooded_at = Some(Instant::now());
+            contact.connections.iter().for_each(|link| link.connection.throttle());
+        }
+    }
+
     /// The newest connection to a peer.
     pub(crate) fn link_to(&self, key: Key) -> Option<Link> {
         self.state().contacts.get(&key)?.connections.last().cloned()
@@ -275,8 +285,11 @@ impl Peer {
         if contact.connections.iter().any(|known| known.since == link.since) {
             return;
         }
-        link.connection.admit();
         contact.is_unreached = false;
+        if contact.flooded_at.is_some_and(|at| at.elapsed() < limits::FLOOD_REMEMBERED) {
+            link.connection.throttle();
+        }
+        link.connection.admit_on_probation();
         contact.connections.push(link.clone());
         if contact.connections.len() > limits::CONNECTIONS_PER_PEER {
             let oldest = contact.connections[0].since;

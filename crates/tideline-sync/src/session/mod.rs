@@ -79,6 +79,8 @@ pub(crate) struct Session {
     pub orphans: OrphanBuffer,
     /// What the peer's early pack was signed up to, if that lacked an ancestor.
     early_orphan: Vec<Signed>,
+    /// The bytes of the packs that have lacked an ancestor, less those of the packs taken since.
+    orphaned_bytes: usize,
     notices: NoticeInbox,
     pub fetch: Fetch,
     pub download: Download,
@@ -116,6 +118,7 @@ impl Session {
             introducer: None,
             orphans: OrphanBuffer::new(limits::SESSION_ORPHANS),
             early_orphan: Vec::new(),
+            orphaned_bytes: 0,
             notices: NoticeInbox::default(),
             fetch: Fetch::new(round_trip, now),
             download: Download::Idle,
@@ -378,6 +381,7 @@ impl Session {
             Treatment::Member(member) => member.on_taken(graph, pack),
             Treatment::Outsider(outsider) => outsider.on_taken(graph, pack),
         }
+        self.orphaned_bytes = self.orphaned_bytes.saturating_sub(pack.size_bytes());
         self.statistics.received += u64::from(new);
         self.statistics.duplicates += pack.operations() as u64 - u64::from(new);
     }
@@ -385,6 +389,18 @@ impl Session {
     pub fn decline(&mut self, spare: Option<Key>, why: Decline) {
         self.statistics.has_declined_their_own |= why == Decline::Allowance(self.peer);
         self.conversation.decline(spare, why);
+    }
+
+    /// Counts a pack that lacked an ancestor, and says whether the peer [is flooding](Self::is_flooding).
+    pub fn count_orphan(&mut self, size_bytes: usize) -> bool {
+        let counted = size_bytes.min(limits::COUNTED_ORPHAN_BYTES);
+        self.orphaned_bytes = (self.orphaned_bytes + counted).min(2 * limits::FLOOD_BYTES);
+        self.is_flooding()
+    }
+
+    /// Whether more of the peer's packs have lacked an ancestor than a wrong guess would explain.
+    pub fn is_flooding(&self) -> bool {
+        self.orphaned_bytes > limits::FLOOD_BYTES
     }
 
     /// A member's early pack lacked an ancestor. The sender's other packs should make up for it.

@@ -440,3 +440,20 @@ fn meeting_a_colleague_who_joined_meanwhile_costs_no_more_after_years_of_comings
     assert!(many < few + few / 10, "{few} bytes, and then {many}");
     Ok(())
 }
+
+#[test]
+fn a_flood_of_orphans_is_not_a_bulk_that_a_colleague_must_wait_for() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    let orphans = tideline_attacks::Attack::Orphans { chain: 1, parents: 1 };
+    office.attack("mal", &office.copy("mal"), &["ann"], orphans, u64::MAX)?;
+    office.fleet.run(1000)?;
+    let record = office.record();
+    office.connect("bob", "ann")?;
+    office.fleet.run(ROUND_TRIP)?;
+    let busy = record.take().into_iter().filter_map(|(to, message)| match message {
+        Message::Tips(tips) if to == key("bob") => Some(tips.busy),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(busy), [false]);
+    Ok(())
+}
