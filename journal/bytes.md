@@ -15,6 +15,9 @@ The standard catch-up took 98 kB against a target of 60, for 8 kB of text. We lo
 | Lanes | 4.8 | 4.8 |
 | Hellos, the preview, live keystrokes and the rest | 3.7 | 3.6 |
 
+That is 98 kB then and 76 now, or 79 on average over many trials, so **the target is still missed**. Two earlier steps had brought it down from 155: a lean early pack with short lane
+names and its sections compressed apart (112–125), and then no probing for larger packets and a bit for each tip that is the same (96–111).
+
 ## Short witnesses
 
 Half of a witness is a key and an id, both of which the receiver has once it has read the records. We had turned this down, since the signatures could
@@ -29,6 +32,19 @@ batches of 128. The time of a catch-up is the same, as the two steps came one af
 ## Receipts
 
 After a pack, its receiver named the end of each branch that had grown: the very names that the sender's tips had just given. It now sends a bit for each.
+
+## What is left
+
+Signatures, text, salts and the handshake cannot shrink, and come to about 35 kB. Reaching 60 needs all of these at once, by reckoning, and none is built:
+
+| Idea | Saves | Why not |
+|---|---|---|
+| Give only the length of a log that the other side is ahead in, with one digest over all their ids | 6 kB | The caller's tips would have to wait for the preview, and a fork that lengths hide would cost another round trip. |
+| Leave out the names of tips that are about to be sent | 5 kB | They are how a peer with six partners knows not to fetch the same work twice. |
+| Records in columns | 3 kB | A second encoding of every kind of edit. A higher level of zstd gains only 0.4 kB, and LZMA no more. |
+| Fewer acknowledgements | 2 kB | Losses would be found later. |
+
+A third of the signatures are those that a revocation pins. The receiver once had them, but may have let them go, and a wrong guess costs a whole epoch.
 
 ## Compression bombs
 

@@ -94,4 +94,4 @@ stay. About 20 of the 28 are the program's own code.
 
 ## What next
 
-Leaving [ids on disk](hashes.md) would take an open dossier from 100 MB to 36. What is left on the wire is in [the journal of the preview](preview.md#bytes).
+Leaving [ids on disk](hashes.md) would take an open dossier from 100 MB to 36. What is left on the wire is in [the journal of bytes](bytes.md).

@@ -39,3 +39,22 @@ on a direct path of over 250 ms, and once in ten seconds. The hotel's one in a t
 On the field link a catch-up with typing made up to 13 requests. A log of frames showed why. An author's keystroke waited on the main stream behind the
 early pack, while the offer of the same keystroke overtook it by the lane, and was duly pulled. An author now does not offer what they are pushing.
 The simulator's test had missed it because its pack was too small to count as a bulk.
+
+## A flood filled the link
+
+On the hotel link, the median was 576 ms if the laptop's side came from a colleague and 379 if not. We suspected the preview. But a log showed the handshake alone taking
+up to 311 ms, for a round trip of 150: the benchmark's flood of orphans had filled the laptop's queue, and the slower preparation merely gave it time to.
+A flooder's share of the processor checks some 600 kB a second, which is most of that link. Its frames also passed for a bulk, so the colleague was told to wait its turn.
+
+| Way | Hotel, a colleague's work: median, p90 | Verdict |
+|---|---|---|
+| CUBIC alone | 498, 635 ms | |
+| A stream's window of 1 MiB, or of 256 KiB, not 3 MiB | 540, 960; 479, 563 ms | We go on reading at the same rate, and every honest transfer is slower. |
+| Charge each orphan more time | | A million orphans would take many minutes to refuse on a fast link too. Not built. |
+| **Narrow a flooder's window to 48 KiB** | 387, 509 ms | A window is a rate for each round trip, so it binds only on a slow link. |
+
+A window that has been given cannot be taken back, so a caller gets its full one only after eight round trips, and a known flooder begins narrow. Two things are paid for this. A caller's
+large upload goes at 256 KiB a round trip for that long. And a flooder's lane shares the narrow window, so its own revocations can wait for its share of time.
+
+This holds only against a flooder that keeps to QUIC and sends orphans. Anyone who knows a laptop's address can still fill its link with bare packets. Each new
+connection also begins with a burst of 256 KiB, which the benchmark provokes by disconnecting everyone after each trial.

@@ -28,24 +28,7 @@ arrives half a round trip later than it did. So does a dossier of more than abou
 On the simulator's clock, a colleague's work now arrives with the first flight. Real peers ran only in a test build, on 32 cores with a load over 100.
 With a small difference from a colleague, the best trials took 192 ms on the office link and 337 on the hotel's, where two and a half round trips alone are 200 and 375. So the
 preview does come in time. With the standard difference the office link took 236 to 670 ms from either source, which says more of the machine than of us.
-A p99 on a quiet machine is still to be measured.
-
-On the field link with typing, eleven trials took 2.3–2.8 s and up to ten rounds. Four trials before live edits were moved to the lane took one round each,
-and so does the simulator's test. We suspect that offers now overtake the packs that bring the same keystrokes, but have not shown it.
-
-## Bytes
-
-UDP payload both ways, for the standard difference on a history of 100,000, on the office link.
-
-| Change | kB |
-|---|---|
-| Before: own work / a colleague's | 142–165 / 128–140 |
-| A lean early pack; lanes named in 9 bytes, not 28; signatures, text and records compressed apart | 112–125 |
-| No probing for larger packets; answering tips with a bit for each that is the same | 96–111 |
-
-The target of 60 is missed. By reckoning, about 300 witnesses take 40 kB, tips and receipts 19, text and records 13, lanes 6, and the handshake, the preview and
-QUIC most of the rest. Half of a witness is its key and id, which a receiver could work out. But it could then check no signature until it had read the
-pack, on the dossier's thread, where keystrokes wait. That would save 18 kB, and was not built. Even then the signatures, the tips, the content and the handshake come to 60.
+[PERFORMANCE.md](../docs/PERFORMANCE.md#once-connected) has the figures from quiet machines, and [bytes](bytes.md) what is on the wire.
 
 ## Wrong guesses
 
