@@ -81,38 +81,43 @@ A quota for each key in each mailbox bounds nothing, since both are free, and a 
 ## Figures
 
 `tideline-lab bench mailbox` runs a real peer and a real hub in namespaces, on the standard history and difference. The clock runs from dialling until
-the laptop shows all that was left and the hub has stored all of the laptop's side. Every trial is checked. These were release builds on a
-32-core machine whose load was between 40 and 240 from other work, so they are noisy.
+the laptop shows all that was left and the hub has stored all of the laptop's side. Every trial is checked. These are optimized builds without
+link-time optimization, on a quiet 8-core machine and the office link, one run each. Times drift upwards within a run, since each trial adds a removal and 20,000 edits.
 
-| The colleagues' side was left in | Link | Trials | Median | Worst | Target at p99 |
-|---|---|---|---|---|---|
-| One visit | Office | 10, at a load of 42 | 367 ms | 388 ms | 500 ms |
-| One visit | Office | 100, at a load of about 80 | 372 ms | 670 ms | **missed: 571 ms** |
-| One visit | No delay | 4 | 77 ms | 88 ms | |
-| 300 visits (`--parcels 300`) | Office | 11, six at a load over 200 | 1.5 s | 2.2 s | **missed** |
-| The same, with the homes in memory | Office | 4 | 0.46 to 0.56 s | 1.0 s | |
+| Build | Left in one visit | Left in 300 (`--parcels 300`) |
+|---|---|---|
+| `0d67e91`, with our own congestion controller | median 363 ms, worst 375, in 20 trials | 644 and 726, in 5 |
+| With CUBIC, and small packs taken as one | 426, and 465 at p99, in 100 | 568 and 582, in 10 |
+| And the key wrapped meanwhile, and the page opened on two threads | **400, and 445 at p99**, in 100 | **518 and 538**, in 10: **missed** |
 
-Three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one**: each is admitted and synced to disk alone, because each
-has its own poster to charge. A later run, at a load of 120, took 1.6 to 3.1 s. Two ways to sync once for a page were thought through and not built. Commits that
-are not synced would make a power cut look like [damage](../crates/tideline-store/src/log/wal.rs). Gathering blocks in memory would show and
-confirm work that a failed write then loses. The sound way is to stage many packs as one batch, with a charge for each poster.
-All 300 came from one poster; 150 posters would add as many unwrappings.
+The target is 500 ms at p99, and three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one.** Each was admitted and synced
+to disk alone, because each has its own poster to charge. Commits that are not synced would make a power cut look like
+[damage](../crates/tideline-store/src/log/wal.rs), and gathering blocks in memory would show work that a failed write then loses. So up to 128 packs are staged
+as one batch, in which each poster answers for their own work.
+
+I expected that to be enough, and it gave 76 ms. A profile then showed 50 ms of wrapping a new key after the removal, 55 of checking signatures, and 125 from
+the request's answer being due until the last of the page had come. The first two now overlap other work. The third remains, probably because 300 parcels
+overflow the first congestion window. All 300 came from one poster; 150 posters would add as many unwrappings.
 
 `bench mailbox-members` has a member of a dossier of 302 leave one sentence over the field link, once each:
 
 | After | The hub's file grows by | The visit takes |
 |---|---|---|
 | No change | under a page | 2.0 s |
-| Their first visit, which needs a key | 40 kB | 3.8 s |
-| A removal, which needs a new key, and here the notice too | 94 kB | 4.2 s |
-| An invitation, if it falls to them to leave the copy | 6.4 MB | 119 s |
+| Their first visit, which needs a key | 40 kB | 3.4 s |
+| A removal, which needs a new key, and here the notices too | 139 kB | 3.9 s |
+| An invitation, if it falls to them to leave the copy | 6.1 MB | 131 s |
 
 If all 300 post after a change, their keys take about 12 MB at the hub. Each recipient downloads only their own wrap of each.
 
 ## How it was checked
 
-`testing/mail-sim` runs real replicas against the hub's real store, with six kinds of lie and two of sabotage. 400 random stories
-passed (`SEEDS=20`). The thief in them shares no code with the mailbox. `crates/tideline-cli/tests/cli/mailbox.rs` has real processes and a power cut.
-Three deliberate breakages each failed a test: sealing for everyone ever named, ignoring doubts, and serving peers before collecting.
+`testing/mail-sim` runs real replicas against the hub's real store, with six kinds of lie and two of sabotage. 1,000 random stories
+passed (`tideline-lab sim --mail`). The thief in them shares no code with the mailbox. `scripts/small/mailbox.jsonl` has the same hub and thief among real peers.
+`crates/tideline-cli/tests/cli/mailbox.rs` has a real hub, and an emulated power cut. Its virtual machine's power was also cut three times, by hand, while a
+laptop posted without pause: a colleague then collected all 221 posts that had been acknowledged.
 
-Nobody but its author has attacked the design, and no cryptographer has read it.
+These deliberate breakages each failed a test: sealing for everyone ever named, ignoring doubts, serving peers before collecting, waiting only 5 s for a
+hub that has answered, ignoring its alarms, leaving applied removals out of a session's preface, and evicting without regard to age or network.
+
+No cryptographer has read the design.

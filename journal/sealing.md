@@ -15,6 +15,15 @@ false piece by pasting one. GCM's tag is now the checksum and its ciphertext nee
 
 ## What it costs
 
+There is no unencrypted build to compare with, so the cipher's time was read from a profile of real peers on two million operations. That counts QUIC's use of it too.
+
+| | AES-GCM takes | Of | Target |
+|---|---|---|---|
+| Opening (`bench start`, 30 trials) | 5 ms | 280 ms on that machine: 2% | a tenth |
+| A catch-up on loopback (`bench catch-up`, 30 trials) | 1 ms, on both laptops together | 60 ms: 2% | a tenth |
+
+Opening decrypts the whole log and the snapshot, so that share will grow as the rest gets quicker.
+
 - **A home that loses both copies of its key loses its logs**, unless its owner has the phrase. Before, they could be read under a new key.
   So a home that has logs never makes itself a new key, and says how to recover.
 - **A log is no longer a file that any home can use.** The lab copied one base log into 300 homes, and now writes each.
