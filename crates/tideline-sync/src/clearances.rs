@@ -60,8 +60,10 @@ impl<D: Disk> Replica<D> {
 
     fn has_waited_enough(&self, waiter: &Waiter, now: Millis) -> bool {
         let since = self.waiting_since(waiter, now);
-        let brings_other_work =
-            |it: &Transfer| it.pack_at.is_some_and(|at| at > since) && !self.holds_mark(waiter);
+        // Whoever brings a first copy brings everything, though in another order than a waiter would.
+        let brings_other_work = |it: &Transfer| {
+            self.is_complete && it.pack_at.is_some_and(|at| at > since) && !self.holds_mark(waiter)
+        };
         self.transfers(now).all(brings_other_work) || now >= since + limits::LONGEST_WAIT
     }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tideline_core::{Anchor, Op, Role, graph::Name};
-use tideline_sim::{Link, fleet::Fleet};
+use tideline_sim::{Link, fleet::Fleet, laptop::Home};
 use tideline_sync::{Message, Millis, Opening};
 
 use crate::office::{Office, ROUND_TRIP, key};
@@ -201,7 +201,37 @@ fn a_laptop_that_returns_to_six_partners_uploads_its_own_work_once() -> Result<(
         Ok((took, uploads.map(|(_, bytes)| bytes).sum()))
     };
     let (alone, six) = (cost_of_return(1)?, cost_of_return(6)?);
-    println!("{six:?} {alone:?}");
+    assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
+    Ok(())
+}
+
+#[test]
+fn a_first_copy_comes_once_from_six_partners_who_are_typing() -> Result<()> {
+    let cost_of_copy = |partners: usize| -> Result<(Millis, usize)> {
+        let (mut office, sam) = (newsroom(0)?, key("sam"));
+        for name in PARTNERS {
+            import(&mut office, name, 1_000_000)?;
+            office.fleet.run(2000)?;
+        }
+        office.start("sam", Home::default());
+        office.fleet.share_line(sam, THIN);
+        for name in &PARTNERS[..partners] {
+            office.fleet.connect(sam, key(name), Opening::Chosen, Link::OFFICE)?;
+        }
+        let began = office.fleet.now;
+        for name in PARTNERS.iter().cycle().take(600) {
+            if office.peer("sam").replica.is_complete() {
+                break;
+            }
+            office.insert(name, Some(0), "x")?;
+            office.fleet.run(100)?;
+        }
+        let took = office.fleet.now - began;
+        office.fleet.run(60_000)?;
+        let downloads = office.fleet.sent_bytes.iter().filter(|((_, to), _)| *to == sam);
+        Ok((took, downloads.map(|(_, bytes)| bytes).sum()))
+    };
+    let (alone, six) = (cost_of_copy(1)?, cost_of_copy(6)?);
     assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
     Ok(())
 }
