@@ -1,6 +1,6 @@
 # The slowest catch-ups
 
-Our benchmark had two peers, no other partner and a plain past. This page is about what it hid. The first two sections were timed on an optimized build and a quiet machine.
+Our benchmark had two peers, no other partner and a plain past. This page is about what it hid. The sections before "A thin line" were timed on an optimized build and a quiet machine.
 The others were mostly timed on a debug build with three times as much work as cores, so trust their ratios, the bytes, and the simulator's clock.
 
 ## One trial in twenty took a quarter of a second
@@ -8,7 +8,7 @@ The others were mostly timed on a debug build with three times as much work as c
 **How we knew.** On a quiet machine, `catch-up --flood --typing 20` had a median of 33 ms and a p99 of 242. A keystroke meanwhile took up to 230 ms, where `e437d16` had taken 68.
 Amid three newcomers a catch-up took 0.7 to 1.8 s.
 
-We suspected the index of sentence records, snapshots, and the flooder's signatures. **All three guesses were wrong.** What settled it in one run was a timeline: a build in which
+We suspected the index of sentence records, snapshots, and the flooder's signatures. **None of the three was the cause.** What settled it in one run was a timeline: a build in which
 some forty functions appended their start, duration and processor time to one file for all the processes, read at the slowest trials. A profile had shown nothing, since each cause is rare.
 
 | Found in the timeline | Cause | Cure |
@@ -32,6 +32,9 @@ The last row also gained from mending the benchmark: on eight cores, one newcome
 | Make packs on another thread, from a copy | Choosing needs the session, and the simulator could no longer run the real code. On two cores the work would still compete. |
 | Run a keystroke ahead of saving the inventory | It gains 3 ms, but a removal could then be seen before it is listed |
 
+The records' index did turn out to cost something, once records had grown: a user's first keystroke in a sentence that a colleague had just changed spent 38 ms indexing all of each author's
+records. They are now indexed 512 at a time, and it takes about 20 ms, once.
+
 **What is left of a keystroke's wait** is one step that cannot be put aside. The longest are the end of taking a pack with a removal in it (admission 1 ms, encoding 1.5, fsync 1,
 deciding 1.5, and the inventory's four fsyncs 3), and a background pack at 10 ms. To reach one fsync and 3 ms, a keystroke would have to be signed on a dossier that another thread is changing.
 
@@ -42,6 +45,13 @@ deciding 1.5, and the inventory's four fsyncs 3), and a background pack at 10 ms
 The author held the work back from five members, so that the sixth would pass it on. Those five had asked the author for everything, and so did not pull from the sixth. Each waited for the other until the hold
 ran out, and then the author uploaded it again. A member now stops counting on a partner who gives up its clearance. An early pack had also not counted as an upload, so the work went to two members at once.
 With both cures it takes 180 to 220 ms, and 4.9 to 5.9 s.
+
+## A first copy from several partners at once
+
+**How we knew.** In the full-size script of faults, a wiped laptop with seven partners on the hotel link took 39 s and 52 MB. The simulator then showed 2.5 copies with six partners, where one partner sends one.
+
+Each partner holds the history in its own order of arrival, and names its bulk by the first operation in that order. The source's next pack seldom holds that one, so it seemed to be bringing something else, and a second
+sender was cleared. That test is no longer made during a first copy, whose source brings everything: 1.11 copies. **It is still made on a long return**, since a flooder could otherwise keep his clearance for 20 s.
 
 ## A thin line got an import from everyone
 
@@ -96,7 +106,8 @@ An edit that really is anchored in junk waits for as much of it as it needs.
 
 **The last column** is mostly the junk that the removal's author had seen, which every peer must take in: up to 160 MB. An optimized build took 26 s, with sixteen peers on eight cores. Several seconds of that were the
 benchmark's own, which hashed all that text on each peer in turn at every look. It now waits for the removal to be applied, and compares digests afterwards. The rest was pasted text read a character at a time,
-five or six times for each pack. It now takes about 5 s.
+five or six times for each pack. It now takes 5 to 6 s if the removal comes after ten seconds of flood, and **8 to 10 s** if it comes after three: peers that have not yet applied it go on
+relaying junk which it will exclude. Holding that back would leave the admin as the only source of the rest, so we did not. The machine is saturated throughout, and the attacker's eight copies share it.
 
 The same order of sending cures a laptop that took junk from someone since removed: simulated on the field link, 1.4 s with 5 MB of junk and without,
 against 6.7 s in order of arrival. Our first test of this passed without the cure, because all of the honest work was in the early pack.
@@ -121,6 +132,9 @@ has come, so each side sent the other every permission operation that there had 
 | Now | 17 kB | 17 kB |
 
 On real peers, after 300, a catch-up fell from 555 kB to 177, where a known colleague takes 150. It still costs some round trips more.
+
+**Tips still grow with the past**, for any colleague, since they name the log of everyone who ever wrote. With a known colleague and a new one, a catch-up took 97 and 127 kB after 100 people had left, and 161 and 217 kB after 1,200.
+Those logs could be summarised, but two peers who differ by a removal would then disagree about which they are, and each catch-up would pay a round trip to find out.
 
 ## Padding
 
