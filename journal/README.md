@@ -30,7 +30,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [The lane](lane.md) | A revocation is enforced before its content comes |
 | [One roster for access](access-roster.md) | A notice means what its operation means, and a person settles one whose content never comes |
 | [Setting junk aside](setting-aside.md) | After a removal the log is rewritten without the junk; memory is left alone until the next load |
-| [Hubs](hubs.md) | A peer keeps its own link to every hub, and asks who is present before it dials |
+| [Hubs](hubs.md) | A peer keeps its own link to every hub, and asks who is present before it dials; a hub shares itself out by host |
 | [Transport](transport.md) | QUIC from iroh, and keeping the emulator in its path |
 | [Congestion](congestion.md) | The library's CUBIC, shielded from random loss, in place of a controller that starved it |
 | [Lost packets](lost-packets.md) | What each lost packet costs a catch-up; the handshake's last costs most |

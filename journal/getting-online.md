@@ -20,15 +20,19 @@ The clock starts just before the laptop is given its address, and nobody tells i
 who is offline, as a real address book does. The clock stops when it and one colleague hold both sides. Then everybody's digest is checked.
 A trial fails if the laptop's work got out before the clock started.
 
-## Where 1.25 s goes
+## Where the time goes
 
-| | ms |
-|---|---|
-| The system's news of a new network settles, in the library that watches it | 250 |
-| TCP, TLS and WebSocket to the hub | 280 |
-| The roll call | 160 |
-| The QUIC handshake, through the hub | 160 |
-| The catch-up, which has not left the hub yet | about 400 |
+| | At first, ms | Now |
+|---|---|---|
+| Noticing the new network | 250 | 10 |
+| TCP, TLS and WebSocket to the hub | 280 | the same |
+| The roll call | 160 | the same |
+| The QUIC handshake, through the hub | 160 | the same |
+| The catch-up, which has not left the hub yet | about 400 | the rest, about 250 |
+
+The library that watches the network waits for a quarter of a second of calm. A second one, which reports addresses at once, now rings first, and the old one
+still reports routes. What is left is three round trips to the hub and three or four through it. Dialling the last partner without waiting for the roll call
+would save one, but only when that partner is still online, which does nothing for the worst case. We did not build it.
 
 The direct path comes too late to help a catch-up, so a hotel is no slower than a home. All but the first line grow with the round trip.
 
@@ -79,10 +83,36 @@ parcels that it already held. A profile showed the dossier's thread walking the 
 So streams still wait for the whole collection. It runs beside the roll call and the handshake, and is work that the catch-up would do anyway.
 The benchmark's laptops are editors, so the admin's case is reasoned and not measured.
 
+## The p99, on a quiet machine
+
+| Case | Before | Cause | Remedy |
+|---|---|---|---|
+| The lid, in about one trial of three on some networks | 2.05 s | Two tasks heard of the new network in either order. If the visit to the mailbox began first, it did not count as made there, and streams waited out their 1.5 s. | Visits restart only after the network is noted |
+| A sleep of 2 to 3 s, while relayed | 2.6 to 3.0 s | It was too short to count as a change of network, and the ping's 2 s began only on waking | A gap of 1 s pings each hub, which has two round trips and 150 ms to answer |
+
+Counting such a gap as a change of network would have been simpler, and would close every connection whenever the machine stalls for a second.
+
+## 270 online
+
+No trial finished within 30 s, and we had suspected the machine. A quiet one of eight cores did the same, with every core busy before the trial began.
+
+| Found | By | Remedy |
+|---|---|---|
+| A dial that took 400 ms was joined by another. A relayed handshake on a busy machine takes longer, so slow peers dialled more and grew slower. | A profile full of handshakes | Wait for a member who has answered the roll call |
+| Every handshake used P-384, a seventh of all processor time | The same profile | Offer only X25519 |
+| Gossip that overtook a busy peer's hello closed the stream as a violation, 27 times in a minute | The peers' logs | Deal with gossip first |
+| The hub and the backbone each got the share of one process among 270. Pings went unanswered, and 270 clients made 1,750 connections. | The hub's TCP counters | The benchmark lowers the colleagues' priority, and lets them settle |
+
+**The first two remedies alone did not help**: the trial still timed out. One finished, in 1.3 s, once the hub had the processor that a real one would have, and the colleagues 30 s to take their side of the work.
+With 15 s, and every remedy, three took 3.2, 1.0 and 1.2 s, at a load of about 300.
+So the last row was the machine's fault, and the others ours. A hub that is really that slow would still make its clients reconnect.
+
+**A wrong turn.** We first only moved X25519 to the head of the list. The server picks the strongest group that is offered at all, so it asked every caller to begin again.
+That cost a round trip to the hub and one through it, which exactly hid the 250 ms that we had just gained. The restart, which should not have changed, gave it away.
+
 ## What remains
 
-- **A restart** is the slowest case. It loads the dossier and only then visits the mailbox, for which its streams wait.
-- **A line that drops for two to five seconds.** The connection survives, and is slower than a new one would be. It probes once a second,
+- **A line that drops for two to five seconds.** The connection survives, and is slower than a new one would be. It takes up to 3.1 s. It probes once a second,
   and we suspect its collapsed window for the rest. Closing it when a hub says that its peer has come back would be quick, and would let
   a hub cut direct connections at will.
 - **With no hub, a member who has never answered before and comes online later** is found only by a sweep of the roster. At first there was one

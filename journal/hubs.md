@@ -46,20 +46,34 @@ and never sees the caller's address, so the hub accepts connections itself. A to
 a stranger in the same café would have emptied the members' bucket. Instead the first TLS message carries a knock, and the lobby pushes out those without one.
 Address discovery has no room for a password, and answers only hosts that have a client.
 
+## Someone who has the address
+
+A removed member keeps the hub's address, and keys cost him nothing. iroh's relay server, which the hub first embedded whole, limits only the bytes of
+each connection. Reading it showed three ways to starve others: thousands of connections that each send the smallest packets; taking every place; and keeping
+one laptop's queue full, which drops its colleagues' packets and, after two seconds, its connection.
+
+| Way | Why not, or why |
+|---|---|
+| Admit only members' keys | The hub knows of no dossier, and a newcomer is nobody's member yet |
+| A token bucket for each host | Any rate that spares the hub also throttles a newsroom behind one router, on a hub that is idle |
+| Wrap each stream and keep iroh's server | It can pace senders, but the single queue of each receiver is private to it |
+| **Keep iroh's handshake and frames, and pass packets on ourselves** | About 650 lines. Nothing is limited while there is enough of it. |
+
+Each read of a socket takes a turn, and a host may read 4 kB in each round of the scheduler. At first it had 16 reads of any size, but a flooder's read holds a hundred
+packets and a laptop's one, so the clients of `bench hub --flooders 100`, which share a host, waited 160 ms at the median. Now they wait 5.
+The turn is at the socket and not at the frame, so that it also pays for
+handshakes and for junk that never becomes a frame. Each receiver has a self-clocked fair queue, and the kernel is allowed only 16 kB beyond it, or the
+flood would simply wait there. A full hub evicts from the host that has most.
+
+A laptop had the same weakness: its lobby counted all who came through a hub as one source, so fresh keys pushed out a colleague's handshake. It now tells them apart.
+
 ## What a hub carries
 
 Between two real peers, the hub passes 4.3 packets for each edit while they are relayed. The brief's peak, with 10,000 laptops online and every pair
 relayed, is then about 40,000 packets a second. `tideline-lab bench hub` raises such a load on a hub confined to two cores until its p99 passes 100 ms.
 
-| Packets a second, 10,000 clients | Cores busy | p99 | Lost |
-|---|---|---|---|
-| 10,000 | 0.44 | 16 ms | 0 |
-| 20,000 | 0.62 | 17 ms | 0 |
-| 30,000 | 1.00 | 654 ms | 0 |
-| 40,000 | 1.36 | 1.9 s | 0 |
-
-**That misses the brief's peak.** All 10,000 connected in 10 to 12 s, and the hub's memory peaked at 277 MB. These are single steps of 3 s, from two runs, on 32 cores with a load
-average over 110. The hub never got its two cores, so the limit on a quiet machine is unknown; 34 µs a packet suggests about 58,000. The runs predate the cure for the pings described below.
+It carries that peak on about 1.4 cores, and not much more: [Performance](../docs/PERFORMANCE.md#one-hub) has the figures. Passing packets on ourselves changed
+the cost of one by less than the noise.
 
 The benchmark's first version lost 4% of its packets at the lowest
 load, probably because its clients answered no pings until all had connected.
@@ -98,7 +112,6 @@ These were tried through the command line, between namespaces with address trans
 ## What remains
 
 - A connection that stays relayed still costs its hub 2.1 packets a second while idle.
-- A relay's URL is shown whole in `status`, with any password that an admin put in it.
-- Whoever has the address can overload the hub, and the only remedy is a new address.
+- Whoever has the address gets a share for each host that he commands, and can slow those behind his own router. Nothing shares out the hub's own line.
 - A plain relay's certificate is checked against the system's store as it was when first needed.
 - A member who is away while every hub is replaced needs a fresh ticket.
