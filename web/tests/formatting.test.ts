@@ -63,8 +63,12 @@ test("the toolbar and the shortcuts format, and add no character", async ({ offi
   );
   await expect(sheet(bens).locator("strong")).toHaveText("twice");
   await expect(sheet(bens).locator('[data-label="(a)"]')).toHaveText("cash");
+  await press(bens, "Outline");
+  await press(bens, "Pier 🌊");
+  await bens.keyboard.type("The ");
+  await expect(bens.getByRole("complementary", { name: "Outline" })).toHaveText("The Pier 🌊");
   await visit(bens, "History");
-  await expect(bens.locator(".past .heading")).toHaveText("Pier 🌊");
+  await expect(bens.locator(".past .heading")).toHaveText("The Pier 🌊");
 });
 
 test("a table and a footnote are made by keyboard, and a click finds its cell", async ({

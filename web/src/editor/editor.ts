@@ -24,6 +24,7 @@ import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
 import { composition, disturbsComposition } from "./composition";
 import { type AtCursor, formattingAtCursor } from "./cursor";
+import { type Heading, headingsOf } from "./headings";
 import { History } from "./history";
 import {
   authorship,
@@ -135,6 +136,18 @@ export class Editor implements Screen {
       effects: EditorView.scrollIntoView(anchor, { y: "center" }),
     });
     this.view.focus();
+  }
+
+  headings(): Heading[] {
+    return this.view ? headingsOf(this.view.state) : [];
+  }
+
+  revealHeading(index: number) {
+    const anchor = this.headings()[index]?.start;
+    if (anchor === undefined) return;
+    const effects = EditorView.scrollIntoView(anchor, { y: "start" });
+    this.view!.dispatch({ selection: { anchor }, effects });
+    this.view!.focus();
   }
 
   /** Goes to a comment: where its mark has moved to, or failing that where it last was. */

@@ -38,7 +38,9 @@ export const shortcuts: KeyBinding[] = [
   { key: "Enter", run: newParagraph, shift: newParagraph },
   { key: "Tab", run: moveByCell(1), shift: moveByCell(-1) },
   { key: "Tab", run: indent(1), shift: indent(-1) },
-  { key: "Backspace", run: keepCells(-1) },
+  ...["", "Shift-", "Mod-", "Alt-"].flatMap((held) => [
+    { key: `${held}Backspace`, run: keepCells(-1) },
+    { key: `${held}Delete`, run: keepCells(1) },
+  ]),
   { key: "Backspace", run: removeStyle },
-  { key: "Delete", run: keepCells(1) },
 ];

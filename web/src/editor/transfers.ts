@@ -73,7 +73,7 @@ export async function addPictures(view: EditorView, dossier: Dossier, files: Fil
     for (const file of files) insertPicture(await attachPicture(dossier, file))(view);
     tell(
       dossier,
-      "Each picture is also an exhibit, exactly as it was: with the place where it was taken, if it had that.",
+      "Pictures are also kept under Exhibits, unaltered. A photograph may record where it was taken.",
     );
     view.focus();
   } catch (error) {
@@ -98,10 +98,10 @@ function insertion(
   // The first paragraph brings its style only to the start of a line.
   const own = shiftSpans(spans, from).filter((span) => span.from > from || from === line.from);
   const wanted = [...cleared, ...own];
-  const lastStart = text.lastIndexOf("\n") + 1;
-  // What followed on the line keeps its style, if the text ends by beginning a line for it.
-  if (text && lastStart === text.length && to < state.doc.lineAt(to).to)
-    wanted.push(styleSpan(end, styleOf(state, state.doc.lineAt(to))));
+  // Whatever followed on the line keeps its style.
+  const [last, lastStart] = [state.doc.lineAt(to), from + text.lastIndexOf("\n") + 1];
+  if (text && to < last.to && (lastStart > from || from === line.from))
+    wanted.push(styleSpan(lastStart, styleOf(state, last)));
   return {
     changes: { from, to, insert: text },
     selection: { anchor: end },

@@ -20,6 +20,7 @@ import { Comments } from "./Comments";
 import { warnOfCollisions } from "./ExportWarning";
 import { deleteDocument, Gone, renameDocument } from "./Filing";
 import { FormatBar } from "./FormatBar";
+import { Outline } from "./Outline";
 import type { Within } from "./Shell";
 
 export interface AtDesk extends Within {
@@ -32,6 +33,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const isOpen = editor?.isOpen.value;
   const showsAuthors = !!editor?.showsAuthors.value;
   const [showsComments, setShowsComments] = useState(false);
+  const [showsOutline, setShowsOutline] = useState(false);
   const document = dossier.document(id);
   const isGone = dossier.documents.value?.every((listed) => listed.id !== id);
   const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
@@ -62,6 +64,13 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
         </h1>
         {editor && <Company dossier={dossier} editor={editor} />}
         <div class="tools">
+          <button
+            class="quiet"
+            aria-pressed={showsOutline}
+            onClick={() => setShowsOutline(!showsOutline)}
+          >
+            Outline
+          </button>
           <button
             class="quiet"
             aria-pressed={showsAuthors}
@@ -96,6 +105,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       )}
       <div class="desk-body">
         <div ref={sheet} class="sheet" />
+        {isOpen && showsOutline && <Outline editor={editor} />}
         {editor && collisions.total > 0 && (
           <Collisions dossier={dossier} surface={editor} {...collisions} />
         )}

@@ -94,8 +94,10 @@ export async function tour(
   await press(page, "File");
   await within("authors");
   await press(page, "Authors");
+  await press(page, "Outline");
   await press(page, "Format");
   await within("format");
+  await press(page, "Outline");
   await press(page, "Link");
   await within("link");
 
