@@ -81,5 +81,5 @@ layout, painting and CodeMirror. Skipping the parse for edits off screen made no
   edit only once they sign something after it, so in a large dossier edits look provisional for longer than they are.
 - Evidence of an earlier version runs on to the next stored signatures, and so may hold later edits. The editor says
   how many.
-- Only Chromium is tested. Where there is none, `make test` runs the editor's tests that need no browser and says that
+- Only Chromium is tested, though the tests of typing and formatting [were once run in Firefox](formatting.md#wrong-guesses). Where there is no Chromium, `make test` runs the editor's tests that need no browser and says that
   it left out the rest; with `CI` set, it fails.

@@ -47,6 +47,8 @@ Everything comes in as HTML: the clipboard's, markdown-it's or Mammoth's. The pa
 ## Wrong guesses
 
 - Typing over a selection was left to the browser, which tried to keep its look with inline styles. The page's policy refused them, and the random test noticed.
+- A link was made while its dialog was still open. Chromium left the cursor where we put it, and Firefox put it back before the link. Playwright cannot yet drive
+  an ordinary Firefox without a patch, so that was one run by hand, without input methods, pasting from outside or downloads.
 - An edit that only formats can shrink to nothing while it is in flight. Dropping it from the queue, as is done with an empty change of text, would take the peer's answer for that of the next edit.
 
 ## Known limits

@@ -23,6 +23,12 @@ async function keys(page: Page, ...all: string[]) {
   for (const key of all) await page.keyboard.press(key);
 }
 
+/** A colleague's cursor can cut an element in two, so the words of all that match are joined. */
+function expectWords(page: Page, selector: string, words: string) {
+  const joined = async () => (await sheet(page).locator(selector).allTextContents()).join("");
+  return expect.poll(joined).toBe(words);
+}
+
 test("the toolbar and the shortcuts format, and add no character", async ({ office }) => {
   const [ann, ben] = await office.found("", { Ben: "editor" });
   const [page, bens] = [await office.open(ann), await office.open(ben)];
@@ -61,7 +67,7 @@ test("the toolbar and the shortcuts format, and add no character", async ({ offi
     "aria-pressed",
     "true",
   );
-  await expect(sheet(bens).locator("strong")).toHaveText("twice");
+  await expectWords(bens, "strong", "twice");
   await expect(sheet(bens).locator('[data-label="(a)"]')).toHaveText("cash");
   await press(bens, "Outline");
   await press(bens, "Pier 🌊");
@@ -225,15 +231,15 @@ test("a removal excludes formatting, and restoring the text brings its own back"
     "Control+i",
   );
   await dees.keyboard.type("Paid");
-  await expect(sheet(bens).locator("s")).toHaveText("Not");
-  await expect(sheet(bens).locator(".quoted em")).toHaveText("Paid");
+  await expectWords(bens, "s", "Not");
+  await expectWords(bens, ".quoted em", "Paid");
 
   await office.ask(ann, "revoke", { who: dee.key });
   await office.sync(ben, ann);
   await expect(sheet(bens)).toHaveText("Not sold");
   await expect(sheet(bens).locator("s, em, .quoted")).toHaveCount(0);
   await office.ask(ben, "restore", {});
-  await expect(sheet(bens).locator(".quoted em")).toHaveText("Paid");
+  await expectWords(bens, ".quoted em", "Paid");
   expect(await saved(office, ben)).toEqual(["Not <bold>sold</>", "quote: <italic>Paid</>"]);
 });
 
@@ -289,7 +295,7 @@ test("a picture reaches a colleague and Word, and words link to its exhibit", as
   await keys(anns, "Shift+Home", "Control+k");
   await anns.getByLabel("Or an exhibit").selectOption("pier.png");
   await agree(anns, "Apply");
-  await expect(sheet(bens).locator(".link")).toHaveText("See it");
+  await expectWords(bens, ".link", "See it");
   await expect(sheet(bens).locator(".picture img[alt=Picture]")).toHaveJSProperty(
     "naturalWidth",
     300,
@@ -321,7 +327,7 @@ test("a restored version and a moved dossier keep their formatting", async ({ of
   await expect.poll(async () => (await saved(office, ann))[0]).toBe("quote: <underline>Pier</>");
   await office.ask(ann, "versions", { restore: { document, version: String(version) } });
   expect(await saved(office, ann)).toEqual(first);
-  await expect(sheet(page).locator("em")).toHaveText("Paid");
+  await expectWords(page, "em", "Paid");
 
   await office.ask(ann, "move", {});
   office.dossier = (await office.ask(ann, "status")).moved.to;
@@ -333,7 +339,7 @@ test("words that a colleague only struck through are among what changed", async 
   const [anns, bens] = [await office.open(ann), await office.open(ben)];
   const first = (await office.ask(ann, "status")).operations;
   await keys(bens, "Control+Shift+ArrowLeft", "Control+Shift+x");
-  await expect(sheet(anns).locator("s")).toHaveText("sold");
+  await expectWords(anns, "s", "sold");
   await visit(anns, "History");
   await press(anns, "Compare");
   await anns.getByRole("slider", { name: "From" }).fill(String(first));

@@ -13,8 +13,8 @@ The north pier changed hands in March, **without a public tender**. The buyer, M
 
 ## What we can prove
 
-- The deed is dated 14 March.
-- The council met to approve it on the 16th.
+1. The [deed](https://example.org/deed) is dated 14 March.
+2. The council met to approve it on the 16th.
 `);
 const STORY = `${text}\n`;
 const PRICE = "The price was four million, about a third of the last valuation. ";
@@ -113,7 +113,7 @@ test("a removal in mid-edit", async ({ office }) => {
   await take(bens, "removal");
   await visit(bens, "Read what went");
   await expect(bens.locator(".card mark")).toBeVisible();
-  await bens.setViewportSize({ width: 1200, height: 470 });
+  await bens.setViewportSize({ width: 1200, height: 520 });
   await take(bens, "excluded");
 });
 

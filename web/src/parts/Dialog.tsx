@@ -8,7 +8,9 @@ export function openDialog(title: string, content: ComponentChildren) {
   current.value = { title, content };
 }
 
+/** The focus is given back at once, so the caller may go on to move it or the cursor. */
 export function closeDialog() {
+  document.querySelector<HTMLDialogElement>('dialog[aria-labelledby="dialog-title"]')?.close();
   current.value = null;
 }
 
