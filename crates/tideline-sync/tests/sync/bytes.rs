@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result};
 use tideline_core::Role;
-use tideline_sim::Link;
 use tideline_sync::{Message, Opening};
 
 use crate::office::{Office, key, tips};
@@ -58,17 +57,15 @@ fn a_receipt_for_the_tips_of_an_earlier_epoch_confirms_nothing() -> Result<()> {
 }
 
 #[test]
-fn keystrokes_that_wait_behind_a_bulk_are_not_pulled_as_well() -> Result<()> {
+fn an_author_does_not_offer_the_edits_that_they_push() -> Result<()> {
     let mut office = Office::of_editors(&["bob"])?;
-    for nth in 0..600 {
-        office.insert("ann", Some(0), &key(&nth.to_string()).to_string())?;
-    }
-    office.fleet.connect(key("ann"), key("bob"), Opening::Requested, Link::FIELD)?;
-    for _ in 0..60 {
-        office.insert("ann", Some(1), "x")?;
-        office.fleet.run(50)?;
-    }
-    office.converge(&["ann", "bob"], 10_000)?.context("no agreement")?;
-    assert_eq!(office.progress("bob", "ann").rounds, 1);
+    office.connect("ann", "bob")?;
+    office.fleet.run(1000)?;
+    let record = office.record();
+    office.write("ann", "x")?;
+    office.fleet.run(500)?;
+    assert!(office.agree(&["ann", "bob"]));
+    let is_offer = |(to, message): &(_, _)| *to == key("bob") && matches!(message, Message::Got(_));
+    assert!(!record.take().iter().any(is_offer));
     Ok(())
 }
