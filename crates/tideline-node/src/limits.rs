@@ -143,8 +143,8 @@ pub const SHUFFLE: Duration = Duration::from_secs(90);
 /// A connection with no stream for this long is closed.
 pub const UNUSED_CONNECTION: Duration = Duration::from_secs(5);
 
-/// A stream offers addresses this long after it opens, so as not to delay its catch-up, and then at
-/// most so often.
+/// A stream offers addresses this long after it opens, so as not to delay its catch-up, and then after
+/// such a pause for each partner that the dossier has.
 pub const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
 /// How many address records go in one frame.
 pub const GOSSIP_RECORDS: usize = 32;

@@ -1,8 +1,10 @@
 //! Address records spread among a dossier's members on its streams, whether it is open or not.
 //!
 //! Each side begins with its own record and a few of the others', and from then on passes on
-//! whatever it learns. Whoever learns much from a frame asks for another few, so a newcomer soon
-//! knows most members. A member whom nobody can find would be cut off by one lost address book.
+//! whatever it learns. Whoever learns of many members from a frame asks for another few, so a newcomer
+//! soon knows most. A member whom nobody can find would be cut off by one lost address book.
+
+use std::time::Duration;
 
 use tideline_core::{
     Key, Malformed, OpId,
@@ -56,12 +58,18 @@ impl Gossip {
             let offered = self.offered;
             _ = self.edition.wait_for(|&edition| Some(edition) != offered).await;
             sleep_until(self.next_offer).await;
-            self.next_offer = Instant::now() + limits::GOSSIP_PAUSE;
+            self.next_offer = Instant::now() + self.pause();
             self.offered = Some(*self.edition.borrow());
             if let Some(frame) = self.offer(offered, false) {
                 return frame;
             }
         }
+    }
+
+    /// Every partner passes on the same news, so the more there are, the less often each need do it.
+    fn pause(&self) -> Duration {
+        let partners = self.peer.state().dossiers.get(&self.dossier).map(|it| it.streams.len());
+        limits::GOSSIP_PAUSE * partners.unwrap_or_default().clamp(1, limits::ENOUGH_STREAMS) as u32
     }
 
     /// A frame of records, learned after an edition if one is given. There is none for a non-member.
@@ -94,7 +102,8 @@ impl Gossip {
             records.retain(|record| summary.is_member(record.key) && state.book.is_news(record));
         }
         records.retain(Record::is_genuine);
-        let is_curious = records.len() > limits::GOSSIP_RECORDS / 8;
+        let is_unheard_of = |record: &&Record| !self.peer.state().book.knows(record.key);
+        let is_curious = records.iter().filter(is_unheard_of).count() > limits::GOSSIP_RECORDS / 8;
         if !records.is_empty() {
             records.into_iter().for_each(|record| self.peer.state().book.accept(record));
             self.peer.update_hubs();
