@@ -321,9 +321,9 @@ impl Member {
         let (graph, Epoch { holdings, backlog, .. }) = (local.graph, &mut self.epoch);
         for branch in growth.branches.iter().map(|&id| graph.branch(id)) {
             holdings.grew(graph, branch, branch.end_before(growth.first));
-            // Everyone pushes a revocation to every partner, at once.
-            if branch.log == Log::Permissions && local.essentials.cut.contains(graph, branch.tip())
-            {
+            // Everyone pushes a revocation to every partner, at once. Of a bulk, only the notices go so.
+            let is_urgent = branch.log == Log::Permissions && !growth.is_large;
+            if is_urgent && local.essentials.cut.contains(graph, branch.tip()) {
                 backlog.requested.insert(graph, branch.tip());
             }
         }
