@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tideline_core::{Block, Founding, Role, graph::Cut};
+use tideline_core::{Block, Founding, Role, Setting, graph::Cut};
 use tideline_harness::process;
 use tideline_store::Home;
 
@@ -40,6 +40,10 @@ impl Plan {
         for (&member, &key) in shape.members.iter().zip(&keys).skip(1) {
             let is_admin = self.removals_in(dossier).any(|(_, removal)| removal.by == member);
             world.grant(keys[0], key, if is_admin { Role::Admin } else { Role::Editor })?;
+        }
+        for hub in self.workload.hubs_of(dossier) {
+            let listing = world.dossier().now().set(Setting::Hub(hub.clone(), true));
+            world.sign(keys[0], None, |author| author.edit(&listing))?;
         }
         let missed = shape.operations / MISSED;
         let mut earlier = Cut::default();

@@ -135,8 +135,10 @@ impl<'a> Watcher<'a> {
                 self.arrived(number, now);
             }
         }
-        let shape = &self.machine.plan.cast.dossiers[self.replica.dossier];
-        let has_history = notice.operations > shape.operations + shape.members.len();
+        let (plan, dossier) = (&self.machine.plan, self.replica.dossier);
+        let shape = &plan.cast.dossiers[dossier];
+        let settings = plan.workload.hubs_of(dossier).count();
+        let has_history = notice.operations > shape.operations + shape.members.len() + settings;
         if has_history
             && self.awaited.first().is_none_or(|&it| self.edits[it].at >= self.stay.start)
         {

@@ -24,6 +24,8 @@ const PEOPLE_PER_ADVERSARY: usize = 100;
 const PEOPLE_PER_BUSY: usize = 200;
 /// A busy person is in this many dossiers.
 const BUSY_DOSSIERS: usize = 22;
+/// A dossier lists this many hubs, if there are that many.
+const HUBS_A_DOSSIER: usize = 2;
 /// The operations of the yardstick.
 const YARDSTICK_OPERATIONS: usize = 20_000;
 
@@ -57,6 +59,9 @@ pub struct Workload {
     /// The multiples of the peak to try at the end, in search of the limit
     #[arg(long, value_delimiter = ',')]
     pub ramp: Vec<u32>,
+    /// A running hub, as `tideline hub` printed it. Each dossier lists two of those given
+    #[arg(long = "hub")]
+    pub hubs: Vec<String>,
     /// The seconds that the laptops have to start, before the morning. Crowded machines need more
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=3600))]
     pub waking_s: u32,
@@ -92,6 +97,11 @@ impl Workload {
     /// The secret of a person's key.
     pub fn secret(&self, person: Person) -> Seed {
         world::secret(self.seed, &format!("person {person}"))
+    }
+
+    /// The hubs that a dossier lists.
+    pub fn hubs_of(&self, dossier: usize) -> impl Iterator<Item = &String> {
+        self.hubs.iter().cycle().skip(dossier).take(self.hubs.len().min(HUBS_A_DOSSIER))
     }
 
     /// Seats everyone in at least one dossier, if there are seats enough.
