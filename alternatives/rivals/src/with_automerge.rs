@@ -73,7 +73,7 @@ impl Rival for Automerge {
 /// The heads that two peers would remember, had they last synced just before the difference.
 fn where_they_parted([here, there]: &[Automerge; 2]) -> Result<Vec<ChangeHash>> {
     let first_new =
-        there.0.get_changes_added(&here.0).into_iter().min_by_key(|change| change.start_op());
+        here.0.get_changes_added(&there.0).into_iter().min_by_key(|change| change.start_op());
     Ok(first_new.context("the sides do not differ")?.deps().into())
 }
 
