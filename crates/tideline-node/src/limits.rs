@@ -10,7 +10,8 @@ pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
 pub const SNAPSHOT_LAG: u32 = 30_000;
 /// It waits for this long a pause in the user's work and in new operations, or for the dossier to close.
 pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
-/// With this many it waits for no pause. A busy dossier has none, and a crash would replay them all.
+/// With this many it waits that long only since the load or the last snapshot. A busy dossier has no
+/// pause, and a crash would have them all replayed.
 pub const LONGEST_SNAPSHOT_LAG: u32 = 250_000;
 /// New operations are listed in the inventory within this long. A removal is listed at once.
 pub const INVENTORY_DELAY: Duration = Duration::from_secs(10);

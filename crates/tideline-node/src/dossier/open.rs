@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use tideline_core::{Author, Dossier, Key, OpId, Refusal, Update, graph::Cut};
@@ -73,6 +73,8 @@ pub struct OpenDossier {
     pub(crate) events: broadcast::Sender<Event>,
     /// How many operations the saved snapshot holds.
     snapshot_covers: u32,
+    /// When it was begun, or loaded.
+    last_snapshot: Instant,
     /// The thread that is writing that snapshot, or that last did.
     snapshot_writer: Option<JoinHandle<()>>,
     pub(crate) damage_records: DamageRecords,
@@ -134,6 +136,7 @@ impl OpenDossier {
             sender: Sender::default(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
+            last_snapshot: Instant::now(),
             snapshot_writer: None,
             has_unsaved_notices: false,
             damage_records,
@@ -395,14 +398,14 @@ impl OpenDossier {
         self.has_unsaved_notices = true;
         self.keep_notices();
         self.await_snapshot();
-        if self.snapshot_pause().is_some() {
+        if self.snapshot_due(Instant::now()).is_some() {
             self.start_snapshot();
             self.await_snapshot();
         }
     }
 
-    /// How long a pause a new snapshot waits for, if the next load would have many operations to replay.
-    pub(crate) fn snapshot_pause(&self) -> Option<Duration> {
+    /// When a new snapshot is due, if the next load would have many operations to replay.
+    pub(crate) fn snapshot_due(&self, last_used: Instant) -> Option<Instant> {
         let lag = self.dossier().graph().end().0 - self.snapshot_covers;
         let is_needed = lag >= limits::SNAPSHOT_LAG
             && self.is_complete()
@@ -410,12 +413,15 @@ impl OpenDossier {
             && !self.set_aside.is_busy()
             && self.snapshot_writer.as_ref().is_none_or(JoinHandle::is_finished);
         let is_urgent = lag >= limits::LONGEST_SNAPSHOT_LAG;
-        is_needed.then_some(if is_urgent { Duration::ZERO } else { limits::SNAPSHOT_PAUSE })
+        is_needed.then_some(
+            if is_urgent { self.last_snapshot } else { last_used } + limits::SNAPSHOT_PAUSE,
+        )
     }
 
     /// Has another thread make a snapshot and save it.
     pub(crate) fn start_snapshot(&mut self) {
         self.snapshot_covers = self.dossier().graph().end().0;
+        self.last_snapshot = Instant::now();
         let (records, copy) = (self.records(), self.dossier().clone());
         self.snapshot_writer = Some(thread::spawn(move || {
             if let Err(error) = records.put(SNAPSHOT, &copy.snapshot(), Durability::Cache) {

@@ -266,7 +266,8 @@ impl OpenDossier {
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
         let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
             .then_some(limits::TIDY_PAUSE);
-        let snapshot = self.snapshot_pause().map(|pause| pause.saturating_sub(last_used.elapsed()));
+        let snapshot =
+            self.snapshot_due(last_used).map(|due| due.saturating_duration_since(Instant::now()));
         timeout
             .chain(tidying)
             .chain(snapshot)
@@ -290,7 +291,7 @@ impl OpenDossier {
 
     fn do_chores(&mut self, last_used: Instant) {
         self.tidy();
-        if self.snapshot_pause().is_some_and(|pause| last_used.elapsed() >= pause) {
+        if self.snapshot_due(last_used).is_some_and(|due| due <= Instant::now()) {
             self.start_snapshot();
         }
     }
