@@ -20,7 +20,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Admission](admission.md) | Each author has two daily quotas, which replaced a total for life and turns |
 | [Spreading](spreading.md) | Edits are pushed along a tree that spans partners drawn at random, and pulled where it fails; revocations are flooded |
 | [The slowest catch-ups](slowest.md) | A receiver clears one sender of a bulk at a time, and small work overtakes it everywhere |
-| [Opening](opening.md) | Narrow pages, an index that is built when asked, and leases on memory for dossiers that open only to catch up |
+| [Opening](opening.md) | A snapshot of the tables themselves, old records left as bytes, and leases on memory for dossiers that open only to catch up |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
 | [Exhibits](exhibits.md) | A setting names an encrypted file, which is fetched on demand from one holder at a time |
 | [Sealing a home](sealing.md) | Every home is encrypted from the start, so a passphrase has only the key to protect |

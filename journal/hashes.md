@@ -53,10 +53,24 @@ The warm catch-up pays for recomputing the ids of what it links. It was timed on
 - **A block that passes its checksum and cannot be decoded** no longer says what it held, so it waits for `accept-loss`. Only a bug makes one.
 - A snapshot is made after 30,000 new operations, not 100,000, since replaying now hashes.
 
+## A first copy, and a start with no snapshot
+
+Both hash the whole history on one thread. Of that thread's time in a first copy, a half went to staging, a quarter to encoding and storing blocks, and a sixth to the
+text. BLAKE3 alone was over a third. Signatures take a fifth as much again, on the other core. **Nothing here was made faster.**
+
+| Option | Why not |
+|---|---|
+| More threads | Each id hashes the one before it, and a benchmarked peer has two cores. Sharing all the work perfectly would still leave 0.87 of the 1.45 s, against a target of 0.7. |
+| Several authors' keystrokes in the lanes of one vector | The library's batched hashing takes only whole blocks, and a keystroke is 105 bytes. We would have to write BLAKE3 ourselves, and put off ids inside a draft, where every check depends on them. It is the one design that could reach the target. |
+| The library's portable code, in place of its vector code | 179 ns a keystroke against 229 on this processor, but only through an interface that it hides |
+| A higher threshold for giving memory back to the system | 7 to 16% quicker in three pairs of runs. But each thread's heap would keep that much, and an idle peer has 1 MB to spare. |
+
+A start with no snapshot is now rarer instead: see [opening](opening.md#when-a-snapshot-is-taken).
+
 ## What it misses
 
-The targets were 12 MB of disk and 30 MB of memory beyond an idle peer's, and it takes 23 and about 50. The log is 7.5 MB, and the
-snapshot 15.5, of which ids are 9.6. When every keystroke is in a new place, every id is a checkpoint and nothing is saved. With 400,000
+The targets were 12 MB of disk and 30 MB of memory beyond an idle peer's, and it takes 25 and [about 37](opening.md). The log is 7.5 MB, and the
+snapshot 17.3, of which ids are 9.6. When every keystroke is in a new place, every id is a checkpoint and nothing is saved. With 400,000
 such keystrokes the disk went from 67 to 65 MB, and memory from 229 to 162 MB for other reasons, against a target of half.
 
 ## Earlier: all or nothing

@@ -21,48 +21,85 @@ Tideline is two real replicas: tips, compression, hashing, signatures, admission
 - Automerge: loading without checking its heads, remembered shared heads, and bundles with no protocol at all;
 - yrs: garbage collection, and both encodings; Loro: its snapshot, and a run with all its lazy work done beforehand.
 
+It also runs on shorter histories, and on three recorded editing sessions, of which one side lacks the last tenth. After opening, each
+library types one character in the middle of the text. Tideline's is also signed and written to the disk.
+
 ## Results
 
-Three fresh seeds, best to worst. Times are processor time, both replicas' added up, with no network, on a machine that
-was busy with other work.
+These are the ranges of [six runs](../docs/performance/rivals.jsonl), over every way that a library has to catch up: three seeds, each twice. Times are processor time, both
+replicas' added up, with no network. Four such runs or benchmarks shared a virtual machine of eight cores. The difference is 20,000 operations, or 2,000 in the shortest history.
 
-| Catch-up | Time | Times ours | Bytes | One-way trips |
+| Catching up, ms | Tideline | yrs | Loro | Loro, just loaded | Automerge |
+|---|---|---|---|---|---|
+| 2,000,000 | 33–52 | 32–51 | 216–342 | 8,220–14,000 | 846–1,830 |
+| 200,000 | 34–49 | 4.9–8.8 | 131–227 | 275–451 | 155–293 |
+| 20,000 | 8.6–13 | 0.4–0.7 | 21–24 | 30–34 | 23–29 |
+| `automerge-paper` | 16–19 | 4.2–5.5 | 2.8–3.7 | 16–26 | 167–206 |
+| `json-crdt-patch` | 4.0–4.7 | 0.7–1.2 | 1.0–1.4 | 3.7–5.3 | 49–65 |
+| `friendsforever` | 2.2–3.0 | 0.2–0.5 | 1.5–1.6 | 4.5–5.8 | 15–18 |
+
+| Sent, kB | Tideline | yrs | Loro | Automerge |
 |---|---|---|---|---|
-| **Tideline**, having met | **23–24 ms** | 1 | 117–120 kB | 2 |
-| **Tideline**, never met | 23–30 ms | 1.0–1.3 | 117–120 kB | 3 |
-| yrs, second encoding | 31–35 ms | 1.3–1.5 | 128 kB | 3 |
-| yrs, first encoding | 31–34 ms | 1.3–1.5 | 218–219 kB | 3 |
-| Loro, warm | 207–277 ms | 9–12 | **37 kB** | 3 |
-| Loro, just loaded | 11.5–11.9 s | 490–510 | 37 kB | 3 |
-| Automerge, bundles, having met | 1.07–1.20 s | 46–51 | 42–43 kB | 2 |
-| Automerge, sync, having met | 1.08–1.39 s | 46–59 | 88–90 kB | 3 |
-| Automerge, sync, never met | 1.30–1.57 s | 55–67 | 328–330 kB | 3 |
+| 2,000,000 | 62–66 | 127–219 | 37 | 43–331 |
+| 200,000 | 68–69 | 37–47 | 35–36 | 41–114 |
+| 20,000 | 19–21 | 6.2–7.1 | 6.0–6.3 | 5.8–13 |
+| `automerge-paper` | 13 | 17–30 | 14 | 17–19 |
+| `json-crdt-patch` | 7.1 | 7.0–12 | 4.9 | 6.6–7.5 |
+| `friendsforever` | 5.4 | 3.6–5.1 | 2.7 | 3.5–8.4 |
+
+| File to text, ms | Tideline | yrs | Loro | Automerge |
+|---|---|---|---|---|
+| 2,000,000 | 86–120 | 399–473 | 15–70 | 2,990–4,120 |
+| 200,000 | 12–19 | 18–38 | 1.9–2.7 | 201–311 |
+| 20,000 | 6.5–9.5 | 1.9–2.6 | 0.7–0.9 | 25–28 |
+| `automerge-paper` | 7.2–8.7 | 12–14 | 1.8–2.2 | 236–456 |
+| `json-crdt-patch` | 4.4–5.6 | 3.5–4.5 | 0.8–1.1 | 117–165 |
+| `friendsforever` | 3.0–5.2 | 1.1–1.9 | 0.7–0.9 | 27–30 |
+
+| The first keystroke after that, ms | Tideline | yrs | Loro | Automerge |
+|---|---|---|---|---|
+| 2,000,000 | 9.2–38 | 17–22 | 3,740–6,330 | 88–135 |
+| 200,000 | 1.2–2.1 | 0.2–2.0 | 44–78 | 6.0–13 |
+| 20,000 | 0.9–1.4 | 0.02–0.04 | 1.0–1.6 | 0.6–1.0 |
+| `automerge-paper` | 0.9–1.6 | 0.2–0.4 | 16–24 | 0.3–0.4 |
+| `json-crdt-patch` | 0.9–1.4 | 0.04–0.1 | 3.2–5.2 | 0.1–0.3 |
+| `friendsforever` | 0.8–1.5 | 0.02–0.08 | 1.5–2.6 | 0.3 |
+
+| Memory after that keystroke, MB | Tideline | yrs | Loro | Automerge |
+|---|---|---|---|---|
+| 2,000,000 | 49–56 | 50–51 | 39 | 323–334 |
+| 200,000 | 15–16 | 11 | 12 | 40–41 |
+| 20,000 | 11–12 | 6.1–6.4 | 8.6–8.8 | 11 |
+| `automerge-paper` | 13–14 | 8.3–8.6 | 10 | 69 |
+| `json-crdt-patch` | 11–12 | 6.8–7.1 | 8.8–9.1 | 38 |
+| `friendsforever` | 11 | 6.2–6.5 | 8.8–9.0 | 10–11 |
+
+| Disk, MB | Tideline | yrs | Loro | Automerge |
+|---|---|---|---|---|
+| 2,000,000 | 25–26 | 3.9 | 5.8 | 3.2 |
+| 200,000 | 3.1–3.2 | 0.4 | 0.6 | 0.3 |
+| 20,000 | 0.6 | 0.04 | 0.07 | 0.03 |
+| `automerge-paper` | 1.9 | 0.2 | 0.2 | 0.1 |
+| `json-crdt-patch` | 0.7 | 0.07 | 0.09 | 0.04 |
+| `friendsforever` | 0.4 | 0.03 | 0.06 | 0.03 |
 
 Tideline also makes the operations durable on both sides, which no rival was asked to do. SQLite and its fsync are left
-out above, and took another 10–34 ms of elapsed time on the shared disk (3.8 ms in the best of the earlier runs).
+out of its catch-up, and took another 4–14 ms of elapsed time. In one earlier run, beside a benchmark that was filling the machine's memory, its opening took 195 ms.
 
-| Opening, in a process of its own | File to text | Saved | Memory afterwards | At most |
-|---|---|---|---|---|
-| Tideline | 163–169 ms | 74 MB | 102 MB | 113 MB |
-| yrs | 223–478 ms | 3.9–4.0 MB | 50 MB | 54 MB |
-| Loro | **18–20 ms** | 5.8 MB | **24 MB** | 24 MB |
-| Automerge | 2.6–3.9 s | **3.2 MB** | 327–338 MB | 529 MB |
+**The aim is met against Automerge on long histories, and missed against yrs.** We are level with yrs at 2 million, where the aim was half, and
+five to ten times slower at 200,000, where it was level. Its cost grows with the history, because every update carries all deletions ever made.
+Ours depends on the difference alone.
 
-**The aim is met against Automerge and Loro, and only narrowly against yrs.** Count our fsync, which yrs does not do, and
-the two are level, or yrs is ahead.
-
-One more run at `4ede672`, on a quieter machine, told the same story a little more kindly: 17–19 ms for Tideline and 3.6 more to
-write, 28 for yrs, 184 for Loro and 957–1,215 for Automerge. Opening took 141, 230, 16 and 2,116 ms.
+**We have become slower.** The same catch-up took 23–30 ms before records, salts and recomputed ids, and before short witnesses halved its bytes. The rivals' times have
+barely moved, so it is not the machine. One profile was flat: of 232 samples, 43 were in reading and hashing records, 38 in signatures, 46 in encoding and storing the block, 26 in
+making the pack and 17 in deciding. We did not time the changes one by one.
 
 **Where the rivals win:**
 
-- **yrs, on shorter histories, by far.** With 200,000 keystrokes of history and the same difference it took 4 ms, and we
-  still took 25 (one run). Its cost grows with the history, because every update carries all deletions ever made. Ours
-  depends on the difference alone, and at 2 million the lines have only just crossed.
-- **Loro and Automerge's bundles, on bytes, by three times.** Of our 120 kB, 48 are the signatures that go with the
-  revocation (`journal/signatures.md`) and 23 are tips and receipts.
-- **All three, on disk, by 13 to 23 times; Loro and yrs on memory.** Ids are 64 MB of both (`journal/hashes.md`).
-- **Loro, on opening, by nine times.** And in five earlier runs yrs opened in 184–262 ms, so our lead there is slight.
+- **yrs and a warm Loro, on every recorded session.** yrs is three to ten times as quick. We hash each keystroke, and they hash nothing.
+- **Loro, on bytes**, by 1.7 times at 2 million. It was three.
+- **All three, on disk, by 4 to 8 times** at 2 million. [Ids](hashes.md) are 9.6 MB of our 25, and the text and the signatures are in both the log and the snapshot.
+- **Loro, on opening.** But it puts its work off: from a file to a first keystroke it takes 3.8 s or more, yrs 0.4 s, and Tideline 0.1 to 0.15.
 
 ## What each does
 
@@ -71,7 +108,7 @@ write, 28 for yrs, 184 for Loro and 957–1,215 for Automerge. Opening took 141,
 | Proves who wrote what, and enforces removals | yes | no | no | no |
 | Hashes what it receives | each keystroke | each change | no | a checksum |
 | Keeps deleted text, and shows old versions | yes | yes | not as set here | yes |
-| Rich text, maps, lists | no | yes | yes | yes |
+| Rich text, maps, lists | rich text | yes | yes | yes |
 | When an author restores a backup and types on | converges | fails: "duplicate seq" | diverges, no error | diverges, no error |
 
 The last row is measured, in every run, on a history of 20,000.
