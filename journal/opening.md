@@ -42,7 +42,7 @@ These took turns on a quiet machine. Both builds were optimized but not at link 
 | Of that, allocated after a start from a snapshot | 50 MB | 40 MB | 0.81 |
 | **Disk** | 23.1 MB | **25.5 MB** | **1.1** |
 | A warm catch-up over loopback, one median of 15 | 50 ms | 47 ms | 0.95 |
-| 22 dossiers: one run, and then three | 5.2 s, 436 MB | 2.9–3.1 s, 277–336 MB | 0.56–0.60, 0.64–0.77 |
+| 22 dossiers: one run, and then four | 5.2 s, 436 MB | 2.9–3.1 s, 277–342 MB | 0.55–0.60, 0.64–0.78 |
 
 We have not found why a replay is slower: other changes to the engine came with this one. In a release build, a file becomes text in [86–120 ms](rivals.md) on
 the same machine, and the first keystroke takes 9–38 more.
