@@ -36,6 +36,22 @@ that the peer holds, and draws only the screen. What it cost:
 guess wrong. The peer therefore follows each change with the truth about the slots that changed, worked out on a copy, off the dossier's thread. The other way was for the peer to
 compare what the editor wants with what is there, which would put the sweep between a keystroke and its save.
 
+## Speed
+
+`make bench-editor`, the test "a formatted megabyte": 988,000 characters in a dossier of two million operations, with frames unpaced. Three runs of an optimized build
+without link-time optimization, on a shared machine of 32 cores at a load average of 19 to 45, which moved between rows. In milliseconds; misses are in bold.
+
+| | Target | No formatting | A pleading, with 15,250 formats | A flood of 100,000 |
+|---|---|---|---|---|
+| First text, median of 5 | 500 | 267, 232, 272 | 417, 453, 356 | **1,644, 1,430, 1,503** |
+| First text, worst of 5 | 500 | 329, 243, 327 | **593, 576**, 372 | **1,839, 1,911, 1,900** |
+| Keystroke to paint, median, beyond an empty text box's 12.7, 9.2 and 11.6 | 4 | 2.8, **4.7**, 1.8 | 1.8, **8.1**, 3.5 | **6.1, 10.1, 10.1** |
+| The same at p95, beyond 19.8, 10.4 and 18.6 | 4 | 3.8, **8.7**, −0.6 | 2.2, **17.8**, 4.0 | **6.6, 15.4, 13.5** |
+
+The second run's text box was timed in the quietest minute. An earlier run, at a load of 64, took 755 ms to first text with the pleading. Its profile showed the formatting being
+built twice and the screen drawn twice, which are mended, and typing now lengthens a run without rebuilding its chunk. Most of a flood's cost is the peer's sweep and 10 MB of JSON.
+None of this has been measured on a quiet machine.
+
 ## In and out
 
 Everything comes in as HTML: the clipboard's, markdown-it's or Mammoth's. The page's policy forbids the browser's own parser, and we kept it so. htmlparser2 makes no elements, so there is nothing to sanitise.
