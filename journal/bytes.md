@@ -15,7 +15,7 @@ The standard catch-up took 98 kB against a target of 60, for 8 kB of text. We lo
 | Lanes | 4.8 | 4.8 |
 | Hellos, the preview, live keystrokes and the rest | 3.7 | 3.6 |
 
-That is 98 kB then and 76 now, or 79 on average over many trials, so **the target is still missed**. Two earlier steps had brought it down from 155: a lean early pack with short lane
+That is 98 kB then and 76 now, or 80 on average over many trials, so **the target is still missed**. Two earlier steps had brought it down from 155: a lean early pack with short lane
 names and its sections compressed apart (112–125), and then no probing for larger packets and a bit for each tip that is the same (96–111).
 
 ## Short witnesses

@@ -38,7 +38,7 @@ on a direct path of over 250 ms, and once in ten seconds. The hotel's one in a t
 
 On the field link a catch-up with typing made up to 13 requests. A log of frames showed why. An author's keystroke waited on the main stream behind the
 early pack, while the offer of the same keystroke overtook it by the lane, and was duly pulled. An author now does not offer what they are pushing.
-We could not make the simulator show the needless pull, so its test looks for the offer. About one trial in a hundred still makes several requests, which we have not traced.
+We could not make the simulator show the needless pull, so its test looks for the offer. A few trials in a hundred still make a second request, and a rare one many, which we have not traced.
 
 ## A flood filled the link
 
