@@ -8,13 +8,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use cpu_time::ThreadTime;
-use tideline_core::{Anchor, Deed, Dossier, Founding, Key, OpId, Role, Signer, graph::Cut};
+use tideline_core::{
+    Anchor, Deed, Dossier, Founding, Key, OpId, Role, Setting, Signer, graph::Cut,
+};
 use tideline_net::{Config, Connection, Endpoint, FrameReceiver, FrameSender};
 use tideline_node::{Network, OpenDossier, Peer};
 use tideline_sim::worlds::{ANN, OUT, Worlds};
-use tideline_store::Home;
+use tideline_store::{Home, blobs::BlobId};
 use tideline_sync::{Hello, Message, Notice, Query, Tips, credentials, limits};
-use tokio::{net::UdpSocket, time::timeout};
+use tokio::{net::UdpSocket, sync::mpsc, time::timeout};
 
 /// Only so that a failure ends. Nothing here is timed.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -347,4 +349,72 @@ async fn a_removed_admin_pays_each_time_that_his_notices_are_decided() -> Result
     let notices = graph.ledger().entries().skip(dossier.graph().ledger().len() - 1);
     let notices = Message::Notices(notices.filter_map(|it| Notice::of(graph, it)).collect());
     flood(&dossier, |_| vec![notices.clone()]).await
+}
+
+/// A member who says that he holds every exhibit, and answers each request for one with `frames`.
+async fn hold_falsely(
+    endpoint: Endpoint,
+    frames: Vec<Vec<u8>>,
+    asked: mpsc::Sender<()>,
+) -> Option<()> {
+    let (connection, mut streams) = (endpoint.accept().await?, Vec::new());
+    loop {
+        let (mut sender, mut receiver) = connection.accept_stream().await.ok()?;
+        let _header = receiver.receive(limits::FRAME_BYTES).await.ok()??;
+        if receiver.receive(limits::FRAME_BYTES).await.ok()??[0] == 0 {
+            sender.send(vec![1]).await.ok()?;
+        } else {
+            asked.send(()).await.ok()?;
+            for frame in &frames {
+                sender.send(frame.clone()).await.ok()?;
+            }
+        }
+        streams.push((sender, receiver));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_who_lies_or_stalls_neither_spoils_nor_stops_a_fetch() -> Result<()> {
+    let (mut dossier, homes) = (founded()?, tempfile::tempdir()?);
+    let (id, film) = (dossier.id(), Vec::from_iter((0..700_000).map(|it| (it % 251) as u8)));
+    let holders_home = homes.path().join("holder");
+    for nth in 1..=7 {
+        sign(&mut dossier, 0, &Deed::Grant(signer(nth).key(), Role::Reader))?;
+    }
+    let holder = start_with(&holders_home, seed(1), &dossier).await?;
+    let attachment = holder.store_attachment(id, std::io::Cursor::new(film.clone())).await?;
+    let (name, had) = ("film".into(), &mut dossier.graph().whole());
+    let setting = Setting::Exhibit { attachment: Box::new(attachment), name, is_deleted: false };
+    let (edit, founder) = (dossier.now().set(setting), signer(0));
+    let mut author = dossier.author(&founder, 0);
+    author.edit(&edit)?;
+    author.seal()?.commit();
+    let pack = dossier.graph().packs(had, &dossier.graph().whole())?.remove(0);
+    holder.with(id, move |open| open.import(&pack)).await??;
+
+    let blob = BlobId { hash: attachment.hash.0, size_bytes: attachment.size_bytes };
+    let blob = holder.home().blobs(&id.0).open(blob)?.context("it is not held")?;
+    let [first, second, third] = [blob.prove(0)?, blob.prove(1)?, blob.prove(2)?];
+    let flipped = [&second[..second.len() - 1], &[!second[second.len() - 1]]].concat();
+    let lies = [flipped, second[..100_000].into(), second[..10].into(), third];
+    let scripts = lies.map(|lie| vec![first.clone(), lie]).into_iter().chain([vec![first.clone()]]);
+    for (nth, frames) in (2..).zip(scripts) {
+        // The liar is the founder, who attached the file, and so is asked first.
+        let liar = Endpoint::bind(Config::new(seed(0), LOOPBACK.parse()?)).await?;
+        let fetcher = start_with(&homes.path().join(nth.to_string()), seed(nth), &dossier).await?;
+        fetcher.introduce(founder.key(), &[liar.listen_address()]);
+        fetcher.introduce(holder.key(), &holder.addresses());
+        let (asked, mut was_asked) = mpsc::channel(1);
+        tokio::spawn(hold_falsely(liar, frames, asked));
+
+        let exhibit = dossier.now().exhibits().remove(0);
+        timeout(PATIENCE, fetcher.fetch_exhibit(id, &exhibit)).await??;
+        assert!(was_asked.try_recv().is_ok(), "the liar was not asked");
+        let (mut reader, mut copy) = (fetcher.read_attachment(id, &attachment).await?, Vec::new());
+        while let Some(part) = reader.next().await? {
+            copy.extend(part);
+        }
+        assert!(copy == film);
+    }
+    Ok(())
 }

@@ -66,14 +66,22 @@ pub(super) async fn change_exhibit(
 
 impl Service {
     async fn free(&self, dossier: &str, typed: String) -> Result<(), Problem> {
-        let (id, Exhibit { attachment, is_deleted, .. }) =
-            self.find_exhibit(dossier, typed).await?;
-        if !is_deleted && self.peer.survey_holders(id, &[attachment]).await.is_empty() {
+        let copy = self.copy(dossier).await?;
+        let look_up = move || {
+            let attachment = find(&copy, &typed)?.attachment;
+            // Any editor can name a colleague's bytes again under a wrong key, and delete that.
+            let needs_it = |it: &Exhibit| !it.is_deleted && it.attachment.hash == attachment.hash;
+            Ok::<_, Problem>((copy.id(), attachment, copy.now().exhibits().iter().any(needs_it)))
+        };
+        let (id, attachment, is_needed) = self.aside(look_up).await??;
+        if !is_needed {
+            self.peer.remove_attachment(id, &attachment).await?;
+        } else if !self.peer.free_attachment(id, &attachment).await? {
             return Err(Kind::Conflict.because(
                 "no connected colleague has that file, so this may be its only copy",
                 "have one of them fetch it first, or delete the exhibit",
             ));
         }
-        Ok(self.peer.remove_attachment(id, &attachment).await?)
+        Ok(())
     }
 }

@@ -12,11 +12,12 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
+use tideline_core::{Attachment, Setting};
 use tideline_disk_faults::Disk;
 use tideline_harness::{Laptop, Sandbox};
 use tideline_netem::{Host, Link, Network};
 
-use crate::{await_agreement, colleague, connect, founder, refusal};
+use crate::{await_agreement, colleague, connect, founder, refusal, write_unchecked};
 
 /// A file of [`LARGE`] bytes takes two seconds on this.
 const SLOW: Link = Link::new(10, 24_000, 24_000, 0.0);
@@ -195,6 +196,49 @@ fn a_removal_stops_a_transfer_and_the_removed_get_no_more() -> Result<()> {
     assert!(!fetching.wait()?.success());
     assert!(refusal(&dee, "fetch d film copy")?.contains("nobody who holds"));
     assert!(!sandbox.path().join("copy").exists());
+    Ok(())
+}
+
+#[test]
+fn the_last_copy_is_not_freed_under_a_deleted_exhibit_that_names_the_same_bytes() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    ann.run("attach d deed")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    write_unchecked(&sandbox, &mal, |dossier, signer| {
+        let twin = Attachment { key: [0; 32], ..dossier.now().exhibits()[0].attachment };
+        let (attachment, name) = (Box::new(twin), "junk".into());
+        let edit = dossier.now().set(Setting::Exhibit { attachment, name, is_deleted: true });
+        let mut author = dossier.author(signer, 0);
+        author.edit(&edit)?;
+        author.seal()?.commit();
+        Ok(())
+    })?;
+    ann.receive("d", &mal)?;
+    assert!(refusal(&ann, "exhibits d --free junk")?.contains("only copy"));
+    assert!(fetch(&sandbox, &ann, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn two_holders_who_free_a_file_at_once_do_not_rely_on_each_other() -> Result<()> {
+    let (sandbox, network) = (Sandbox::new()?, Network::start(4)?);
+    let (mut ann, _) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    ann.run("attach d deed")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    let lines = [up_slowly(&mut ann, &network)?, up_slowly(&mut ben, &network)?];
+    meet(&ben, &ann, lines[0])?;
+    fetch(&sandbox, &ben, "deed")?;
+
+    lines.into_iter().for_each(|line| network.set_link(line, Link::new(1000, 24_000, 24_000, 0.0)));
+    let free = |laptop: &Laptop| -> Result<Child> {
+        let mut command = laptop.command("exhibits d --free deed")?;
+        Ok(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?)
+    };
+    for mut freeing in [free(&ann)?, free(&ben)?] {
+        freeing.wait()?;
+    }
+    assert!(blobs(&ann)?.len() + blobs(&ben)?.len() > 0, "no copy is left");
     Ok(())
 }
 

@@ -59,6 +59,20 @@ impl Peer {
         on_disk(move || blobs.remove(id)).await
     }
 
+    /// Deletes it only if a connected member holds it too, and says whether one does. Meanwhile this
+    /// peer does not say that it holds it, or two who did this at once would rely on each other.
+    pub async fn free_attachment(
+        &self,
+        dossier: OpId,
+        attachment: &Attachment,
+    ) -> Result<bool, Error> {
+        let _unoffered = self.0.transfers.join_fetch(dossier, blob_id(attachment));
+        if self.survey_holders(dossier, &[*attachment]).await.is_empty() {
+            return Ok(false);
+        }
+        self.remove_attachment(dossier, attachment).await.map(|()| true)
+    }
+
     /// Gives the dossier `new` those of these attachments that are here for `old`, without copying them.
     pub async fn share_attachments(
         &self,

@@ -42,9 +42,12 @@ impl Upload {
         let frame = timeout(limits::HELLO_PATIENCE, receiver.receive(REQUEST_BYTES)).await;
         match Request::decode(&frame.ok()?.ok()??).ok()? {
             Request::Holds(asked) => {
-                let blobs = self.peer.blobs(self.dossier);
-                let look =
-                    move || Ok(asked.into_iter().map(|id| blobs.contains(id).into()).collect());
+                let (peer, dossier, blobs) =
+                    (self.peer.clone(), self.dossier, self.peer.blobs(self.dossier));
+                // In the other order, a blob could be freed between the two looks.
+                let holds =
+                    move |id| peer.0.transfers.fetch(dossier, id).is_none() && blobs.contains(id);
+                let look = move || Ok(asked.into_iter().map(|id| holds(id).into()).collect());
                 sender.send(on_disk::<Vec<u8>>(look).await.ok()?).await.ok()
             }
             Request::Send { exhibit, first_segment } => {

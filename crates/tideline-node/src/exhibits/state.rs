@@ -21,7 +21,7 @@ pub(crate) struct Transfers {
     pub(crate) keeping_changed: Notify,
 }
 
-/// One blob that is being fetched, however many callers want it.
+/// One blob that is being fetched or freed, however many callers want it. It is offered to nobody.
 #[derive(Default)]
 pub(super) struct Fetch {
     /// Held by the one caller that writes to the blob.
