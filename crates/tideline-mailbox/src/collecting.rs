@@ -1,6 +1,12 @@
 //! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
 
-use tideline_core::{Digest, Key, OpId, Permissions, graph::Name};
+use std::collections::BTreeMap;
+
+use tideline_core::{
+    Digest, Key, OpId, Permissions,
+    graph::Name,
+    rule::{Removal, Standing},
+};
 use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
 
 use crate::{
@@ -21,7 +27,7 @@ pub(crate) struct Collector<'a, D> {
 
 impl<D: Disk> Collector<'_, D> {
     /// The body of a parcel, if that must be fetched before the parcel can be taken.
-    pub fn wanted_body(&self, Received { poster, contents }: &Received) -> Option<BodyKey> {
+    pub fn wanted_body(&self, Received { poster, contents, .. }: &Received) -> Option<BodyKey> {
         let contents = contents.as_ref().filter(|_| !self.mailbox.shuns(self.replica, *poster))?;
         let Body::Absent(key) = contents.body else { return None };
         let is_wanted = match &contents.label {
@@ -34,11 +40,24 @@ impl<D: Disk> Collector<'_, D> {
         is_wanted.then_some(key)
     }
 
+    /// Has the mailbox shun each finally removed poster who has cost more than their share, given the
+    /// bytes that have come from each. Padding and labels escape every other budget.
+    pub fn shun_floods(&mut self, collected_bytes: &BTreeMap<Key, usize>) {
+        let roster = self.replica.dossier().permissions().roster;
+        for (&poster, &bytes) in collected_bytes {
+            if bytes > limits::REMOVED_POSTER_BYTES
+                && roster.standing(poster) == Some(Standing::Removed(Removal::Final))
+            {
+                self.mailbox.repair.doubt(poster);
+            }
+        }
+    }
+
     /// Holds the notices in some parcels, as far as their past is here, and says whether any was new.
     /// It does no harm to repeat this.
     pub fn take_notices<'p>(&mut self, parcels: impl Iterator<Item = &'p Received>) -> bool {
         let (mut frames, mut required) = (Vec::new(), Vec::new());
-        for Received { poster, contents } in parcels {
+        for Received { poster, contents, .. } in parcels {
             if let Some(Unsealed { label: Label::Notices { removals }, body, .. }) = contents
                 && let Body::Checked(frame) = body
                 && !self.knows(removals)
@@ -99,6 +118,10 @@ impl<D: Disk> Collector<'_, D> {
         match &contents.label {
             Label::Notices { .. } if matches!(contents.body, Body::Bad) => {
                 self.note_failure(poster, None)
+            }
+            // Colleagues believe a member who says that they have told the user, and so do not.
+            Label::Notices { removals } if !self.knows(removals) && self.is_member(poster) => {
+                self.mailbox.repair.doubt(poster)
             }
             Label::Notices { .. } => {}
             Label::Pack { served, ends, removals, is_needed } => {

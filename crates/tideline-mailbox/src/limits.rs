@@ -52,6 +52,9 @@ pub(crate) const RESERVED_BYTES: u64 = QUOTA_BYTES / 2;
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
 /// How many of the latest people to be removed are told so, though they have never used the mailbox.
 pub(crate) const LATEST_REMOVED: usize = 8;
+/// A finally removed poster is shunned once a visit has collected this much from them. That is two
+/// fetches, so that the first is always taken.
+pub(crate) const REMOVED_POSTER_BYTES: usize = 2 * PAGE_BYTES;
 /// The most round trips in a visit, so that a hub with endless pages cannot keep a laptop busy.
 pub(crate) const VISIT_ROUNDS: u32 = 256;
 /// How many keys a laptop keeps unwrapped for one mailbox.

@@ -89,11 +89,15 @@ impl Mailbox {
         if page.is_restart {
             self.forget_contents();
         }
-        if page.has_lost {
+        // A newcomer may be among the strangers who are forgotten, or whom a page has no room to name.
+        let is_crowded = self.skipped.len() + page.skipped.len() > limits::REMEMBERED_STRANGERS;
+        if is_crowded {
+            self.skipped.clear();
+        }
+        if page.has_lost || is_crowded || page.skipped.len() >= limits::SKIPPED_POSTERS {
             self.repair.note_unknown_gap();
         }
-        let room = limits::REMEMBERED_STRANGERS.saturating_sub(self.skipped.len());
-        for &(hint, serial) in page.skipped.iter().take(room) {
+        for &(hint, serial) in &page.skipped {
             self.skipped.entry(hint).or_insert(serial);
         }
     }

@@ -52,7 +52,8 @@ pub struct Opened(pub(crate) Contents);
 pub(crate) enum Contents {
     /// A page, with its parcels taken out and opened.
     Page(Page, Vec<Received>),
-    Bodies(Vec<(Serial, Body)>),
+    /// Each body, with its size when sealed.
+    Bodies(Vec<(Serial, Body, usize)>),
     Refused(Refusal),
 }
 
@@ -61,6 +62,8 @@ pub(crate) enum Contents {
 pub(crate) struct Received {
     /// Who the hub says posted it, which is proven if there are `contents`.
     pub poster: Key,
+    /// The size of its sealed label, and of its body if that came with it.
+    pub size_bytes: usize,
     /// There are none if its signature, its wrap or its label was bad.
     pub contents: Option<Unsealed>,
 }
@@ -228,7 +231,9 @@ impl Sealer {
             Reply::Bodies(bodies) => {
                 let pairs = self.fetching.iter().zip(bodies);
                 Contents::Bodies(
-                    pairs.map(|(key, body)| (key.serial, self.open_body(key, &body))).collect(),
+                    pairs
+                        .map(|(key, body)| (key.serial, self.open_body(key, &body), body.len()))
+                        .collect(),
                 )
             }
             Reply::Page(mut page) => {
@@ -270,7 +275,11 @@ impl Sealer {
                     are_all_genuine || verify(*poster, &parcel.message(), &parcel.signature);
                 let key = key.as_ref().filter(|_| is_genuine);
                 let contents = key.and_then(|key| self.open_parcel(*serial, parcel, key));
-                Received { poster: *poster, contents }
+                Received {
+                    poster: *poster,
+                    size_bytes: parcel.label.len() + parcel.body.len(),
+                    contents,
+                }
             };
         listed.map(open).collect()
     }

@@ -1,8 +1,9 @@
 //! One visit to a mailbox: collect everything, and only then post. So a revocation that was left
 //! there is enforced before anything new is sealed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use tideline_core::Key;
 use tideline_sync::{Access, Disk, Millis, Replica};
 
 use crate::{
@@ -85,6 +86,8 @@ pub struct Visit {
     phase: Phase,
     /// The parcels of notices, which are tried again once the packs that they build on have come.
     notices: Vec<Received>,
+    /// How much has come from each poster.
+    collected_bytes: BTreeMap<Key, usize>,
     /// Whether a member has said that what is here is a whole copy.
     has_whole_copy: bool,
     /// Whether the latest post has yet to be seen in a page.
@@ -132,12 +135,19 @@ impl Visit {
                 mailbox.begin_page(&page);
                 self.room_bytes = page.room_bytes.into();
                 self.has_skipped |= !page.skipped.is_empty();
+                for parcel in &parcels {
+                    *self.collected_bytes.entry(parcel.poster).or_default() += parcel.size_bytes;
+                }
                 let end =
                     PageEnd { cursor: page.cursor, alarm: page.alarm, has_more: page.has_more };
                 self.phase = Phase::Taking { parcels: parcels.into(), end };
             }
             (Contents::Bodies(bodies), Phase::Taking { parcels, .. }) if !bodies.is_empty() => {
-                bodies.into_iter().for_each(|(serial, body)| fill_in(parcels, serial, body));
+                for (serial, body, size_bytes) in bodies {
+                    if let Some(poster) = fill_in(parcels, serial, body) {
+                        *self.collected_bytes.entry(poster).or_default() += size_bytes;
+                    }
+                }
             }
             _ => return Err(VisitError::OutOfTurn),
         }
@@ -203,6 +213,7 @@ impl Visit {
             self.notices_tried_at = Some(ledger_size);
             self.has_unsaved_notices |=
                 collector.take_notices(self.notices.iter().chain(&*parcels));
+            collector.shun_floods(&self.collected_bytes);
             let is_lacking =
                 self.notices.iter().chain(&*parcels).any(|it| collector.lacks_removals(it));
             if !(self.has_heard || is_lacking || end.has_more || self.has_skipped) {
@@ -283,9 +294,12 @@ fn wrap_ahead<D: Disk>(mailbox: &Mailbox, replica: &Replica<D>) -> Step {
     Step::WrapAhead(KeyDraft { audience: audience(replica), generation, posted_keys })
 }
 
-fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body) {
-    let mut bodies = parcels.iter_mut().filter_map(|it| Some(&mut it.contents.as_mut()?.body));
-    if let Some(place) = bodies.find(|it| matches!(it, Body::Absent(key) if key.serial == serial)) {
-        *place = body;
-    }
+/// Gives a body to the parcel that awaits it, and returns its poster.
+fn fill_in(parcels: &mut VecDeque<Received>, serial: Serial, body: Body) -> Option<Key> {
+    let (poster, place) = parcels
+        .iter_mut()
+        .filter_map(|it| Some((it.poster, &mut it.contents.as_mut()?.body)))
+        .find(|(_, place)| matches!(place, Body::Absent(key) if key.serial == serial))?;
+    *place = body;
+    Some(poster)
 }

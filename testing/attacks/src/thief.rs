@@ -30,25 +30,29 @@ impl Loot {
             .into()
     }
 
-    /// Has the holder of `seed` change the last byte of what a sealed label says, if they can open it.
-    pub fn relabel(&self, seed: &[u8; 32], label: &mut Vec<u8>, last_byte: u8) {
-        let mut keys = self.wraps.iter().filter_map(|(id, wrap)| unwrap(seed, id, wrap));
-        if let Some(forged) = keys.find_map(|key| relabel(&key, label, last_byte)) {
-            *label = forged;
+    /// Has the holder of `seed` change what a sealed label or body says and pad it, if they can open it.
+    pub fn reseal(
+        &self,
+        seed: &[u8; 32],
+        sealed: &mut Vec<u8>,
+        padding_bytes: usize,
+        change: impl Fn(&[u8]) -> Vec<u8>,
+    ) {
+        let forge = |(key, part)| {
+            let (salt, old) = sealed.split_at_checked(24)?;
+            let (cipher, mut old) = (cipher(&key, part, salt)?, old.to_vec());
+            let padded = cipher.open_in_place(nonce(), Aad::empty(), &mut old).ok()?;
+            let mut forged = Vec::new();
+            forged.put_bytes(&change(Reader::new(padded).bytes(usize::MAX, "a part").ok()?));
+            forged.resize(forged.len() + padding_bytes, 0);
+            cipher.seal_in_place_append_tag(nonce(), Aad::empty(), &mut forged).ok()?;
+            Some([salt, &forged].concat())
+        };
+        let keys = self.wraps.iter().filter_map(|(id, wrap)| unwrap(seed, id, wrap));
+        if let Some(forged) = keys.flat_map(|key| [(key, 0), (key, 1)]).find_map(forge) {
+            *sealed = forged;
         }
     }
-}
-
-fn relabel(key: &[u8; 32], label: &[u8], last_byte: u8) -> Option<Vec<u8>> {
-    let (salt, sealed) = label.split_at_checked(24)?;
-    let (cipher, mut sealed) = (cipher(key, 0, salt)?, sealed.to_vec());
-    let padded = cipher.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?;
-    let mut plain = Reader::new(padded).bytes(usize::MAX, "a label").ok()?.to_vec();
-    *plain.last_mut()? = last_byte;
-    let mut forged = Vec::new();
-    forged.put_bytes(&plain);
-    cipher.seal_in_place_append_tag(nonce(), Aad::empty(), &mut forged).ok()?;
-    Some([salt, &forged].concat())
 }
 
 fn cipher(key: &[u8; 32], part: u8, salt: &[u8]) -> Option<LessSafeKey> {

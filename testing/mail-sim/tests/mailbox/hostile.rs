@@ -40,6 +40,41 @@ fn nor_can_he_keep_two_colleagues_apart_by_calling_his_garbage_optional() -> Res
 }
 
 #[test]
+fn nor_by_saying_that_he_has_left_word_of_a_removal() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee", "mal"])?;
+    office.person("mal")?.sabotage = Some(Sabotage::EmptyNotices);
+    office.remove("ann", "dee")?;
+    office.tell("ann", "cy")?;
+    office.tell("ann", "mal")?;
+    office.write("cy", "Urgent")?;
+    for expected in ["", "Urgent"] {
+        _ = office.visit("mal");
+        office.visits(&["cy", "ben"])?;
+        assert_eq!(office.text("ben"), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_ends_the_collecting_of_its_subjects_flood() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.person("mal")?.sabotage = Some(Sabotage::Flood);
+    office.write("mal", "x")?;
+    (0..2).for_each(|_| _ = office.visit("mal"));
+    assert!(office.hub.store.size_bytes() > 20_000_000);
+    office.remove("ann", "mal")?;
+    office.write("ann", "Urgent")?;
+    for name in ["ann", "ben"] {
+        let before = office.hub.replied_bytes;
+        office.visits(&[name])?;
+        let bytes = office.hub.replied_bytes - before;
+        assert!(bytes < 8_000_000, "{name} collected {bytes} bytes");
+    }
+    assert_eq!(office.text("ben"), "Urgent");
+    Ok(())
+}
+
+#[test]
 fn small_parcels_share_a_block_and_one_that_lacks_an_ancestor_spoils_no_other() -> Result<()> {
     for hides_first in [false, true] {
         let mut office = Office::of_editors(&["ben", "cy"])?;

@@ -6,7 +6,7 @@ use tideline_core::Role;
 use tideline_hub::{Caller, Store};
 use tideline_mailbox::{
     Reply, Request, VisitError,
-    limits::{BODY_BYTES, QUOTA_BYTES},
+    limits::{BODY_BYTES, QUOTA_BYTES, SKIPPED_POSTERS},
     wire::{Audience, Collect, MailboxId, Parcel, Refusal, SlotId, WrappedKey},
 };
 
@@ -101,6 +101,24 @@ fn from_any_network_they_push_out_nobody_who_was_there_a_week_before() -> Result
         assert!(matches!(more, Reply::Page(_)));
         assert_eq!(body_size(store, "ben", 1), 600_000);
     }
+    Ok(())
+}
+
+#[test]
+fn a_crowd_of_strangers_does_not_make_a_laptop_forget_a_newcomers_parcels() -> Result<()> {
+    let mut office = Office::of_editors(&["ben"])?;
+    let mut junk = parcel(1, 0);
+    if let Request::Exchange { mailbox, .. } = &mut junk {
+        *mailbox = MailboxId::of(office.dossier);
+    }
+    for nth in 0..SKIPPED_POSTERS {
+        office.hub.store.answer(key(&format!("puppet {nth}")), &junk, office.now_s);
+    }
+    office.invite("ann", "cy", Role::Editor)?;
+    office.visits(&["ann", "cy"])?;
+    office.write("cy", "New here")?;
+    office.visits(&["cy", "ben", "ann", "cy", "ben", "ann"])?;
+    assert_eq!([office.text("ann"), office.text("ben")], ["New here"; 2]);
     Ok(())
 }
 
