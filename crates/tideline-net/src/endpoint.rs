@@ -171,6 +171,11 @@ impl Endpoint {
         self.shared.hubs.states()
     }
 
+    /// Begins afresh with each hub that could not be reached, since there is reason to think that it can.
+    pub fn retry_hubs(&self) {
+        self.shared.hubs.retry();
+    }
+
     /// Whether some hub says that the holder of `key` is connected to it.
     pub fn is_present(&self, key: &Key) -> bool {
         self.shared.hubs.is_present(key)

@@ -48,6 +48,17 @@ impl<D: Disk> Replica<D> {
         }
     }
 
+    /// Holds and enforces a bundle's notices at any pace, unless a signature is bad. Says whether it did.
+    pub fn import_notices(&mut self, notices: Vec<Notice>, now: Millis) -> bool {
+        let are_genuine = Notice::verify_all(self.dossier.id(), &notices);
+        if are_genuine && !notices.is_empty() {
+            self.dossier.hold_notices(notices);
+            self.events.push_back(Event::NoticesChanged);
+            self.review_access(now);
+        }
+        are_genuine
+    }
+
     /// Takes a frame of notices, and acts at once on those that can be held.
     pub(crate) fn handle_notices(&mut self, peer: Key, notices: Vec<Notice>, now: Millis) {
         self.with_session(peer, now, |session, local| session.on_notices(local, notices));

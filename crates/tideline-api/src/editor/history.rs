@@ -113,7 +113,7 @@ pub(super) async fn evidence(
 ) -> Result<Response, Problem> {
     let pack = move |dossier: &Dossier| {
         let version = provable(dossier, version);
-        bundle::between(dossier.graph(), Cut::default(), &version, bundle::Extent::Part)
+        bundle::between(dossier, Cut::default(), &version, bundle::Extent::Part)
     };
     service.view(&dossier, pack).await
 }

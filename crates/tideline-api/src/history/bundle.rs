@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Malformed, OpId,
+    Dossier, Malformed, Notice, OpId,
     codec::{Put, Reader},
-    graph::{Cut, Graph},
+    graph::Cut,
 };
 use tideline_node::OpenDossier;
 use utoipa::ToSchema;
@@ -70,6 +70,8 @@ pub struct Bundle<'a> {
     pub extent: Extent,
     /// Its packs.
     pub packs: Vec<&'a [u8]>,
+    /// The notices that its maker held, with their past. Its text may have been written on them.
+    pub notices: Vec<Notice>,
 }
 
 impl<'a> Bundle<'a> {
@@ -94,26 +96,39 @@ impl<'a> Bundle<'a> {
         let extent = Extent::ALL.get(usize::from(from.byte()?));
         let extent = *extent.ok_or(Malformed::Unknown("extent"))?;
         let packs = from.list(usize::MAX, "the packs", |from| from.bytes(usize::MAX, "a pack"))?;
+        let notices = match from.rest().is_empty() {
+            true => Vec::new(),
+            false => from.list(usize::MAX, "the notices", Notice::decode)?,
+        };
         from.finish()?;
-        Ok(Self { dossier, extent, packs })
+        Ok(Self { dossier, extent, packs, notices })
     }
 
     /// The bytes of the file.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = [MAGIC, VERSION, &self.dossier.0, &[self.extent as u8]].concat();
         bytes.put_list(&self.packs, |pack, bytes| bytes.put_bytes(pack));
+        if !self.notices.is_empty() {
+            bytes.put_list(&self.notices, Notice::encode);
+        }
         bytes
     }
 }
 
 /// A bundle of what is in `want` and not in `have`.
 pub(crate) fn between(
-    graph: &Graph,
+    dossier: &Dossier,
     mut have: Cut,
     want: &Cut,
     extent: Extent,
 ) -> Result<Vec<u8>, Problem> {
+    let (graph, permissions) = (dossier.graph(), dossier.permissions());
+    let is_held = |entry| permissions.op_of(entry).is_some_and(|op| have.contains(graph, op));
+    // An earlier version is evidence for outsiders, and must show nothing that came later.
+    let needed = want.covers(&graph.whole()).then(|| permissions.needed_notices());
+    let entries = permissions.with_past(needed.into_iter().flatten().collect(), is_held);
+    let notices = entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect();
     let packs = graph.packs(&mut have, want)?;
     let packs = packs.iter().map(Vec::as_slice).collect();
-    Ok(Bundle { dossier: graph.ledger().dossier(), extent, packs }.encode())
+    Ok(Bundle { dossier: dossier.id(), extent, packs, notices }.encode())
 }

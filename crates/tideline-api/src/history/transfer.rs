@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dossier,
+    Dossier, Refusal,
     graph::{Cut, Name},
 };
 use tideline_node::{Error, OpenDossier};
@@ -96,7 +96,7 @@ pub(crate) async fn write_bundle(
     let copy = service.whole_copy(&dossier).await?;
     let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk.open));
     let extent = service.with(&dossier, extent).await?;
-    let pack = move || bundle::between(copy.graph(), Cut::default(), &copy.graph().whole(), extent);
+    let pack = move || bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent);
     service.aside(pack).await?
 }
 
@@ -112,7 +112,7 @@ pub(crate) async fn missing(
     let pack = move |dossier: &Dossier| {
         let graph = dossier.graph();
         let have = graph.history(names.iter().filter_map(|it| graph.locate(it)));
-        bundle::between(graph, have, &graph.whole(), Extent::Part)
+        bundle::between(dossier, have, &graph.whole(), Extent::Part)
     };
     service.view(&dossier, pack).await
 }
@@ -128,12 +128,15 @@ pub(crate) async fn read_bundle(
     bytes: Bytes,
 ) -> Answer<BundleRead> {
     let id = service.find_or_await(&dossier).await?;
-    let Bundle { dossier, extent, packs } = Bundle::decode(&bytes)?;
+    let Bundle { dossier, extent, packs, notices } = Bundle::decode(&bytes)?;
     if dossier != id {
         let hint = "send it to the dossier whose id it holds";
         return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
     }
     service.peer.expect(id);
+    if !service.peer.with(id, |open| open.import_notices(notices)).await? {
+        return Err(unsound(Refusal::BadSignature));
+    }
     let (mut is_whole, mut added) = (extent.is_complete() && !packs.is_empty(), 0);
     // A job for each pack, so that saves go on meanwhile.
     for pack in packs.into_iter().map(|pack| bytes.slice_ref(pack)) {

@@ -8,7 +8,7 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, Pack, Refusal, graph::Cut};
+use tideline_core::{Dossier, Key, Notice, Pack, Refusal, graph::Cut};
 use utoipa::ToSchema;
 
 use super::bundle::{self, Bundle, Extent};
@@ -95,7 +95,7 @@ pub(crate) async fn verify_dossier(
     };
     let extent = service.with(&dossier, read).await?;
     let check = move || {
-        let bytes = bundle::between(copy.graph(), Cut::default(), &copy.graph().whole(), extent)?;
+        let bytes = bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent)?;
         let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);
         if verified.digest != copy.now().digest().to_string() {
             let cause = "this peer shows something other than its operations say";
@@ -152,6 +152,9 @@ fn compare(file: &Dossier, ours: &Dossier) -> Omissions {
 }
 
 fn rebuild(bundle: &Bundle) -> Result<Dossier, Problem> {
+    if !Notice::verify_all(bundle.dossier, &bundle.notices) {
+        return Err(unsound(Refusal::BadSignature));
+    }
     let mut dossier = Dossier::new(bundle.dossier);
     for pack in &bundle.packs {
         let pack = Pack::decode(pack).map_err(|error| unsound(error.into()))?;

@@ -327,6 +327,55 @@ fn a_revocation_at_the_hub_is_enforced_before_a_returning_laptop_serves_its_subj
 }
 
 #[test]
+fn so_it_is_when_an_outage_ends_and_the_laptops_own_network_has_not_changed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, mut ben, mut cy] = office(&sandbox, &hub, ["editor", "editor"])?;
+    ann.run("revoke d Cy --yes")?;
+    visit(&[&ann])?;
+    write(&ben, "Secret. ")?;
+
+    // Ben is behind a hotel's login page, and reaches nobody until Cy's call gets through.
+    hub.pause()?;
+    ben.up_with(|as_usual| as_usual)?;
+    await_status(&ben, "/isolation/cause", &json!("hubs_unreachable"))?;
+    cy.up()?;
+    let mut asking = cy.command(&format!("sync d --with {}", ben.address()?))?.spawn()?;
+    sleep(Duration::from_millis(400));
+    hub.resume()?;
+    asking.wait()?;
+    assert_eq!(cy.run("cat d notes")?, "The tide");
+    assert_eq!(cy.json("members d")?["removed"][&cy.key], "final");
+    Ok(())
+}
+
+#[test]
+fn a_bundle_brings_word_of_the_removals_that_its_text_was_written_on() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    let [ann, ben, cy] = office(&sandbox, &hub, ["editor", "editor"])?;
+    let dee = newcomer(&sandbox, &ann, "Dee", "editor")?;
+    visit(&[&ben, &cy])?;
+    let mailboxes = rusqlite::Connection::open(sandbox.path().join("hub/mailboxes.db"))?;
+    let last: u32 = mailboxes.query_row("SELECT max(row) FROM parcels", [], |row| row.get(0))?;
+    ann.run("revoke d Cy --yes")?;
+    visit(&[&ann])?;
+    // The hub shows Ben only the notice of the removal, and Dee nothing.
+    mailboxes.execute("DELETE FROM parcels WHERE row > ? + 1", [last])?;
+    visit(&[&ben])?;
+    mailboxes.execute("DELETE FROM parcels WHERE row > ?", [last])?;
+    assert_eq!(ben.json("members d")?["removed"][&cy.key], "final");
+
+    write(&ben, "Secret. ")?;
+    dee.receive("d", &ben)?;
+    visit(&[&dee])?;
+    assert_eq!(dee.run("cat d notes")?, "Secret. The tide");
+    let stolen = seize(&sandbox.path().join("hub"))?.read_with(&Home::open(cy.home())?.seed()?);
+    assert!(!stolen.contains("Secret"));
+    Ok(())
+}
+
+#[test]
 fn status_says_how_each_peer_is_reached_or_why_none_is() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let hub = HubProcess::start(&sandbox, "hub")?;

@@ -101,6 +101,14 @@ impl Link {
         self.roll().state.clone()
     }
 
+    /// Forgets that the last attempt failed, if it did, and begins another.
+    pub fn retry(&self) {
+        if matches!(self.state(), HubState::Unreachable(_)) {
+            self.enter(HubState::Connecting);
+            self.has_moved.notify_one();
+        }
+    }
+
     pub fn seeks(&self, key: &Key) -> bool {
         self.roll().sought.contains(key)
     }

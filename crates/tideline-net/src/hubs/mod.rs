@@ -161,6 +161,11 @@ impl Hubs {
         self.links.borrow().values().for_each(|link| link.has_paused.notify_one());
     }
 
+    /// Connects afresh to the hubs that could not be reached.
+    pub fn retry(&self) {
+        self.links.borrow().values().for_each(|link| link.retry());
+    }
+
     /// Connects to every hub afresh, as the network has changed.
     pub fn reconnect(&self) {
         self.links.borrow().values().for_each(|link| link.has_moved.notify_one());

@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::{Author, Dossier, Key, OpId, Refusal, Update, graph::Cut};
+use tideline_core::{Author, Dossier, Key, Notice, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
 use tideline_sync::{Damage, Loader, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
@@ -178,6 +178,14 @@ impl OpenDossier {
         // Unlike a partner, a bundle cannot be asked for the ancestors that are set aside here.
         self.bring_back()?;
         Ok(self.replica.held() == 0)
+    }
+
+    /// Takes a bundle's notices, which come before its packs. Says whether their signatures were good.
+    pub fn import_notices(&mut self, notices: Vec<Notice>) -> bool {
+        let are_genuine = self.replica.import_notices(notices, self.peer.now());
+        self.publish();
+        self.keep_notices();
+        are_genuine
     }
 
     /// Declares the first copy complete, because a whole bundle has been imported.

@@ -4,7 +4,10 @@
 //! A hub's first answer comes with its handshake, in the round trip that a colleague's takes anyway,
 //! and usually rules out a removal. Otherwise the gate opens once a visit has enforced what is there.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tideline_core::OpId;
 use tideline_net::HubState;
@@ -37,6 +40,34 @@ impl Peer {
         }
     }
 
+    /// Another peer has been reached. That counts as a new network if nobody else is connected, and
+    /// some dossier's hubs have all failed. An outage beyond the router, or a hotel's login page, ends
+    /// with no other sign.
+    pub(crate) fn note_contact(&self) {
+        let was_alone = {
+            let state = self.state();
+            state.network_since.is_some_and(|since| since.elapsed() >= limits::MAIL_ANSWER_PATIENCE)
+                && state.contacts.values().all(|contact| contact.connections.is_empty())
+        };
+        let Some(endpoint) = self.0.endpoint.get().filter(|_| was_alone) else { return };
+        let has_failed = |route: &Arc<Route>| {
+            self.is_down(route)
+                || route.progress.borrow().last.is_some_and(|it| it.failure.is_some())
+        };
+        let mut routes = self.dossiers().into_iter().map(|id| self.routes(id));
+        if routes.any(|routes| !routes.is_empty() && routes.iter().all(has_failed)) {
+            endpoint.retry_hubs();
+            self.state().network_since = Some(Instant::now());
+            self.0.network_changed.notify_waiters();
+        }
+    }
+
+    fn is_down(&self, route: &Route) -> bool {
+        let is_down =
+            |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
+        self.hubs().iter().any(is_down)
+    }
+
     fn is_mail_awaited(&self, id: OpId) -> bool {
         let (since, summary) = {
             let state = self.state();
@@ -56,15 +87,13 @@ impl Peer {
 
     fn word(&self, route: &Route, since: Instant) -> Word {
         let progress = *route.progress.borrow();
-        let is_down =
-            |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
         let has_failed = progress.last.is_some_and(|it| it.began >= since && it.failure.is_some());
         match route.client.has_news(route.dossier, progress.alarm, since) {
             _ if progress.heard >= Some(since) => Word::Heard,
             Some(false) => Word::Heard,
             _ if has_failed => Word::Failed,
             _ if route.client.has_answered(since) => Word::Pending,
-            _ if self.hubs().iter().any(is_down) => Word::Failed,
+            _ if self.is_down(route) => Word::Failed,
             _ => Word::Silent,
         }
     }

@@ -277,6 +277,7 @@ impl Peer {
     /// Keeps a connection whose other end is no stranger.
     pub(crate) fn adopt(&self, link: &Link) {
         let key = Key(link.connection.remote_key());
+        self.note_contact();
         let mut state = self.state();
         if state.names(key) || state.book.knows(key) {
             state.book.hint(key, link.connection.remote_address().as_slice());

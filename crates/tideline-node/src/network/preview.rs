@@ -64,6 +64,7 @@ fn dossier_to_preview(peer: &Peer, question: &Question) -> Option<OpId> {
 }
 
 async fn answer(peer: Peer, dossier: OpId, question: Question) {
+    peer.note_contact();
     let Ok(worker) = peer.background_worker(dossier).await else { return };
     peer.await_mail(dossier).await;
     worker.post(move |open| {

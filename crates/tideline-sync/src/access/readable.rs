@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_core::{
     Key, Permissions,
     graph::{Cut, Graph},
-    rule::{Entry, Roster, Seat},
+    rule::{Entry, Ledger, Roster, Seat},
 };
 
 use crate::limits;
@@ -39,6 +39,14 @@ impl ReadablePast {
     /// depends on what has been written since.
     pub fn provable(&self) -> &Cut {
         &self.provable
+    }
+
+    /// Whether any of it could have been written on notice of `entry`, which it would then not link.
+    /// None could if `entry` follows one of the revocations that share it.
+    pub fn may_have_heeded(&self, ledger: &Ledger, entry: Entry) -> bool {
+        let is_beside =
+            |&revocation: &Entry| revocation != entry && !ledger.in_past(revocation, entry);
+        self.parts.keys().any(|shared| !shared.is_empty() && shared.iter().all(is_beside))
     }
 
     /// Works out what `who` may read on the laptop of `me`.

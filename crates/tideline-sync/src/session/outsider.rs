@@ -53,7 +53,8 @@ pub(super) struct Outsider {
 /// All that they are to be sent.
 #[derive(Debug)]
 struct Entitlement {
-    /// The permission operations that decide their standing and ours, with those in their past.
+    /// The permission operations that decide their standing and ours, and the removals that may have
+    /// been known before theirs, with those in their past.
     notices: Vec<OpId>,
     /// Their readable past, and each of those operations whose links are all in the view.
     operations: Cut,
@@ -121,6 +122,10 @@ impl Outsider {
             if subject != self.peer {
                 entries.extend(deciding(permissions, &local.essentials.cut, subject));
             }
+            // They would otherwise pass their readable past on to someone who is removed too.
+            let is_heeded =
+                |&entry: &Entry| self.readable.may_have_heeded(permissions.ledger, entry);
+            entries.extend(super::urgent_entries(permissions).into_iter().filter(is_heeded));
             let (mut notices, mut operations) = (Vec::new(), self.readable.provable().clone());
             for entry in permissions.with_past(entries, |_| false) {
                 notices.push(permissions.ledger.id(entry));

@@ -66,6 +66,20 @@ fn nor_does_a_pack_that_comes_ahead_of_the_one_with_the_removal() -> Result<()> 
 }
 
 #[test]
+fn nor_does_the_past_that_another_former_member_is_left() -> Result<()> {
+    let members = [("ben", Role::Admin), ("dee", Role::Editor), ("mal", Role::Editor)];
+    let mut office = Office::with(&members, 0)?;
+    office.remove("ann", "mal")?;
+    office.tell("ann", "ben")?;
+    office.write("ben", SECRET)?;
+    office.remove("ben", "dee")?;
+    office.visits(&["ben", "dee"])?;
+    assert!(office.text("dee").contains(SECRET));
+    assert!(!office.hub.loot.read_with(&seed("mal")).contains(SECRET));
+    Ok(())
+}
+
+#[test]
 fn a_first_copy_passes_though_its_latest_vote_is_by_someone_whose_notices_are_not_held()
 -> Result<()> {
     let mut office = Office::with(&[("ben", Role::Admin), ("mal", Role::Editor)], 0)?;
