@@ -59,7 +59,7 @@ pub struct Fleet {
     pub sent_bytes: BTreeMap<(Key, Key), usize>,
     /// What each laptop's host has been told, other than of updates, notices and streams.
     pub events: Vec<(Key, Event)>,
-    /// Laptops that follow the protocol and keep their places in the tree, but pass nothing on.
+    /// Laptops that follow the protocol and keep their places in the tree, but offer and send no operations.
     pub withholders: BTreeSet<Key>,
     dossier: OpId,
     laptops: BTreeMap<Key, Laptop>,
@@ -405,7 +405,9 @@ impl Fleet {
             Route::Main => replica.poll_message(to, self.now),
         };
         let Some(message) = message else { return Ok(None) };
-        if self.withholders.contains(&from) && matches!(message, Message::Pack { .. }) {
+        if self.withholders.contains(&from)
+            && matches!(message, Message::Pack { .. } | Message::Got(_))
+        {
             return self.next_frame(route, from, to);
         }
         (self.tap)(replica, to, &message)?;

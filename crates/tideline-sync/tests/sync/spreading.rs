@@ -50,16 +50,39 @@ fn an_edit_crosses_each_link_of_the_tree_once_even_after_its_root_has_gone() -> 
     Ok(())
 }
 
+/// The honest members of a crowd in which a third withhold, the root among them.
+fn crowd_with_withholders() -> Result<(Office, Vec<&'static str>)> {
+    let (mut office, mut names) = crowd()?;
+    office.fleet.withholders.extend(names.drain(..PEERS / 3).map(key));
+    Ok((office, names))
+}
+
 #[test]
-fn the_tree_grows_round_a_third_who_withhold_though_the_root_is_one_of_them() -> Result<()> {
-    let (mut office, names) = crowd()?;
-    let (withholders, honest) = names.split_at(PEERS / 3);
-    office.fleet.withholders.extend(withholders.iter().map(|name| key(name)));
-    let first = delays(&mut office, honest, 20)?;
-    let later = delays(&mut office, honest, 10)?;
+fn a_third_who_withhold_delay_only_the_first_edits_of_a_quiet_dossier() -> Result<()> {
+    let (mut office, honest) = crowd_with_withholders()?;
+    let first = delays(&mut office, &honest, 20)?;
+    let later = delays(&mut office, &honest, 10)?;
     println!("{first:?} {later:?}");
     assert!(first.iter().all(|&delay| delay < 5000), "{first:?}");
     assert!(later.iter().sum::<Millis>() < 10 * 1000, "{later:?}");
+    Ok(())
+}
+
+/// Digests are never compared meanwhile, so only the silence of a parent can give it away.
+#[test]
+fn the_tree_grows_round_withholders_while_people_type() -> Result<()> {
+    let (mut office, honest) = crowd_with_withholders()?;
+    let mut pulls_in_ten_seconds = || {
+        let record = office.record();
+        for edit in 0..50 {
+            office.write(honest[edit * 7 % honest.len()], "x")?;
+            office.fleet.run(200)?;
+        }
+        anyhow::Ok(count(&record, |it| matches!(it, Message::Pull(_))))
+    };
+    let pulls = [pulls_in_ten_seconds()?, pulls_in_ten_seconds()?];
+    println!("{pulls:?}");
+    assert!(pulls[0] > 0 && pulls[1] == 0, "{pulls:?}");
     Ok(())
 }
 
