@@ -72,8 +72,10 @@ impl Fetch {
         self.brought_at = now;
     }
 
-    pub fn doubt_if_silent(&mut self, since: Millis) {
+    /// Takes the peer for slow if it has brought nothing since then, and says whether it is.
+    pub fn doubt_if_silent(&mut self, since: Millis) -> bool {
         self.is_slow |= self.brought_at < since;
+        self.is_slow
     }
 
     /// Follows the offers that are left to the tree, if there are any, and notes how long it takes.

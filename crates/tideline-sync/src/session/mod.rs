@@ -437,6 +437,13 @@ impl Session {
         }
     }
 
+    pub fn hurry_news(&mut self) {
+        if let Treatment::Member(member) = &mut self.treatment {
+            member.hurry_news();
+            self.is_settled = false;
+        }
+    }
+
     /// Gives the tree time to bring what a member offers, if it joins us through others.
     pub fn watch_offers(&mut self, load: &mut Load, now: Millis) {
         if let Treatment::Member(member) = &self.treatment {

@@ -348,6 +348,10 @@ impl Member {
         }
     }
 
+    pub fn hurry_news(&mut self) {
+        self.news.hurry();
+    }
+
     pub fn permissions_changed(&mut self) {
         self.lane
             .outbox()
