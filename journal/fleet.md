@@ -21,7 +21,7 @@ gives the network's own round trips, the gap between the clocks, and the moment 
 
 1,600 peers on ten machines kept every promise, and fell ever further behind at the peak. A delivered edit took about
 6 ms of processor time, and came three to six times. The records of that run were not kept, so those figures cannot be
-checked. [Pacing](spreading.md#pacing) was the cure.
+checked. Pacing the announcements was the cure.
 
 The natural suspects are signatures and the disk, and they are innocent. This is a whole machine at the peak, after
 pacing, by `perf`, in percent of its busy time:
@@ -86,4 +86,7 @@ peer died, nothing was lost, and 3,001 dossiers each ended with one digest.
 One thing in it is not explained. Delay was not shared evenly: the median arrival took 2 s, while some peers got edits
 from the start of the peak only at its end. Peers in step also received 2.25 copies, where they had had 1.3. That looks
 like pulls running out of patience and being repeated, which adds work just when there is no time for it. If so, a
-patience that grows with the delays that a peer has seen would be the next thing to try. It has not been tried.
+patience that grows with the delays that a peer has seen was the next thing to try, and [it has been](spreading.md).
+
+The driver had a share in it too. It posted one person's edits one after another, and the busiest person types 41 a second, so a slow save made all the later ones late.
+Each now has a thread of its own, and delay is reported from the save as well.

@@ -1,40 +1,93 @@
-# Spreading: announce, and pull
+# Spreading: a tree, backed up by offers
 
 ## The problem
 
-An edit must reach about 210 online collaborators within a second, each should receive it at most twice, and a
-revocation must arrive within three seconds though a third of them withhold it. Nobody can be connected to everyone, and
-nobody can be trusted to be the middle of anything.
+An edit must reach about 210 online collaborators within a second, and a revocation within three though a third of them withhold it. Nobody can be
+connected to everyone, and nobody can be trusted to be the middle of anything.
 
-## Three ways
+The first design announced each edit and let partners pull it. [The full fleet](fleet.md) broke the ten seconds with it. So did 200 peers on four cores, and worse than
+we expected: they were full before anyone typed, an edit took 88 s at p99, and half a minute after the last edit 15 dossiers of 16 still differed. Every timeout made
+more work: a slow dial brought another dial, a slow pull another pull, and a slow catch-up another catch-up.
 
-Each peer draws some partners at random from the roster, and about as many draw it. `alternatives/spreading` plays one
-edit at a time over such a network: 210 peers at three sites, 80 to 120 ms apart, 10,000 edits over 1,000 networks for
-each row (`make compare-spreading`). It is a model of the messages, with no losses, queues or work.
+## What we thought it was, and what it was
 
-- **Flooding.** Everyone sends it to every partner.
-- **A broadcast tree** (Plumtree). It is sent on the links that have not brought duplicates, and announced on the rest.
-- **Pulling.** Its author sends it. Everyone else announces it, and is pulled from if they were first.
+We began by blaming the pulls. A profile of the phase in which nobody types showed handshakes, tips and connection churn instead. One run at each step, at `--rate 200`:
 
-With six partners. Times are until the last honest peer has it:
+| After | Peak: an edit reaches all, p99 | Packets a second from a quiet peer |
+|---|---|---|
+| Nothing | 88 s | 55, still in the collapse |
+| Replacing partners only for a reason | over 54 s | 45 |
+| The tree, X25519, and opening only the streams that are wanted | 22 s | 25 |
+| Offers ten times rarer, pings half as often and from one side, and no polling of sessions with nothing to say | 10 s | 13 |
+| Pauses that grow with the machine's load, and one source for a return | 6 to 12 s | 11 |
+| Less gossip, and no pushing of a bulk of permissions | 5.0 s | 9 |
+
+The fourth and fifth rows shared their cores with the driver. Two lessons outlast the figures. **A packet is the unit of cost**: on these virtual machines about
+0.4 ms with its wake-ups, whatever is in it, and each message draws an acknowledgement. And **one forking member is in every dossier's budget**: the fleet's adversary
+leaves 4,000 branches, and we had been walking all of them for each partner after each frame.
+
+## Pulling against a tree
+
+Both were built into the real peer, with the same partners and the same adaptive waits. `alternatives/spreading/pulling.patch` turns the tree off, and has a partner
+told every 40 ms. Four cores, one run each (those of pulling were stopped after the outage), until all who are online have an edit:
+
+| | Pulling, `--rate 200` | Tree | Pulling, `--rate 600` | Tree |
+|---|---|---|---|---|
+| Peak: median, p99 | 4.2, 11.3 s | 1.4, 5.0 s | 8.9, 26.2 s | 4.3, 18.1 s |
+| The same traffic with no adversary (the outage) | 1.8, 5.0 s | 0.6, 3.0 s | 5.4, 17.1 s | 1.3, 6.0 s |
+| Packets a second for each peer, then | 100 | 41 | 92 | 47 |
+| Copies at the peak | 1.5 | 1.8 | 1.4 | 1.6 |
+| A third are frozen for 4 s: median, p99 | 0.7, 5.0 s | 0.6, 5.8 s | 8.1, 18.2 s | 3.1, 8.7 s |
+
+Frozen laptops are themselves counted as late, so the last row says little. The simulator has withholders who keep their places, the root among them
+(`tests/sync/spreading.rs`, 40 peers, 80 ms apart). There **pulling wins at first**: 0.3 to 0.4 s for every edit, where the tree takes 2 to 4 s for each of the first six, and
+0.2 to 0.3 s from then on. We took the tree, since load is there every morning, and revocations go round it.
+
+## Which tree
+
+Plumtree prunes a link that brings a duplicate. With many authors at once, several links of one cycle are pruned together, and the tree falls apart as fast as it mends. A tree for each
+author would lose the batching. Those two are arguments: only the [model](#the-model) has Plumtree. We built a rooted tree, as bridges do. Each peer has one parent, so there
+are no cycles to prune, it is three or four deep, and ordered links deliver edits after their past.
+
+Its price is that anyone can claim to be the root. That wins them nothing that a frozen laptop does not get, but changing the claim set everyone moving: 1,000 changes
+drew 7,964 messages among three peers, until changes were rationed.
+
+**Wrong turns.**
+
+- Our first test of repair passed with repair switched off. Its withholders still made offers, and were caught by those. With silent ones it failed, at 5.3 s, and a peer that has had to
+  make up for the tree now tells all its partners at once.
+- We first lengthened the pause between pushes with the rate of edits alone, up to 400 ms. That slowed a busy dossier on idle laptops. It now follows how late the peer's own timers are.
+- One worker thread for the network, in place of two, saved about a tenth in one run. We left it, not having timed a catch-up with it.
+
+## A quiet peer
+
+It replaced a partner every eight seconds in each dossier, and every new connection opened a stream for every shared dossier, which was soon closed again. The point of that was to heal a split.
+But a peer on one side of a split has dials that failed, so it now retries those, which is cheap while they fail, and otherwise shuffles every 90 s. Forty real peers that had been split
+for 45 s agreed half a second after it healed (`scripts/full/splits.jsonl`).
+
+What is left is pings. iroh allows no more than five seconds between them, and a peer of this fleet has four dossiers, so it still takes 0.5% of a core against a target of 0.2.
+
+## Three hundred at once
+
+A peer with no partner sweeps the roster with short dials. When 300 came online together, the first handshakes took longer than the sweep's pause, so all of them dialled everyone, and no dial
+lasted long enough to end. A duel had not spread in 30 s. Waits for dials now grow with the lateness of timers. The lab's emulated network was starved too, as one thread among thousands, and now
+runs at a higher priority. We did not measure the two apart. [Scale](../docs/SCALE.md#three-hundred-at-once) has the results.
+
+The 1,500 revocations are still too slow. Their notices cross every link, half a megabyte each time, and each copy's signatures are checked. Sending a long past along the tree alone would
+end that, at the price of letting a hostile admin delay a revocation by padding it. It has not been tried.
+
+## The model
+
+`alternatives/spreading` plays one edit at a time among 210 peers at three sites, with no losses, queues or work (`make compare-spreading`). With six partners:
 
 | Way | Copies | Messages | Median | p99 | A third withhold: median | p99 |
 |---|---|---|---|---|---|---|
 | Flooding | 11.06 | 11.1 | 89 ms | 101 ms | 97 ms | 145 ms |
-| Tree | 1.00 | 11.1 | 129 ms | 168 ms | 212 ms | 2,211 ms |
+| Plumtree | 1.00 | 11.1 | 129 ms | 168 ms | 212 ms | 2,211 ms |
 | Pulling | 1.00 | 13.0 | 202 ms | 261 ms | 1,372 ms | 2,530 ms |
 
-**Permission operations are flooded.** They are rare, and nothing else is as hard to hold up.
-
-**Edits are pulled, though the tree wins here.** It saves 90 ms of a budget of 1,000, and two messages in thirteen: the
-announcements, which are most of the cost, stay. The model also flatters it, with a network that never changes and edits
-that never overlap. A real peer replaces a partner every eight seconds, and a real edit needs its causal past, so two
-that are pushed along different paths either arrive out of order or bring each other twice. Pulling needs no state but
-the tips that catching up already keeps, and what is offered while a pull is under way comes in one pack. The tree was
-not built into the real peer, so that is an argument and not a measurement.
-
-The price is in the last two columns. A withholder who announces and then never answers costs each victim 150 ms and two
-round trips. In the real protocol that happens once for each partner, since nobody waits for a slow one again.
+**Permission operations are flooded.** They are rare, and nothing else is as hard to hold up. From this table we first chose pulling for edits, since the tree saved only two messages in thirteen. The
+mistake was to think that offers must be prompt. Behind a tree they can be rare.
 
 ## How many partners
 
@@ -54,25 +107,3 @@ On the same workload that took the median machine at the peak from 54% to 62% bu
 Two other cures were worked out on paper and dropped. Having everyone call one more member after a revocation finds the
 stranded peer less than half the time. Having the admin call everyone is certain, and is 300 handshakes for each dossier
 from a laptop that may be removing someone from 22.
-
-## Pacing
-
-The model's "1.00 copies" did not survive a busy dossier. A pull brings the past of what it names, so with many edits in
-flight, pulls from several partners overlap: the first fleet received **three to six** copies. And every edit was
-announced at once to every partner, in a packet of its own that drew an acknowledgement, so the work grew with the edits
-until the machines [collapsed](fleet.md).
-
-Now at most two pulls are under way, and each is preceded by news of what the puller holds. One at a time made every hop
-wait for the one before. News goes to a partner at most once in 20 ms for each partner that there is, staggered so that
-someone is always about to be told. A quiet dossier never waits, and a busy one costs by the second, not by the edit.
-
-Real peers, one dossier of 300 at three sites, on machines with processor time to spare:
-
-| Edits a second | Partners | Reaches all: median | p99 | Copies, catching up included | Median machine |
-|---|---|---|---|---|---|
-| 16 | 4 | 449 ms | 627 ms | 1.57 | 21% |
-| 16 | 6 | 409 ms | 589 ms | 1.51 | 24% |
-| 176 | 4 | 656 ms | 846 ms | 1.58 | 38% |
-| 176 | 6 | 607 ms | 868 ms | 1.83 | 41% |
-
-Eleven times the edits cost less than twice the work. The model's 261 ms has become 600 to 870.
