@@ -29,7 +29,7 @@ use std::sync::Arc;
 use iroh_relay::{
     KeyCache,
     http::CLIENT_AUTH_HEADER,
-    protos::handshake,
+    protos::handshake::{self, Mechanism},
     server::{Access, streams::RelayedStream},
 };
 use rustls::{ServerConfig, server::Acceptor};
@@ -117,6 +117,11 @@ impl Relay {
         let (headers, mut socket) = WebSocket::accept(stream, self.authorization).await?;
         let proof = headers.get(CLIENT_AUTH_HEADER).cloned();
         let proven = handshake::serverside(&mut socket, proof).await?;
+        // The protocol's other proof answers a bare challenge, which a hostile hub could pass on to its
+        // own client, and so take that client's place here.
+        if proven.mechanism != Mechanism::SignedKeyMaterial {
+            return Err("its signature is not of this TLS session".into());
+        }
         let registration = self.metrics.clients.register(proven.client_key, host);
         let access = match registration {
             Some(_) => Access::Allow,

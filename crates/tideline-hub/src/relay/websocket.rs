@@ -86,7 +86,7 @@ impl Sink<Bytes> for WebSocket {
     }
 }
 
-/// A client proves its key by signing a secret of the TLS session, which saves a round trip.
+/// A client proves its key by signing a secret of the TLS session, so the proof is good nowhere else.
 impl ExportKeyingMaterial for WebSocket {
     fn export_keying_material<T: AsMut<[u8]>>(
         &self,

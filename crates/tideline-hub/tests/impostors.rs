@@ -1,0 +1,41 @@
+//! One hub cannot take a laptop's place at another.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::{SinkExt, StreamExt};
+use iroh_base::SecretKey;
+use iroh_relay::protos::common::FrameType;
+use tideline_hub::{Config, Server};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_websockets::{ClientBuilder, Message};
+
+/// What any client of the relay protocol answers to a challenge. That names no relay, so a hostile hub
+/// can have its own client answer another hub's.
+fn answer(secret: &SecretKey, challenge: &[u8]) -> Vec<u8> {
+    let message = blake3::derive_key("iroh-relay handshake v1 challenge signature", challenge);
+    let (key, signature) = (secret.public(), secret.sign(&message).to_bytes());
+    [&[FrameType::ClientAuth as u8][..], key.as_bytes(), &[64], &signature].concat()
+}
+
+#[tokio::test]
+async fn a_signature_that_a_laptop_gave_to_another_hub_admits_nobody() -> Result<()> {
+    let hub = Server::start(Config::new([1; 32], ([127, 0, 0, 1], 0).into())).await?;
+    let password = hub.address().password().context("a hub has a password")?;
+    let mut tls = hub.address().tls()?;
+    tls.alpn_protocols = vec![password.knock()];
+    let stream = TcpStream::connect(hub.listen_address()).await?;
+    let stream = TlsConnector::from(Arc::new(tls)).connect("hub".try_into()?, stream).await?;
+    let request = ClientBuilder::new()
+        .uri("wss://hub/relay")?
+        .add_header("authorization".parse()?, format!("Bearer {}", password.token()).parse()?)?;
+    let (mut socket, _) = request.connect_on(stream).await?;
+
+    let challenge = socket.next().await.context("the hub hung up")??.into_payload();
+    socket.send(Message::binary(answer(&SecretKey::from_bytes(&[2; 32]), &challenge[1..]))).await?;
+    let verdict = socket.next().await.and_then(Result::ok).map(|it| it.as_payload()[0]);
+    assert_ne!(verdict, Some(FrameType::ServerConfirmsAuth as u8));
+    assert!(hub.metrics().contains("tideline_hub_connections_total 0"));
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! Noticing promptly that a line which was down is up again.
+//!
+//! QUIC doubles its wait after each probe that goes unanswered. On a path of 80 ms, one goes 1.8 s
+//! into a silence and the next at 3.7 s, so a line that is back after two seconds lies unused for nearly
+//! two more. While a connection is sending and hears nothing, it therefore sends an empty datagram at a
+//! steady pace. The first that is acknowledged shows QUIC what was lost.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use iroh::endpoint::{Connection, WeakConnectionHandle};
+use tokio::{sync::Notify, time::sleep};
+
+use crate::limits;
+
+/// Probes a connection whenever it stalls, for as long as it lasts. `has_sent` is told of each frame,
+/// so that an idle connection costs no timer.
+pub(crate) async fn probe(quic: WeakConnectionHandle, has_sent: Arc<Notify>) {
+    let probing = async {
+        loop {
+            has_sent.notified().await;
+            probe_until_idle(&quic).await;
+        }
+    };
+    tokio::select! {
+        _ = quic.closed() => {}
+        () = probing => {}
+    }
+}
+
+async fn probe_until_idle(quic: &WeakConnectionHandle) -> Option<()> {
+    let mut before = Packets::of(&quic.upgrade()?);
+    loop {
+        let round_trip = quic.upgrade()?.paths().iter().map(|path| path.rtt()).min()?;
+        sleep(limits::stall_probe_period(round_trip)).await;
+        let now = Some(Packets::of(&quic.upgrade()?)).filter(|now| *now != before)?;
+        if now.received == before.received {
+            quic.upgrade()?.send_datagram(Bytes::new()).ok()?;
+        }
+        before = now;
+    }
+}
+
+/// How many packets a connection has carried.
+#[derive(PartialEq, Eq)]
+struct Packets {
+    sent: u64,
+    received: u64,
+}
+
+impl Packets {
+    fn of(quic: &Connection) -> Self {
+        let stats = quic.stats();
+        Self { sent: stats.udp_tx.datagrams, received: stats.udp_rx.datagrams }
+    }
+}
