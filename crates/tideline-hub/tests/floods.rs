@@ -1,15 +1,16 @@
 //! Someone who has a hub's address, as a removed member does, cannot keep others from using it.
 
-use std::time::Duration;
+use std::{num::NonZero, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::{SinkExt, StreamExt};
 use iroh_base::{PublicKey, SecretKey};
 use iroh_relay::{
     client::Client,
-    protos::relay::{ClientToRelayMsg, RelayToClientMsg},
+    protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg},
 };
 use tideline_hub::{Config, Server};
+use tideline_net::Endpoint;
 use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -31,11 +32,14 @@ async fn send(client: &mut Client, to: PublicKey, packet: &[u8]) -> Result<()> {
     Ok(client.send(ClientToRelayMsg::Datagrams { dst_endpoint_id: to, datagrams }).await?)
 }
 
-/// Waits until the hub has dealt with all that a client has sent.
-async fn ping(client: &mut Client) -> Result<()> {
+/// Waits until the hub has dealt with all that a client has sent. Says how many messages came meanwhile.
+async fn ping(client: &mut Client) -> Result<usize> {
     client.send(ClientToRelayMsg::Ping([7; 8])).await?;
-    while client.next().await.context("the hub hung up")?? != RelayToClientMsg::Pong([7; 8]) {}
-    Ok(())
+    let mut messages = 0;
+    while client.next().await.context("the hub hung up")?? != RelayToClientMsg::Pong([7; 8]) {
+        messages += 1;
+    }
+    Ok(messages)
 }
 
 /// Reads until a packet comes from `sender`, and says how many bytes came before it.
@@ -76,4 +80,65 @@ async fn those_whom_a_client_has_called_are_told_when_it_leaves() -> Result<()> 
     let news = timeout(PATIENCE, stayer.next()).await?.context("the hub hung up")??;
     assert_eq!(news, RelayToClientMsg::EndpointGone(leavers_key));
     Ok(())
+}
+
+async fn bind(name: u8) -> Result<Endpoint> {
+    Ok(Endpoint::bind(tideline_net::Config::new([name; 32], ([127, 0, 0, 1], 0).into())).await?)
+}
+
+/// A laptop at `hub` that seeks a colleague there, once it has called them.
+async fn laptop(hub: &Server, (colleague, key): &mut (Client, PublicKey)) -> Result<Endpoint> {
+    let laptop = bind(5).await?;
+    laptop.set_hubs([(hub.address().clone(), [*key.as_bytes()].into())].into());
+    bytes_before(colleague, PublicKey::from_bytes(&laptop.key())?).await?;
+    Ok(laptop)
+}
+
+/// A laptop's line is slower outward, so a flood that it echoed would leave no room for its own packets.
+#[tokio::test]
+async fn a_laptop_does_not_echo_a_flood_of_roll_calls_and_still_answers_a_colleague() -> Result<()>
+{
+    let (hub, [(mut flooder, _), mut colleague, _]) = start().await?;
+    let laptop = laptop(&hub, &mut colleague).await?;
+    let (laptops_key, (mut colleague, _)) = (PublicKey::from_bytes(&laptop.key())?, colleague);
+    let mut echoes = 0;
+    for _ in 0..5 {
+        for _ in 0..800 {
+            send(&mut flooder, laptops_key, b"?").await?;
+        }
+        echoes += ping(&mut flooder).await?;
+        send(&mut colleague, laptops_key, b"?").await?;
+        bytes_before(&mut colleague, laptops_key).await?;
+    }
+    assert!(echoes < 1000, "{echoes} of 4,000 calls were answered");
+    Ok(())
+}
+
+/// Dials a laptop through its hub, while that is flooded with batches of packets of this size.
+async fn dial_through_a_flood(packet_bytes: u16, packets: usize) -> Result<()> {
+    let (hub, [(mut flooder, _), mut colleague, _]) = start().await?;
+    let laptop = laptop(&hub, &mut colleague).await?;
+    let contents = vec![0; usize::from(packet_bytes) * packets];
+    let flood = ClientToRelayMsg::Datagrams {
+        dst_endpoint_id: PublicKey::from_bytes(&laptop.key())?,
+        datagrams: Datagrams {
+            segment_size: NonZero::new(packet_bytes),
+            ..contents.as_slice().into()
+        },
+    };
+    for _ in 0..(12 << 20) / contents.len() {
+        flooder.send(flood.clone()).await?;
+    }
+    tokio::spawn(async move { while flooder.send(flood.clone()).await.is_ok() {} });
+
+    let caller = bind(6).await?;
+    caller.set_hubs([(hub.address().clone(), [laptop.key()].into())].into());
+    caller.dial(laptop.key(), &[]).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_laptop_can_be_dialled_through_a_flood_of_batches_of_tiny_packets() -> Result<()> {
+    dial_through_a_flood(1, 60_000).await?;
+    dial_through_a_flood(21, 32).await
 }

@@ -129,6 +129,12 @@ pub(crate) const HUB_TRIES_PER_ADDRESS: usize = 2;
 pub(crate) const HUB_QUEUE: usize = 512;
 /// The most packets in such a batch, which must fit the relay's frame of 64 KiB.
 pub(crate) const HUB_BATCH_PACKETS: NonZeroUsize = NonZeroUsize::new(32).expect("it is not zero");
+/// No QUIC packet is shorter.
+pub(crate) const SHORTEST_PACKET_BYTES: usize = 21;
+/// How many keys that are not sought at a hub are heard there in each second.
+pub(crate) const STRANGERS_A_SECOND: usize = 64;
+/// How many roll calls of one key are answered in a second. All strangers together then get 30 kB.
+pub(crate) const CALLS_A_SECOND: u32 = 8;
 /// How often the absent are called again. Whoever arrives calls at once, so this is only for repair.
 pub(crate) const ROLL_CALL_PERIOD: Duration = Duration::from_secs(60);
 /// How long a connection is watched before its path through a hub is muted. A dead one has ended by then.

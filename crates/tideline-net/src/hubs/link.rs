@@ -24,6 +24,7 @@ use tokio::{
 
 use super::{
     Hub,
+    screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
 };
 use crate::{Cause, Change, Key, limits};
@@ -72,6 +73,15 @@ struct Roll {
     /// Those of the sought who have been heard, and have not left since.
     present: BTreeSet<Key>,
     to_call: BTreeSet<Key>,
+    screen: Screen,
+}
+
+impl Roll {
+    /// An endpoint that seeks nobody is there to serve strangers, as a hub's mailboxes are.
+    fn heeds(&mut self, key: Key, is_call: bool) -> bool {
+        (self.sought.is_empty() || self.sought.contains(&key) || self.screen.admits_stranger(key))
+            && (!is_call || self.screen.admits_call(key))
+    }
 }
 
 impl Link {
@@ -289,18 +299,21 @@ impl Link {
     }
 
     async fn hear(&self, from: PublicKey, datagrams: Datagrams) {
-        let key = *from.as_bytes();
+        let (key, is_call) = (*from.as_bytes(), datagrams.contents == CALL);
         let has_arrived = {
             let mut roll = self.roll();
-            roll.sought.contains(&key) && (roll.present.insert(key) || datagrams.contents == CALL)
+            if !roll.heeds(key, is_call) {
+                return;
+            }
+            roll.sought.contains(&key) && (roll.present.insert(key) || is_call)
         };
         if has_arrived {
             _ = self.changes.send(Change::Arrived(key));
         }
         match &datagrams.contents[..] {
-            // Anyone is answered, since a new member is a stranger until their grant has come.
+            // Strangers are answered, since a new member is one until their grant has come.
             CALL => self.send(from, ANSWER.into()),
-            ANSWER => {}
+            _ if !could_be_quic(&datagrams) => {}
             _ => _ = self.arrivals.send(Arrival { hub: self.id, from: key, datagrams }).await,
         }
     }

@@ -11,6 +11,7 @@ mod leaving;
 mod link;
 mod proxy;
 mod punching;
+mod screening;
 mod transport;
 mod trust;
 
