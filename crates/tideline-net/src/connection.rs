@@ -7,7 +7,7 @@ use tokio::sync::Notify;
 
 use crate::{
     Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limits, pinned, question::Asked,
-    throttle,
+    stall, throttle,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
@@ -16,6 +16,7 @@ pub struct Connection {
     pub(crate) quic: iroh::endpoint::Connection,
     admitted: Arc<Notify>,
     junk: Arc<Notify>,
+    has_sent: Arc<Notify>,
     /// The question that we dialled with, if any.
     pub(crate) asked: Option<Arc<Asked>>,
 }
@@ -31,7 +32,9 @@ pub struct Traffic {
 
 impl Connection {
     pub(crate) fn new(quic: iroh::endpoint::Connection, admitted: Arc<Notify>) -> Self {
-        Self { quic, admitted, junk: Arc::default(), asked: None }
+        let has_sent = Arc::<Notify>::default();
+        tokio::spawn(stall::probe(quic.weak_handle(), has_sent.clone()));
+        Self { quic, admitted, junk: Arc::default(), has_sent, asked: None }
     }
 
     /// The key whose secret the peer proved that it holds.
@@ -74,12 +77,12 @@ impl Connection {
 
     /// Opens a stream, at no cost in round trips. The peer learns of it with its first frame.
     pub async fn open_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(self.quic.open_bi().await?))
+        Ok(framed(self.quic.open_bi().await?, self.has_sent.clone()))
     }
 
     /// Waits for a stream that the peer opened. Cancel-safe.
     pub async fn accept_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(self.quic.accept_bi().await?))
+        Ok(framed(self.quic.accept_bi().await?, self.has_sent.clone()))
     }
 
     /// Waits for the answer to the question that we [dialled](crate::Endpoint::dial_asking) with.

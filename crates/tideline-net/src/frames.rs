@@ -1,21 +1,29 @@
 //! The two halves of a stream. On the wire a frame is a little-endian `u32` length, then its bytes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use iroh::endpoint::{RecvStream, SendStream};
+use tokio::sync::Notify;
 
 use crate::StreamError;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-pub(crate) fn framed((send, receive): (SendStream, RecvStream)) -> (FrameSender, FrameReceiver) {
+/// `has_sent` is told of each frame that is sent.
+pub(crate) fn framed(
+    (send, receive): (SendStream, RecvStream),
+    has_sent: Arc<Notify>,
+) -> (FrameSender, FrameReceiver) {
     let receiver = FrameReceiver { stream: receive, prefix: Vec::new(), frame: Vec::new() };
-    (FrameSender { stream: send }, receiver)
+    (FrameSender { stream: send, has_sent }, receiver)
 }
 
 /// The sending half of a stream. Dropping it ends the stream, after what was sent has arrived.
 #[derive(Debug)]
 pub struct FrameSender {
     stream: SendStream,
+    has_sent: Arc<Notify>,
 }
 
 impl FrameSender {
@@ -30,6 +38,7 @@ impl FrameSender {
             limit_bytes: u32::MAX as usize,
         })?;
         let prefix = Bytes::copy_from_slice(&length.to_le_bytes());
+        self.has_sent.notify_one();
         Ok(self.stream.write_all_chunks(&mut [prefix, frame]).await?)
     }
 

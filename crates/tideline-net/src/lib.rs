@@ -53,6 +53,7 @@ mod pinned;
 mod port_mapping;
 mod question;
 mod received;
+mod stall;
 mod throttle;
 
 pub use changes::Change;

@@ -46,6 +46,9 @@ const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
 /// What a connection sends before it hears anything. The window also sets the pace, so although half
 /// of this would hold an ordinary catch-up, that would leave a few milliseconds later.
 const FIRST_CONGESTION_WINDOW_BYTES: u32 = 256 * KIB;
+/// QUIC shrinks the window to two packets after a silence of three probe timeouts, which made a
+/// connection that outlived an outage slower than a new one. After this many, a distant one has ended.
+const OUTAGE_PROBE_TIMEOUTS: u32 = 100;
 
 /// How far the time in a dial's question may be from this peer's clock.
 pub(crate) const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
@@ -63,6 +66,12 @@ const SILENCE_MS: u32 = 5500;
 /// A path that is silent for this long is given up for another. iroh pings each one every five
 /// seconds. While a spare path answers, nothing else would notice that the one in use is dead.
 const PATH_SILENCE: Duration = Duration::from_secs(7);
+/// How often a connection that is sending, and hears nothing, is probed.
+pub(crate) fn stall_probe_period(round_trip: Duration) -> Duration {
+    (3 * round_trip).max(Duration::from_millis(250))
+}
+/// Those probes are empty datagrams, which nobody reads. This holds the last one.
+const PROBE_BUFFER_BYTES: usize = 64;
 
 /// Leaves time for a second handshake, if the first meets with silence.
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -169,7 +178,7 @@ fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())
-        .datagram_receive_buffer_size(None)
+        .datagram_receive_buffer_size(Some(PROBE_BUFFER_BYTES))
         .receive_window(first_window_bytes.into())
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .send_window(ADMITTED_WINDOW_BYTES.into())
@@ -178,5 +187,6 @@ fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
         // The probes would be a tenth of a catch-up's bytes, and larger packets save one in a hundred.
         .mtu_discovery_config(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
+        .persistent_congestion_threshold(OUTAGE_PROBE_TIMEOUTS)
         .congestion_controller_factory(Arc::new(congestion::Factory(cubic.into())))
 }

@@ -1,6 +1,7 @@
 //! Endpoints on other networks than loopback: IPv6 alone, networks that change, and forwarded ports.
 
 use std::{
+    collections::BTreeSet,
     net::{Ipv4Addr, SocketAddr},
     time::Duration,
 };
@@ -104,4 +105,32 @@ fn gaining_an_address_is_told_apart_from_changing_networks() -> Result<()> {
     laptop.leave()?;
     assert_eq!(next_change()?, Change::Network);
     Ok(())
+}
+
+/// QUIC alone would try two or three times in these three seconds.
+#[test]
+fn a_connection_whose_line_is_down_keeps_trying_at_a_steady_pace() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let server = internet.server(Link::UNLIMITED)?;
+    let home = internet.router(RouterKind::KeepsPorts, Link::UNLIMITED)?;
+    let mut laptop = Host::new()?;
+    laptop.join(&home)?;
+    let (ana, ben) = (Peer::start(&laptop, 1, false)?, Peer::start(&server, 2, false)?);
+    ana.runtime.block_on(async {
+        let address = (server.ipv4(), 7433).into();
+        let outgoing = ana.endpoint.dial(ben.endpoint.key(), &[address]).await?;
+        let incoming = ben.endpoint.accept().await.context("closed")?;
+        carries_a_frame(&outgoing, &incoming).await?;
+
+        home.set_online(false);
+        outgoing.open_stream().await?.0.send(&b"an edit"[..]).await?;
+        sleep(Duration::from_secs(1)).await;
+        let mut totals = BTreeSet::new();
+        for _ in 0..15 {
+            totals.insert(outgoing.traffic().sent_bytes);
+            sleep(Duration::from_millis(200)).await;
+        }
+        assert!(totals.len() > 6, "it had sent {totals:?}");
+        Ok(())
+    })
 }
