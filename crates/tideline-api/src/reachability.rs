@@ -148,7 +148,7 @@ impl Reachability<'_> {
                 IsolationCause::ColleagueAtHub
             }
             () if states.contains(&HubState::Connected) => IsolationCause::NobodyOnline,
-            () if self.peer.addresses().is_empty() => IsolationCause::NoNetwork,
+            () if self.peer.lacks_network() => IsolationCause::NoNetwork,
             () if states.is_empty() => IsolationCause::NoHub,
             () if states.contains(&HubState::Connecting) => IsolationCause::Connecting,
             () => IsolationCause::HubsUnreachable,

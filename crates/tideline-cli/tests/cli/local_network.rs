@@ -3,10 +3,11 @@
 use std::process::Command;
 
 use anyhow::Result;
+use serde_json::json;
 use tideline_harness::{Laptop, Process, Sandbox, process};
 use tideline_netns::{Host, Internet, Router};
 
-use crate::{await_digest, colleague, founder};
+use crate::{await_digest, colleague, founder, mailbox::await_status};
 
 /// Starts a peer inside `host`, with discovery on as it is by default.
 fn up(sandbox: &Sandbox, laptop: &Laptop, host: &Host) -> Result<Process> {
@@ -37,4 +38,22 @@ fn members_meet_on_each_new_network_though_one_has_never_heard_of_the_other() ->
         println!("in the {place}, Ben caught up after {:?}", arrival.elapsed());
     }
     Ok(())
+}
+
+#[test]
+fn status_tells_a_laptop_with_its_wifi_off_from_one_that_lacks_a_hub() -> Result<()> {
+    let Some(_internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (mut anns, office) = (Host::new()?, Router::isolated()?);
+    let _peer = up(&sandbox, &ann, &anns)?;
+    let says = |host: &Host, cause: &str| {
+        host.enter(|| await_status(&ann, "/isolation/cause", &json!(cause)))
+    };
+    says(&anns, "no_network")?;
+    anns.join(&office)?;
+    says(&anns, "no_hub")?;
+    anns.leave()?;
+    says(&anns, "no_network")
 }

@@ -64,7 +64,7 @@ fn agreed_text(laptops: &[&Laptop]) -> Result<String> {
 }
 
 /// Waits until something in `laptop`'s status has this value, for a minute at most.
-fn await_status(laptop: &Laptop, pointer: &str, value: &Value) -> Result<()> {
+pub fn await_status(laptop: &Laptop, pointer: &str, value: &Value) -> Result<()> {
     let began = Instant::now();
     while laptop.json("status d")?.pointer(pointer) != Some(value) {
         ensure!(

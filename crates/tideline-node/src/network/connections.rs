@@ -139,6 +139,14 @@ impl Peer {
         self.0.endpoint.get().map_or_else(|| self.state().book.of(self.key()), Endpoint::addresses)
     }
 
+    /// Whether it listens on every interface, and only loopback has an address.
+    pub fn lacks_network(&self) -> bool {
+        self.0.endpoint.get().is_some_and(|endpoint| {
+            endpoint.listen_address().ip().is_unspecified()
+                && endpoint.addresses().iter().all(|address| address.ip().is_loopback())
+        })
+    }
+
     /// Whether to choose partners and reconnect unasked, as a peer does unless told otherwise.
     pub fn set_roaming(&self, is_roaming: bool) {
         let mut state = self.state();
