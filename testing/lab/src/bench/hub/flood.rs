@@ -55,6 +55,8 @@ async fn forward_from_another_host(listener: TcpListener, hub: SocketAddr) -> Re
         let socket = TcpSocket::new_v4()?;
         socket.bind((HOST, 0).into())?;
         let mut outward = socket.connect(hub).await?;
+        // Nagle's algorithm would make each handshake take 90 ms.
+        [&inward, &outward].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
         tokio::spawn(async move { copy_bidirectional(&mut inward, &mut outward).await });
     }
 }
