@@ -110,11 +110,24 @@ So the last row was the machine's fault, and the others ours. A hub that is real
 **A wrong turn.** We first only moved X25519 to the head of the list. The server picks the strongest group that is offered at all, so it asked every caller to begin again.
 That cost a round trip to the hub and one through it, which exactly hid the 250 ms that we had just gained. The restart, which should not have changed, gave it away.
 
+## A line that drops for a few seconds
+
+A direct connection survived the drop, and was then slower than a new one would have been. There were two causes.
+
+QUIC doubles its wait after each unanswered probe. Our library says that it caps that wait at a second, and we had believed it, but it caps only the growth: at 80 ms a probe goes
+1.8 s into the silence and the next at 3.7. Then the first acknowledgement shows "persistent congestion", and the window falls to two packets.
+
+| A drop of 2 to 3 s, 24 trials each | Median | Worst |
+|---|---|---|
+| As it was | 1.81 s | 3.13 s |
+| With an empty datagram every 250 ms, while a connection sends and hears nothing | 1.38 s | 1.91 s |
+| **With that, and no collapse of the window** | 0.55 s | 0.76 s |
+
+The losses still shrink the window as any do, and a new connection would have begun with a full one. iroh offers no ping, hence the datagram. A short keep-alive would have
+cost every idle connection. Closing a connection when a hub says that its peer has come back would let a hub cut direct connections at will.
+
 ## What remains
 
-- **A line that drops for two to five seconds.** The connection survives, and is slower than a new one would be. It takes up to 3.1 s. It probes once a second,
-  and we suspect its collapsed window for the rest. Closing it when a hub says that its peer has come back would be quick, and would let
-  a hub cut direct connections at will.
 - **With no hub, a member who has never answered before and comes online later** is found only by a sweep of the roster. At first there was one
   sweep on each network, and one laptop in 29, and later one in 99, had not found the only dialable member after two minutes. Sweeps now repeat, but
   only twice a minute. The benchmark starts the dialable first, as they would be when the others joined, so it does not time this.

@@ -351,3 +351,41 @@ its stream, 14 runs of 40 failed so. It now sends again if the peer has said hel
   is told again only on the next stream. A notice that is over its pace is tried again on the next frame of notices or change of permissions, and not by a timer.
 - As their authors knew: a removal refills its subject's quotas once, two keys evade the pace of notices, and an admin learns that a removed editor's work stayed behind only
   from a sync that she runs herself.
+
+## Hubs, and getting online
+
+The reader was an unlucky traveller, a former member with a hub's address, and a hostile hub. Each of the first five findings has a test, which failed before but for the last,
+whose fault was seen in a browser.
+
+### What broke
+
+| Who | What happened | The mistake | Now |
+|---|---|---|---|
+| A hub | **Could take a laptop's place at another hub**, and so get all that was sent to it there. Listing two was no defence. | The relay protocol's older proof signs a bare challenge, which one hub can pass on from another. iroh's server accepts it too. | Only a signature of the TLS session admits |
+| A former member | **Kept a laptop from being dialled** through its hub, with one connection | A batch could claim to be 60,000 packets of one byte. The hub's fair queue counts bytes, and the laptop's work is by packets. | Such a batch is dropped whole, and the dial takes under 10 ms on loopback |
+| A former member | Had 3,990 of 4,000 roll calls answered, on the laptop's outward line, which no fair queue guards | Every call was answered | Eight a second for each key, and 64 strangers |
+| Nobody | After a drop of the line for 2 to 3 s, catching up took 3.1 s | [Two habits of QUIC](getting-online.md#a-line-that-drops-for-a-few-seconds) | 0.76 s |
+| Nobody | With the Wi-Fi off, `status` and the editor said to ask for a hub, or to look for a sign-in page | "On no network" was said if there was no address, and loopback always is one | It is said |
+| A hub | Could invent callers as fast as the line allows, and iroh remembers each for good (read, not run) | | The limit on strangers slows that to about 2 GB a day |
+| Nobody | `bench hub --flooders 1000` gave no result, which had been held against both servers | The benchmark took 90 ms to connect each, and never began | It runs |
+
+A first limit on roll calls was one allowance for all strangers. The hub's own mailboxes are a client to which everyone is a stranger, so it would have shut out most laptops after a restart.
+
+### What held
+
+No way was found for a stranger to use or starve the relay, for anyone to make it panic, or for a client to evict a key that it does not hold. A plain relay works, with a private authority too.
+The editor told a direct peer from a relayed one, and gave each of the other causes of being alone with a remedy.
+
+**Leaving iroh's server was warranted.** Its one queue for each receiver cannot be made fair from outside, and 100 flooders stopped it. The handshake and the frames are still the library's.
+
+**The benchmark's lower priority for colleagues is fair.** It slows one side of every catch-up, and gives the laptop, the hub and the backbone only what machines of their own would.
+The longer settling leaves out the start of 270 peers at once, which is not the case in question. `--away-s 15` did help, by letting the colleagues rest first, so the figures are now taken without it.
+
+### What remains
+
+- **A former member can exhaust a small hub's memory.** 2,000 connections that sent themselves large batches and never read held 690 MB: 220 kB each, where an honest one takes 25,
+  besides the first queues, which keep the size that they had when the host had few. A cap for each host would be a cap on a newsroom. The remedy is a new address.
+- A plain relay still accepts the challenge, so a hostile hub that is listed beside one can take a laptop's place there.
+- With 64 keys, a former member can use up a laptop's hearing for strangers, and so keep out a newcomer whose grant it lacks.
+- iroh never forgets a caller, at a laptop or at a hub's mailboxes.
+- The editor's advice names `tideline join`, though its own page has a form for that, and tells an admin to ask an admin.

@@ -64,6 +64,7 @@ packets and a laptop's one, so the clients of `bench hub --flooders 100`, which 
 The turn is at the socket and not at the frame, so that it also pays for
 handshakes and for junk that never becomes a frame. Each receiver has a self-clocked fair queue, and the kernel is allowed only 16 kB beyond it, or the
 flood would simply wait there. A full hub evicts from the host that has most.
+On the same machine iroh's server gave no result within 40 s under those 100 flooders, and ours carried its full load with a p99 of 4 ms.
 
 A laptop had the same weakness: its lobby counted all who came through a hub as one source, so fresh keys pushed out a colleague's handshake. It now tells them apart.
 
@@ -112,6 +113,7 @@ These were tried through the command line, between namespaces with address trans
 ## What remains
 
 - A connection that stays relayed still costs its hub 2.1 packets a second while idle.
-- Whoever has the address gets a share for each host that he commands, and can slow those behind his own router. Nothing shares out the hub's own line.
+- Whoever has the address gets a share for each host that he commands, and can slow those behind his own router. Nothing shares out the hub's own line,
+  and [he can fill its memory](hostile-reviews.md#hubs-and-getting-online).
 - A plain relay's certificate is checked against the system's store as it was when first needed.
 - A member who is away while every hub is replaced needs a fresh ticket.
