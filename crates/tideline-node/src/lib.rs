@@ -104,7 +104,7 @@ pub use network::{
     request::Forced,
     ticket::{BadTicket, Ticket, Whereabouts},
 };
-pub use peer::Peer;
+pub use peer::{Peer, unix_seconds};
 pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{

@@ -451,6 +451,7 @@ impl Peer {
     }
 }
 
-pub(crate) fn unix_seconds() -> u32 {
+/// The time by this computer's clock, as it is claimed beside a signature.
+pub fn unix_seconds() -> u32 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs() as u32)
 }

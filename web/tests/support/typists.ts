@@ -29,16 +29,17 @@ export async function typeTogether(office: Office, { seed, durationMs, sentences
   const typing = pages.map((page, it) => type(page, dice(3 * seed + it), sentencesOf(it), end));
 
   const panels = pages.map((page) => page.getByRole("complementary", { name: "Collisions" }));
-  const marks = new Set<string>();
+  const marks = new Map<string, string[]>();
   while (Date.now() < end + AFTERWARDS_MS) {
     await pause(300);
     if (!(await Promise.all(panels.map((panel) => panel.isVisible()))).includes(true)) continue;
     const [first] = (await office.ask(laptops[0], "collisions")).listed;
     const settled = first && office.ask(laptops[0], "choose", { collision: first.id });
-    await settled?.then(() => marks.add(first.id)).catch(() => {});
+    const texts = first && [first, ...first.wordings].map(({ text }) => text);
+    await settled?.then(() => marks.set(first.id, texts)).catch(() => {});
   }
   const keystrokes = (await Promise.all(typing)).reduce((sum, it) => sum + it);
-  return { marks: marks.size, keystrokes };
+  return { marks: marks.size, keystrokes, marked: [...marks.values()] };
 }
 
 /** Opens the page again, with everything that its peer says about the text held back. */

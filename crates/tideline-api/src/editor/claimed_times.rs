@@ -1,4 +1,4 @@
-//! When operations are said to have been signed. That is for display only.
+//! When operations are said to have been signed. No verdict depends on that.
 
 use std::collections::BTreeMap;
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tideline_core::{Char, Document, Dossier, Key, Op, Replaced, Revision, Role, Spans};
-use tideline_node::Event;
+use tideline_node::{Event, unix_seconds};
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
 use super::{
@@ -108,8 +108,10 @@ impl Session {
 
     /// Tells of what others have done, and then carries out the request. No request is a refresh.
     pub fn handle(&mut self, desk: &mut Desk, request: Option<Request>) -> Handled {
-        let is_connected = desk.open.holdings().next().is_some();
-        self.watching.note(Instant::now(), desk.dossier().graph().end(), is_connected);
+        self.watching.note((Instant::now(), unix_seconds()), desk.dossier(), self.document.root);
+        if desk.open.holdings().next().is_none() {
+            self.watching.note_solitude();
+        }
         if request.is_none() {
             self.accept_crossing(desk);
         }
