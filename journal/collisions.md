@@ -38,7 +38,8 @@ that it did not build on, and a fault test showed the price: losing one of Bob's
 
 Whoever types a space in "500900" has seen the result, so by the plain question the mark would go. Replaying every earlier state of a
 sentence is quadratic, and its boundaries move. So the typist's own peer, which can tell, signs a mark first. A choice signs one too,
-and Undo reverses the edits between that mark and the choice, and signs it again.
+in each sentence that it settles,
+and Undo reverses the edits between those marks and the choice, and signs them again.
 
 A save may spend only so long on reading. Where that ran out, the typist at first recorded everything and signed no mark, so typing cleared the mark of a
 sentence of 2,000 characters. A firm mark there would fall on every long sentence that two people edit in turn, and recording nothing would do
@@ -61,7 +62,20 @@ Sentences match if they share most of their letters from either end, since a dif
 rival's wording, and what the rival left behind is offered without the moved words, so no choice repeats them. We first had a choice settle a rival by any
 mark near the copy. The random test of choices found three ways in which that failed once sentences were cut differently, so a choice now marks each copy.
 
-A side who had two present sentences as one was offered in place of one half, and so repeated the other. The collision now covers both halves.
+A side who had two present sentences as one was offered in place of one half, and so repeated the other. The collision now covers both halves, and
+collisions that would overlap are one.
+
+## What a second reader broke
+
+| Tried | What happened | Now |
+|---|---|---|
+| Choosing the side that kept a row, a list item or a footnote | It came back as plain text, and the footnote's sign as a bare dagger. Undo did the same. | A copy takes the formatting of its original, by the code that restores excluded work |
+| Writing one's own wording | All between the first and last difference was typed again, unformatted | Only the words that differ are replaced |
+| Two people in one row | Wordings were trimmed, so a choice dropped or doubled the tabs between cells | A collision covers the space that is inside any wording. To end a sentence at each tab was the other way, but a figure whose row was deleted would then pass as seen. |
+| Typing a space just after a colleague's old work arrived | "may not repair" lost its mark, since everything had *arrived* in the last 15 s | See [Typing together](#typing-together) |
+| Undo of random choices | About one in ten left part of the merged text unmarked. One mark had to serve several sentences, and the retyped text went in front of it. | A mark in each sentence, and the copy is cut at each mark |
+| Moving a marked sentence twice | A second card, at its first place, offered to repeat it. In the random test, notes of moves went round in a circle and used up the bound, and a mark vanished. | The latest moves are read first, a mark follows a chain of moves, and no note leads to text that is gone. The bounds went from 8 to 16, which the random test needed for a sentence with ten moves in it. |
+| Counting a sentence as seen only by someone who *changed* it | The oracle had counted anything on anyone's screen. The stricter one found a miss: a rival's deletion brought an edit to the sentence before within reach, and its author passed for a witness. | A witness must have changed the sentence as they saw it |
 
 ## Typing together
 
@@ -81,7 +95,8 @@ is waiting in one message is the next thing to try. An earlier count took any co
 who type on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
 
 Only a typist's own peer knows that they were watching, so it decides: it signs no mark if everything in dispute arrived in the last
-15 s while a colleague was connected. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
+8 s while a colleague was connected. A catch-up starts that time afresh: more than 256 operations at once, or a change to the document whose
+signature claims to be older. Cursors would need no clock, but they are not relayed. A wrong clock only leaves more marks. Someone who stops in mid-crossing signs that they have seen the result, but only if the sides had
 just heard each other. Without that condition, syncing straight after offline work would have settled "shall not not enter" unasked.
 Two deletions of one character always leave a mark.
 
@@ -132,7 +147,11 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 - Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun, before one that begins
   with a capital, still ends a sentence.
 - Deleting the whole of a marked sentence moves the mark to its neighbour, which offers to bring it back.
-- A collision covers the halves of a sentence only up to two sentences away, and not across a wholly new one. Beyond that a wording, which is shown whole, repeats words.
+- A collision covers the halves of a sentence only up to two sentences away. Beyond that a wording, which is shown whole, repeats words.
+- In about one random session in 200, on text that several people have shredded, a choice leaves as many collisions as before: its wording has no stop and
+  joins a neighbour, or it brings up a rival that the bounds had hidden.
+- A row of a table is one sentence, so changes to different cells of it are marked.
+- An edit at the very end of a sentence counts as seeing the next. If its author never recorded a sentence that lay between, and that one is deleted or excluded, it can hide a mark.
 - If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.
 - An editor can lie about what they saw, as they can simply choose. One who signs thousands of moves from a source with thousands of marks can slow
   the survey until they are removed. A removed editor who deletes one long text on thousands of forks can slow it until those are set aside.

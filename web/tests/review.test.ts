@@ -1,6 +1,8 @@
 // What waits for a person: collisions to settle, and excluded work to restore or dismiss.
 
 import { expect, type Page } from "@playwright/test";
+import { fromMarkdown } from "../src/import/markdown";
+import { saved } from "./support/formatted";
 import {
   agree,
   dialog,
@@ -95,6 +97,38 @@ test("Undo takes back a choice, and nothing else", async ({ office }) => {
   await use(anns, "500");
   await expect.poll(() => office.text(ben)).toBe("It cost 500 pounds.");
   await expect(panel(anns)).toBeHidden();
+});
+
+test("a choice, its Undo and a wording of one's own keep a row, its bold and its footnote", async ({
+  office,
+}) => {
+  const table = "|Item|Sum|\n|-|-|\n|**Rent**[^a]|400 a year|\n\n[^a]: Net.";
+  const [ann, ben] = await office.found(fromMarkdown(table), { Ben: "editor" });
+  const page = await office.open(ann);
+  await ann.disconnect();
+  await office.ask(ann, "edit", { document: DOCUMENT, at: 8, delete: 17, insert: "" });
+  await office.insert(ben, 15, "1");
+  const bens = await saved(office, ben);
+  await office.sync(ann, ben);
+  const merged = await saved(office, ann);
+
+  await use(page, "1400");
+  await expect.poll(() => saved(office, ben)).toEqual(bens);
+  await page.keyboard.press("Control+z");
+  await expect.poll(() => saved(office, ben)).toEqual(merged);
+
+  await use(page, "1400");
+  await expect.poll(() => saved(office, ben)).toEqual(bens);
+  await ann.disconnect();
+  await office.insert(ann, 9, "Net ");
+  await office.insert(ben, 16, ",");
+  await office.sync(ann, ben);
+  await press(page, "Edit…");
+  await page.getByLabel("Your wording").fill("Gross Rent†\t900 a year");
+  await press(page, "Use my wording");
+  await expect
+    .poll(async () => (await saved(office, ben))[1])
+    .toBe("row: Gross <bold>Rent</>[1]\t900 a year");
 });
 
 test("typing in a marked sentence leaves it marked, and a wording of one's own settles it", async ({

@@ -12,12 +12,14 @@ pub const RECORDS_IN_FORCE: u32 = 4096;
 pub const SIDES: usize = 64;
 /// How many sentences on either side of one are read, to find where it ended as someone else saw it.
 pub const NEIGHBOURING_SENTENCES: usize = 3;
+/// Collisions that overlap are joined into one, until so many sentences have been examined.
+pub const CHAINED_SENTENCES: usize = 64;
 /// If more doubts than this in one sentence need its wordings compared, it is marked without that.
 pub const DOUBTS_COMPARED: usize = 8;
 /// The most moves that are followed back from one sentence.
-pub const MOVES_FOLLOWED: usize = 8;
+pub const MOVES_FOLLOWED: usize = 16;
 /// The most rivals whose wordings are read for one sentence. A choice brings up the rest.
-pub const RIVALS: usize = 8;
+pub const RIVALS: usize = 16;
 /// The most characters in the copy of one move.
 pub const COPY_CHARS: usize = 16 << 10;
 /// How much hidden text the source of a move may hold, beyond four times the sentence's length.

@@ -138,7 +138,7 @@ function settle({ dossier, surface }: Props, request: Choose): Promise<unknown> 
 }
 
 function Words({ text, others }: { text: string; others: string[] }) {
-  if (!text) return <mark class="nothing">deleted</mark>;
+  if (!text.trim()) return <mark class="nothing">deleted</mark>;
   return contrast(text, others).map((part) =>
     part.differs ? <mark>{abridge(part.text)}</mark> : abridge(part.text),
   );

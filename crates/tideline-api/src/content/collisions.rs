@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Choice, Dossier, Reversal, Ruling};
 use utoipa::{IntoParams, ToSchema};
 
-use super::surveys::Place;
+use super::{diff, surveys::Place};
 use crate::{Answer, Kind, Person, Problem, Service, Signed, lookup, service::Desk};
 
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
@@ -54,7 +54,7 @@ pub struct Collision {
 pub struct Wording {
     /// Who. There are several if they left it the same.
     pub authors: Vec<Person>,
-    /// The text, which is empty if they deleted the sentence.
+    /// The text, which is blank if they deleted the sentence.
     pub text: String,
 }
 
@@ -154,10 +154,11 @@ impl Choose {
         if places.len() > 1 && start == self.collision {
             return Err(several());
         }
-        let mut matches =
-            listed(dossier, &places).filter(|it| it.0.id.starts_with(&self.collision));
-        let collision = match (matches.next(), matches.next()) {
-            (Some((_, collision)), None) => collision,
+        let found = dossier.collisions_at(places.iter().take(LISTED).map(|it| it.first));
+        let described = found.map(|(index, it)| (describe(dossier, &places[index], &it), it));
+        let mut matches = described.filter(|it| it.0.id.starts_with(&self.collision));
+        let (shown, collision) = match (matches.next(), matches.next()) {
+            (Some(found), None) => found,
             (Some(_), Some(_)) => return Err(several()),
             (None, _) => {
                 let cause = "that collision has been settled, or its text has changed";
@@ -165,9 +166,11 @@ impl Choose {
             }
         };
         let missing = || Kind::Invalid.because("that collision has no such wording", hint);
+        let text = self.text.as_ref().unwrap_or(&shown.text);
+        let hunks = diff::changed_words(&shown.text, text).into_iter();
+        let changes = Vec::from_iter(hunks.map(|it| (it.old, &text[it.new])));
         let ruling = match (self.wording, &self.text) {
-            (None, None) => Ruling::Merged,
-            (None, Some(text)) => Ruling::Text(text),
+            (None, _) => Ruling::Changed(&changes),
             (Some(at), None) => Ruling::Wording(collision.wordings.get(at).ok_or_else(missing)?),
             (Some(_), Some(_)) => {
                 return Err(Kind::Invalid.because("both a wording and a text", "give only one"));
@@ -179,10 +182,22 @@ impl Choose {
 
 impl Collisions {
     pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
-        let mut listed = Vec::from_iter(listed(dossier, places).map(|it| it.0));
-        let unlisted = places.len() - listed.len();
-        // Both halves of a sentence that was cut in two may be collisions, which are then one.
-        listed.dedup_by_key(|it| (it.document.clone(), it.at, it.text.len()));
+        let (mut listed, mut bytes) = (Vec::<Collision>::new(), 0);
+        let mut unlisted = places.len();
+        for (index, found) in dossier.collisions_at(places.iter().map(|it| it.first)) {
+            let is_within = |it: &&Place| {
+                it.document.root == found.root
+                    && dossier.position_of(it.first) < found.positions.end
+            };
+            unlisted -= places[index..].iter().take_while(is_within).count();
+            let described = describe(dossier, &places[index], &found);
+            bytes += described.text.len();
+            bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
+            listed.push(described);
+            if listed.len() == LISTED || bytes > LISTED_BYTES {
+                break;
+            }
+        }
         Self { total: listed.len() + unlisted, listed }
     }
 }
@@ -190,20 +205,6 @@ impl Collisions {
 fn within(mut places: Vec<Place>, document: Option<&str>) -> Vec<Place> {
     places.retain(|place| document.is_none_or(|id| place.document.id.to_string() == id));
     places
-}
-
-fn listed(
-    dossier: &Dossier,
-    places: &[Place],
-) -> impl Iterator<Item = (Collision, core::Collision)> {
-    let mut bytes = 0;
-    places.iter().take(LISTED).map_while(move |place| {
-        let found = (bytes <= LISTED_BYTES).then(|| dossier.collision_at(place.first))??;
-        let described = describe(dossier, place, &found);
-        bytes += described.text.len();
-        bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
-        Some((described, found))
-    })
 }
 
 /// A hash of the name that every peer has for a collision's first character.

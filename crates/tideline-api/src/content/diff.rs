@@ -35,6 +35,12 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     parts.flat_map(|part| join_close(compare(old, new, &part, words))).collect()
 }
 
+/// The words that differ, however little lies between them.
+pub(crate) fn changed_words(old: &str, new: &str) -> Vec<Hunk> {
+    let parts = divide(old, new, &Hunk { old: 0..old.len(), new: 0..new.len() });
+    parts.iter().flat_map(|part| compare(old, new, part, words)).collect()
+}
+
 /// The hunks within one, when both its sides are cut into tokens.
 fn compare(old: &str, new: &str, within: &Hunk, tokens: fn(&str) -> Vec<&str>) -> Vec<Hunk> {
     let (old, new) = (tokens(&old[within.old.clone()]), tokens(&new[within.new.clone()]));

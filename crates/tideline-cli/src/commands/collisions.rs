@@ -75,7 +75,7 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
     lines.extend(quoted(text));
     for (number, wording) in (1..).zip(wordings) {
         let authors = list(&wording.authors, "and");
-        lines.push(match wording.text.is_empty() {
+        lines.push(match wording.text.trim().is_empty() {
             true => format!("  {number}. {authors} had deleted it."),
             false => format!("  {number}. As {authors} had it:"),
         });

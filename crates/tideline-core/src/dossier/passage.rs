@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    Author, Dossier, Spans, View, collision::RestorationNotes, formatting::ExcludedFormatting,
+    Author, Dossier, Spans, View, collision::RestorationNotes, formatting::CopyFormatting,
 };
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, Refusal,
@@ -193,7 +193,7 @@ impl Dossier {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn plan_restoration(&self, passages: &[Passage]) -> Restoration {
-        let mut formatting = ExcludedFormatting::new(self);
+        let mut formatting = CopyFormatting::new(self);
         let plan = |Passage { author, inserted, deleted, parts, .. }: &Passage| {
             let insertions = parts.iter().map(|(left, indexes)| {
                 let chars = &inserted[indexes.clone()];
@@ -201,7 +201,7 @@ impl Dossier {
                     left: *left,
                     anchor: self.anchor_between(*left, Some(chars[0])),
                     text: self.spell(chars),
-                    spans: formatting.of(*author, *left, chars),
+                    spans: formatting.of(Some(*author), *left, chars),
                 }
             });
             let deleted = self.deletable(deleted.iter().chain(inserted).copied());

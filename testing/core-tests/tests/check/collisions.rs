@@ -1,9 +1,11 @@
 //! Sentences that nobody wrote are found, alike on every replica, and only a choice settles them.
 
+use std::{collections::BTreeSet, ops::Range};
+
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Dossier, Key, Op, Revision, Ruling, Survey, graph::Cut, limits};
+use tideline_core::{Collision, Dossier, Key, Op, Revision, Ruling, Survey, graph::Cut, limits};
 use tideline_core_tests::{
     delivery::{deliver, packs},
     office::Office,
@@ -85,6 +87,7 @@ fn two_changes_to_one_sentence_collide_and_each_choice_gives_its_authors_text() 
         (LEASE, [(". Rent", ", and rent"), ("monthly", "weekly")]),
         ("Mend the roof and pay rent.", [(" and p", ". P"), ("rent", "tax")]),
         ("Mend the roof and pay rent.", [(" and p", ". P"), ("Mend", "Sell")]),
+        ("Mend the roof and pay rent.", [(" and p", ". Be quick. P"), ("Mend", "Sell")]),
         ("Give thirty days.", [("thir", "six"), ("ty", "teen")]),
         ("Pay 1 400 000 now.", [("1", "2"), ("4", "9")]),
         ("Ask Mr. Hale today.", [("Ask", "Tell"), ("today", "nothing")]),
@@ -204,6 +207,21 @@ fn no_edit_clears_a_mark() -> Result<()> {
 }
 
 #[test]
+fn an_edit_to_the_sentence_before_clears_no_mark_though_a_deletion_brings_it_close() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, &format!("Pay now or else. {PRICE}"))?;
+    ann.type_over("400", "500")?;
+    bob.type_over("400", "900")?;
+    bob.type_over("Pay", "Pay us")?;
+    ann.hear(&bob)?;
+    ann.type_over(" now", ".")?;
+    bob.type_over(" or else.", "")?;
+    meet([&mut ann, &mut bob])?;
+    let is_price = |it: &Collision| it.positions.contains(&(ann.text().len() as u32 - 1));
+    assert!(ann.dossier.collisions().iter().any(is_price), "{}", ann.text());
+    Ok(())
+}
+
+#[test]
 fn no_edit_clears_a_mark_beside_a_long_deletion_or_after_one_in_the_same_save() -> Result<()> {
     let annex = "Struck out. ".repeat(20_000);
     let [mut ann, mut bob, _] = team(0, &format!("{annex}{PRICE}"))?;
@@ -282,8 +300,8 @@ fn undoing_a_choice_takes_back_that_and_nothing_else() -> Result<()> {
     for text in [PRICES[0], "It was free.", ""] {
         let [mut ann, mut bob, _] = after_two_prices(0)?;
         ann.splice(22, 0, "\n")?;
-        let (merged, collision) = (ann.text(), ann.dossier.collisions().remove(0));
-        let choice = ann.rule(&collision, Ruling::Text(text))?;
+        let merged = ann.text();
+        let choice = ann.rewrite(text)?;
         assert_eq!((ann.text().trim(), ann.wordings().len()), (text, 0));
         ann.splice(ann.text().len() as u32, 0, "Paid.")?;
 
@@ -292,6 +310,46 @@ fn undoing_a_choice_takes_back_that_and_nothing_else() -> Result<()> {
         meet([&mut ann, &mut bob])?;
         assert_eq!(bob.text(), format!("{merged}Paid."));
         assert_eq!(outcomes(&bob)?, PRICES.map(|price| format!("{price}\nPaid.")));
+    }
+    Ok(())
+}
+
+#[test]
+fn undoing_a_choice_brings_back_nothing_that_has_been_excluded_since() -> Result<()> {
+    let [mut ann, mut bob, mut cy] = team(0, PRICE)?;
+    ann.type_over("400", "500")?;
+    bob.type_over("400", "900")?;
+    meet([&mut cy, &mut ann.clone(), &mut bob.clone()])?;
+    let choice = cy.choose(Some(PRICES[0]))?;
+    let mut removed = cy.clone();
+    ann.remove(&bob)?;
+    cy.hear(&ann)?;
+    cy.unchoose(choice)?;
+    assert_eq!(cy.text(), PRICES[0]);
+
+    ann.remove(&cy)?;
+    removed.hear(&ann)?;
+    assert!(removed.unchoose(choice).is_err(), "an excluded choice has nothing to take back");
+    Ok(())
+}
+
+#[test]
+fn a_choice_keeps_the_empty_cells_of_a_row() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, "Item\tOwed\tPaid\n\t\t\nTotal")?;
+    bob.type_word(17, "900", false)?;
+    ann.type_word(15, "Rent", false)?;
+    meet([&mut ann, &mut bob])?;
+    let rows = ["\t\t900", "Rent\t\t"].map(|row| format!("Item\tOwed\tPaid\n{row}\nTotal"));
+    assert_eq!(outcomes(&ann)?, rows);
+
+    for emptied in ["Rent", "900"] {
+        let [mut ann, mut bob, _] = team(0, "Item\tOwed\tPaid\nRent\t400\t900\nTotal")?;
+        ann.type_over(emptied, "")?;
+        bob.type_over("400", "500")?;
+        let mut meant = [ann.text(), bob.text()];
+        meant.sort();
+        meet([&mut ann, &mut bob])?;
+        assert_eq!(outcomes(&ann)?, meant);
     }
     Ok(())
 }
@@ -417,7 +475,7 @@ fn a_sentence_with_too_many_sides_to_compare_is_marked_and_can_be_settled() -> R
             ann.hear(&bob)?;
         }
         assert_eq!(ann.wordings(), [[""; 0]]);
-        ann.rule(&ann.dossier.collisions()[0], Ruling::Text(PRICE))?;
+        ann.rewrite(PRICE)?;
         assert_eq!((&*ann.text(), ann.wordings().len()), (PRICE, 0));
     }
     Ok(())
@@ -485,6 +543,32 @@ fn random_choices_do_as_shown_and_agree_in_any_order_of_arrival() -> Result<()> 
     Ok(())
 }
 
+#[test]
+fn undoing_a_random_choice_leaves_the_same_text_with_all_of_it_marked_again() -> Result<()> {
+    let marked = |Writer { dossier, .. }: &Writer, within: &Range<u32>| {
+        let survey = Survey::of(dossier);
+        let positions = survey.places().map(|first| dossier.position_of(first));
+        BTreeSet::from_iter(positions.filter(|at| within.contains(at)))
+    };
+    for seed in seeds(100) {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut writers = team(seed, LEASE)?;
+        for who in 0..dice.random_range(2..8) {
+            replace_at_random(&mut writers[who % 3], dice)?;
+        }
+        meet(writers.each_mut())?;
+        for collision in writers[0].dossier.collisions() {
+            let (mut ann, wording) = (writers[0].clone(), collision.wordings.choose(dice));
+            let choice = ann.rule(&collision, wording.map_or(Ruling::MERGED, Ruling::Wording))?;
+            ann.unchoose(choice)?;
+            assert_eq!(ann.text(), writers[0].text(), "seed {seed}");
+            let [before, after] = [&writers[0], &ann].map(|it| marked(it, &collision.positions));
+            assert!(after.is_superset(&before), "seed {seed}");
+        }
+    }
+    Ok(())
+}
+
 /// A replica that receives everyone's keystrokes interleaved, and so cuts them into other runs.
 fn copy_in_random_order(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier> {
     let graph = source.graph();
@@ -530,7 +614,7 @@ fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
         let positions = collision.positions.start as usize..collision.positions.end as usize;
         expected.replace_range(positions, &wording.text);
     }
-    writer.rule(collision, wording.map_or(Ruling::Merged, Ruling::Wording))?;
+    writer.rule(collision, wording.map_or(Ruling::MERGED, Ruling::Wording))?;
     assert_eq!(writer.text(), expected);
     assert!(writer.dossier.collisions().len() < collisions.len(), "{expected}");
     Ok(1)

@@ -138,6 +138,28 @@ fn restored_text_has_the_formatting_that_its_author_gave_it() -> Result<()> {
 }
 
 #[test]
+fn a_choice_and_its_undoing_bring_text_back_with_its_formatting() -> Result<()> {
+    let [mut ann, mut dee] = pair("Terms\nThe rent is 400 pounds* a year.")?;
+    format(&mut ann, "\n", Attribute::PARAGRAPH, "number 0")?;
+    format(&mut ann, "400 pounds", Attribute::BOLD, "1")?;
+    format(&mut ann, "*", Attribute::NOTE, "net")?;
+    dee.hear(&ann)?;
+    ann.type_over("\nThe rent is 400 pounds*", " last")?;
+    dee.type_over("400", "4000")?;
+    format(&mut dee, "4000", Attribute::BOLD, "1")?;
+    ann.hear(&dee)?;
+    let formatted = |it: &Writer| (it.text(), it.dossier.now().spans(root(it)));
+    let merged = formatted(&ann);
+    for wording in ann.wordings().remove(0) {
+        let choice = ann.choose(Some(&wording))?;
+        assert!(!wording.contains("rent") || formatted(&ann) == formatted(&dee));
+        ann.unchoose(choice)?;
+        assert_eq!(formatted(&ann), merged);
+    }
+    Ok(())
+}
+
+#[test]
 fn text_is_formatted_in_the_draft_that_replaces_it() -> Result<()> {
     let [mut ann, _] = pair("one two three four")?;
     let root = root(&ann);

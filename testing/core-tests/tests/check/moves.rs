@@ -127,15 +127,21 @@ fn a_sentence_that_two_people_move_is_marked_until_it_is_there_once() -> Result<
 
 #[test]
 fn a_marked_sentence_takes_its_mark_along() -> Result<()> {
-    let [mut ann, mut bob, _] = team(0, LEASE)?;
-    ann.type_over("shall", "must")?;
-    bob.type_over("shall", "may")?;
-    meet([&mut ann, &mut bob])?;
-    let merged = ann.text().split_inclusive('.').next().context("no sentence")?.to_owned();
-    ann.move_before(&merged, None)?;
-    meet([&mut ann, &mut bob])?;
-    let meant = ["may", "must"].map(|verb| format!(" {REST} {}", ROOF.replace("shall", verb)));
-    assert_eq!(outcomes(&bob)?, meant);
+    for stops in 0..3 {
+        let [mut ann, mut bob, _] = team(0, LEASE)?;
+        ann.type_over("shall", "must")?;
+        bob.type_over("shall", "may")?;
+        meet([&mut ann, &mut bob])?;
+        let merged = ann.text().split_inclusive('.').next().context("no sentence")?.to_owned();
+        for _ in 0..stops {
+            ann.move_before(&merged, Some("The rent"))?;
+        }
+        ann.move_before(&merged, None)?;
+        meet([&mut ann, &mut bob])?;
+        let meant = ["may", "must"].map(|verb| format!("{REST} {}", ROOF.replace("shall", verb)));
+        let words = |text: &String| Vec::from_iter(text.split_whitespace()).join(" ");
+        assert_eq!(Vec::from_iter(outcomes(&bob)?.iter().map(words)), meant, "{stops} stops");
+    }
     Ok(())
 }
 

@@ -43,7 +43,7 @@ fn sentences(text: &str) -> Vec<Range<usize>> {
 /// What has been on people's screens.
 #[derive(Default)]
 struct Seen {
-    /// Every sentence that anyone has had before them just after an edit of their own.
+    /// Every sentence as someone left it on changing it. To have had it on screen is not enough.
     written: BTreeSet<String>,
     /// Those that came of editing a sentence that nobody wrote, and so must stay marked.
     unsettled: BTreeSet<String>,
@@ -74,7 +74,7 @@ impl Seen {
         }
         self.unsettled.extend(before.difference(&self.written).cloned());
         self.replaced.extend(before.difference(&after).map(|it| (it.clone(), writer.signer.key())));
-        self.written.extend(after);
+        self.written.extend(after.difference(&before).cloned());
         Ok(())
     }
 

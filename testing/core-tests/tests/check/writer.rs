@@ -93,7 +93,7 @@ impl Writer {
         let collision = self.dossier.collisions().into_iter().next().context("no collision")?;
         let find = |text| collision.wordings.iter().find(|it| it.text == text);
         let wording = text.map(|text| find(text).context("no such wording")).transpose()?;
-        self.rule(&collision, wording.map_or(Ruling::Merged, Ruling::Wording))
+        self.rule(&collision, wording.map_or(Ruling::MERGED, Ruling::Wording))
     }
 
     pub fn rule(&mut self, collision: &Collision, ruling: Ruling) -> Result<Op> {
@@ -102,6 +102,13 @@ impl Writer {
         let op = author.choose(&choice)?;
         author.seal()?.commit();
         Ok(op)
+    }
+
+    /// Settles the first collision with a text that replaces all of it.
+    pub fn rewrite(&mut self, text: &str) -> Result<Op> {
+        let collision = self.dossier.collisions().into_iter().next().context("no collision")?;
+        let present = self.dossier.text_at(collision.root, collision.positions.clone());
+        self.rule(&collision, Ruling::Changed(&[(0..present.len(), text)]))
     }
 
     pub fn unchoose(&mut self, choice: Op) -> Result<()> {

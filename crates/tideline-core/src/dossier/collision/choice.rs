@@ -2,33 +2,47 @@
 //!
 //! A choice is signed as a mark, then the edits that change the sentence, then an [`Edit::Choose`]
 //! that settles that mark and any earlier ones. Its own mark says where it began and what the sides
-//! were, which is all that undoing it needs. A mark at each moved copy in the sentence comes first, to
-//! say whose [changes to its source](super::relocation) were offered.
+//! were, which is all that undoing it needs. Marks with the same sides come first: at each moved copy, to
+//! say whose [changes to its source](super::relocation) were offered, and in each marked sentence if
+//! there are several. Undoing signs them all again.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
-use super::{Collision, Wording, inquiry::fingerprint_of, sentence::sentences};
+use super::{Collision, Wording, inquiry::fingerprint_of, marks::places_of, sentence::sentences};
 use crate::{
-    ActError, Anchor, Author, Dossier, Edit, Fingerprint, Key, Op, Refusal, Splice, graph::Effect,
-    limits, ranges::union,
+    ActError, Anchor, Author, Char, Dossier, Edit, Fingerprint, Key, Op, Refusal, Spans, Splice,
+    dossier::formatting::CopyFormatting, graph::Effect, limits, ranges::union,
 };
 
 /// How a collision is to read.
 #[derive(Clone, Copy, Debug)]
 pub enum Ruling<'a> {
-    /// As it does now.
-    Merged,
     /// As one of its wordings.
     Wording(&'a Wording),
-    /// As this text.
-    Text(&'a str),
+    /// As it does now, but for these changes: each a range of its bytes, in order, with what takes
+    /// their place. Whatever is not changed keeps its author and its formatting.
+    Changed(&'a [(Range<usize>, &'a str)]),
+}
+
+impl Ruling<'_> {
+    /// As it does now.
+    pub const MERGED: Self = Self::Changed(&[]);
+}
+
+/// One change of text within a choice or its undoing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Replacement {
+    splice: Splice,
+    text: String,
+    /// If the text is a copy of hidden text, the character before it and the formatting to give it.
+    formatting: Option<(Char, Spans)>,
 }
 
 /// A plan from [`Dossier::plan_choice`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Choice {
     collision: Collision,
-    replacements: Vec<(Splice, String)>,
+    replacements: Vec<Replacement>,
     text: Fingerprint,
     /// If that text is several sentences, a choice for each that keeps a character to be signed at.
     parts: Vec<Edit>,
@@ -37,8 +51,8 @@ pub struct Choice {
 /// A plan from [`Dossier::plan_reversal`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reversal {
-    replacements: Vec<(Splice, String)>,
-    mark: Edit,
+    replacements: Vec<Replacement>,
+    marks: Vec<Edit>,
 }
 
 impl Dossier {
@@ -49,10 +63,9 @@ impl Dossier {
     pub fn plan_choice(&self, collision: &Collision, ruling: Ruling) -> Result<Choice, ActError> {
         let Collision { root, ref positions, .. } = *collision;
         let present = self.text_at(root, positions.clone());
-        let (text, offsets) = match ruling {
-            Ruling::Merged => (present.as_str(), common_ends(&present, &present)),
-            Ruling::Wording(wording) => (wording.text.as_str(), wording.offsets.clone()),
-            Ruling::Text(text) => (text, common_ends(&present, text)),
+        let ((text, offsets), originals) = match ruling {
+            Ruling::Wording(it) => ((it.text.clone(), it.offsets.clone()), Some(&it.chars)),
+            Ruling::Changed(changes) => (changed(&present, changes), None),
         };
         let letters = Vec::from_iter(text.chars());
         let part = |sentence: &Range<usize>| {
@@ -61,42 +74,59 @@ impl Dossier {
                 (self.char_at(root, positions.start + kept)?, &letters[sentence.clone()]);
             Some(Edit::Choose { at, marks: Vec::new(), text: fingerprint_of(text) })
         };
-        let parts = Some(sentences(&letters)).filter(|all| all.len() > 1);
-        let parts = parts.iter().flatten().filter_map(part).collect();
+        let sentences = sentences(&letters);
+        let (chosen, parts) = match &sentences[..] {
+            [only] => (&letters[only.clone()], Vec::new()),
+            all => (&letters[..], all.iter().filter_map(part).collect()),
+        };
 
-        let (mut replacements, mut done, mut typed) = (Vec::new(), 0, String::new());
-        let end = (' ', Some(positions.len() as u32));
-        for (letter, offset) in text.chars().zip(offsets).chain([end]) {
-            let Some(offset) = offset else {
-                typed.push(letter);
-                continue;
-            };
+        let (mut replacements, mut formatting) = (Vec::new(), CopyFormatting::new(self));
+        let (mut done, mut first_typed) = (0, 0);
+        let ends = offsets.iter().copied().chain([Some(positions.len() as u32)]).enumerate();
+        for (index, offset) in ends.filter_map(|(index, offset)| Some((index, offset?))) {
+            let (at, typed) = (positions.start + done, first_typed..index);
             if done < offset || !typed.is_empty() {
-                let splice = self.splice(root, positions.start + done, offset - done)?;
-                replacements.push((splice, std::mem::take(&mut typed)));
+                let left = at.checked_sub(1).and_then(|it| self.char_at(root, it)).unwrap_or(root);
+                let copied = originals.map(|it| &it[typed.clone()]).filter(|it| !it.is_empty());
+                replacements.push(Replacement {
+                    splice: self.splice(root, at, offset - done)?,
+                    text: String::from_iter(&letters[typed]),
+                    formatting: copied.map(|chars| (left, formatting.of(None, left, chars))),
+                });
             }
-            done = offset + 1;
+            (done, first_typed) = (offset + 1, index + 1);
         }
         Ok(Choice {
             collision: collision.clone(),
             replacements,
-            text: fingerprint_of(&letters),
+            text: fingerprint_of(chosen),
             parts,
         })
     }
 
     /// What takes back a choice that `who` made, and opens its collision again; unless `choice` is no
-    /// such thing, or they have marked that place since.
+    /// such thing, no longer counts, or they have marked that place since.
     pub fn plan_reversal(&self, who: Key, choice: Op) -> Option<Reversal> {
         let graph = &self.graph;
         let Effect::Edit(Edit::Choose { at, marks, .. }) = graph.piece(choice).effect() else {
             return None;
         };
         let mut notes = self.collision_index.marks.at(*at..at + 1).map(|(_, op)| op);
-        if graph.author(choice) != who || notes.any(|op| op > choice && graph.author(op) == who) {
+        let counts = |op| self.verdicts.counts(graph, op);
+        if graph.author(choice) != who
+            || !counts(choice)
+            || notes.any(|op| op > choice && graph.author(op) == who)
+        {
             return None;
         }
         let own_mark = *marks.last()?;
+        let is_own =
+            |op: &Op| self.sides_of(*op).is_some() && self.sides_of(*op) == self.sides_of(own_mark);
+        let own_marks = std::iter::successors(Some(own_mark), |&op| graph.prev(op));
+        let own_marks = own_marks.take_while(is_own).map(|op| graph.piece(op));
+        let own_marks = Vec::from_iter(own_marks);
+        let places = own_marks.iter().flat_map(|it| places_of(&it.effect()));
+        let places = BTreeSet::from_iter(places.map(|char| self.text.address(char)));
         let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
         let earlier = std::iter::successors(graph.prev(choice), |&op| graph.prev(op));
         for piece in earlier.take_while(|&op| op > own_mark).map(|op| graph.piece(op)) {
@@ -107,48 +137,62 @@ impl Dossier {
         }
 
         let inserted = inserted.into_iter().flatten().filter(|&it| self.text.shown().contains(it));
-        let removal = Splice { deleted: self.deletable(inserted), anchor: Anchor::after(*at) };
-        let deleted = self.text.sort(union(deleted.into_iter()));
-        let gaps = deleted.chunk_by(|one, next| self.text.touches(one.end - 1, next.start));
-        let retyped = gaps.map(|gap| {
-            let anchor = self.anchor_between(self.text.previous(gap[0].start), Some(gap[0].start));
-            let text = gap.iter().flat_map(|chars| graph.chars(chars.clone())).collect();
-            (Splice { deleted: Vec::new(), anchor }, text)
+        let splice = Splice { deleted: self.deletable(inserted), anchor: Anchor::after(*at) };
+        let removal = Replacement { splice, text: String::new(), formatting: None };
+        // Text that has been excluded since would not show even without the choice.
+        let deleted = deleted.into_iter().flatten().filter(|&it| counts(graph.origin(it).0));
+        let deleted = self.text.sort(union(deleted.map(|char| char..char + 1)));
+        let deleted = Vec::from_iter(deleted.into_iter().flatten());
+        let mut formatting = CopyFormatting::new(self);
+        // A copy goes before its original, so it is cut at each mark, which then keeps its place.
+        let gaps = deleted.chunk_by(|&one, &next| {
+            let between = self.text.address(one)..self.text.address(next);
+            self.text.touches(one, next) && places.range(between).next().is_none()
         });
-        let replacements = retyped.chain([(removal, String::new())]).collect();
-        Some(Reversal { replacements, mark: graph.piece(own_mark).edit()? })
+        let retyped = gaps.map(|chars| {
+            let left = self.text.previous(chars[0]);
+            let anchor = self.anchor_between(left, Some(chars[0]));
+            Replacement {
+                splice: Splice { deleted: Vec::new(), anchor },
+                text: self.spell(chars),
+                formatting: Some((left, formatting.of(None, left, chars))),
+            }
+        });
+        let replacements = retyped.chain([removal]).collect();
+        let marks = Vec::from_iter(own_marks.iter().filter_map(|it| it.edit()));
+        (!marks.is_empty()).then_some(Reversal { replacements, marks })
     }
 }
 
-/// For each letter of `new`, its offset in `old` if it is in the start or the end that they share.
-pub(super) fn common_ends(old: &str, new: &str) -> Vec<Option<u32>> {
-    let shared = |(one, other): &(char, char)| one == other;
-    let [old_length, length] = [old, new].map(|text| text.chars().count());
-    let start = old.chars().zip(new.chars()).take_while(shared).count();
-    let backward = old.chars().rev().zip(new.chars().rev());
-    let end = backward.take(length.min(old_length) - start).take_while(shared).count();
-    let offset = |index: usize| match index {
-        _ if index < start => Some(index as u32),
-        _ if index >= length - end => Some((old_length - (length - index)) as u32),
-        _ => None,
-    };
-    (0..length).map(offset).collect()
+/// A text after some changes, with the offset that each letter had if it is one that was kept.
+fn changed(old: &str, changes: &[(Range<usize>, &str)]) -> (String, Vec<Option<u32>>) {
+    let (mut text, mut offsets) = (String::new(), Vec::new());
+    let mut letters = old.char_indices().zip(0..).peekable();
+    for (bytes, typed) in changes.iter().chain([&(old.len()..old.len(), "")]) {
+        while let Some(((at, letter), offset)) = letters.next_if(|it| it.0.0 < bytes.end) {
+            if at < bytes.start {
+                text.push(letter);
+                offsets.push(Some(offset));
+            }
+        }
+        text.push_str(typed);
+        offsets.extend(typed.chars().map(|_| None));
+    }
+    (text, offsets)
 }
 
 impl Author<'_> {
     /// Signs a choice, and returns the operation by which it can be [undone](Dossier::plan_reversal).
     pub fn choose(&mut self, choice: &Choice) -> Result<Op, Refusal> {
-        let Collision { landmark: at, ref sides, ref open_marks, ref copies, .. } =
+        let Collision { landmark: at, ref sides, ref open_marks, ref other_places, .. } =
             choice.collision;
         let mut marks = open_marks.clone();
-        for &copy in copies.iter().filter(|&&it| it != at) {
-            marks.push(self.edit(&self.dossier().firm_mark(copy, sides.clone()))?);
+        for &place in other_places.iter().filter(|&&it| it != at) {
+            marks.push(self.edit(&self.dossier().firm_mark(place, sides.clone()))?);
         }
         let mut last = self.edit(&self.dossier().firm_mark(at, sides.clone()))?;
         self.recorder().marked.extend(&choice.collision.firsts);
-        for (splice, text) in &choice.replacements {
-            self.overwrite(splice, text)?;
-        }
+        self.carry_out(&choice.replacements)?;
         choice.parts.iter().try_for_each(|part| self.edit(part).map(drop))?;
         // Its own edits may have signed doubts, which it answers too.
         let is_doubt = |&op: &Op| self.dossier().sides_of(op).is_some_and(<[Op]>::is_empty);
@@ -162,10 +206,18 @@ impl Author<'_> {
 
     /// Signs the undoing of a choice.
     pub fn reverse(&mut self, reversal: &Reversal) -> Result<Op, Refusal> {
-        let mark = self.edit(&reversal.mark)?;
-        for (splice, text) in &reversal.replacements {
+        let first = self.graph().end();
+        reversal.marks.iter().try_for_each(|mark| self.edit(mark).map(drop))?;
+        self.carry_out(&reversal.replacements).map(|()| first)
+    }
+
+    fn carry_out(&mut self, replacements: &[Replacement]) -> Result<(), Refusal> {
+        for Replacement { splice, text, formatting } in replacements {
             self.overwrite(splice, text)?;
+            if let Some((left, spans)) = formatting {
+                self.format_copy(*left, text.chars().count() as u32, spans)?;
+            }
         }
-        Ok(mark)
+        Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range};
 use super::{
     Wording,
     excerpt::Excerpt,
-    inquiry::Inquiry,
+    inquiry::{Inquiry, is_collision},
     reader::Reader,
     relocation::{Origins, Rival},
     sentence::is_space,
@@ -19,7 +19,7 @@ pub struct Collision {
     /// The root of its document.
     pub root: Char,
     /// Its positions in the present text. There is at least one. If one side cut the sentence in
-    /// two, they cover both halves.
+    /// two, they cover both halves. They also cover any space beside it that is within a wording.
     pub positions: Range<u32>,
     /// The other ways in which people left it. There are none if too many changed it at once.
     pub wordings: Vec<Wording>,
@@ -33,8 +33,9 @@ pub struct Collision {
     pub(super) landmark: Char,
     /// The first character of each of its sentences.
     pub(super) firsts: Vec<Char>,
-    /// The first character of each copy in it whose source a side changed.
-    pub(super) copies: BTreeSet<Char>,
+    /// Where else a choice signs a mark: at each copy in it whose source a side changed, and in each
+    /// of its marked sentences if it has several.
+    pub(super) other_places: BTreeSet<Char>,
 }
 
 /// Who is party to a collision, and which marks hold it open.
@@ -50,40 +51,89 @@ struct Parties {
 }
 
 impl Dossier {
-    /// Describes one of the [places](super::Survey::places) that a survey of this version found.
-    pub fn collision_at(&self, first: Char) -> Option<Collision> {
-        let (root, position) = (self.root_of(first), self.position_of(first));
-        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
-        let excerpt = Excerpt::around(self, root, &(position..position + 1), neighbours, reader)?;
-        let begins_there = |&it: &usize| excerpt.positions(it).start == position;
-        let sentence = (0..excerpt.sentences.len()).find(begins_there)?;
-        let stretch = excerpt.wide(self, sentence, reader)?;
+    /// Describes the [places](super::Survey::places) that a survey of this version found, which
+    /// must be in reading order. Several may be one collision, which comes with the index of the first.
+    pub fn collisions_at(
+        &self,
+        places: impl Iterator<Item = Char>,
+    ) -> impl Iterator<Item = (usize, Collision)> {
+        let mut done = None::<(Char, u32)>;
+        places.enumerate().filter_map(move |(index, first)| {
+            let (root, position) = (self.root_of(first), self.position_of(first));
+            if done.is_some_and(|it| it.0 == root && position < it.1) {
+                return None;
+            }
+            let collision = self.describe(root, self.extent(root, position)?)?;
+            done = Some((root, collision.positions.end));
+            Some((index, collision))
+        })
+    }
 
-        let own = Inquiry::new(&stretch, &excerpt, sentence);
+    /// The positions of the collision at a marked sentence. Marked sentences whose wordings would
+    /// overlap are one collision, so that no choice rewrites part of another.
+    fn extent(&self, root: Char, position: u32) -> Option<Range<u32>> {
+        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
+        let (mut extent, mut examined) = (position..position + 1, BTreeSet::new());
+        let (mut ends, mut others) = (vec![position], Vec::new());
+        while let Some(end) = ends.pop().filter(|_| examined.len() < limits::CHAINED_SENTENCES) {
+            let excerpt = Excerpt::around(self, root, &(end..end + 1), 2 * neighbours, reader)?;
+            let at = excerpt.at(&(end..end + 1));
+            let near = at.start.saturating_sub(neighbours - 1)
+                ..excerpt.sentences.len().min(at.end + neighbours - 1);
+            for sentence in near.filter(|&it| examined.insert(excerpt.positions(it).start)) {
+                others.extend(excerpt.reach_of_mark(self, sentence, reader));
+            }
+            let before = extent.clone();
+            let overlaps =
+                |one: &Range<u32>, it: &Range<u32>| it.start < one.end && one.start < it.end;
+            while let Some(index) = others.iter().position(|it| overlaps(&extent, it)) {
+                let other = others.swap_remove(index);
+                extent = extent.start.min(other.start)..extent.end.max(other.end);
+            }
+            ends.extend((extent.start < before.start).then_some(extent.start));
+            ends.extend((extent.end > before.end).then_some(extent.end - 1));
+        }
+        Some(extent)
+    }
+
+    fn describe(&self, root: Char, extent: Range<u32>) -> Option<Collision> {
+        let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
+        let excerpt = Excerpt::around(self, root, &extent, neighbours, reader)?;
+        let all = 0..excerpt.sentences.len();
+        let mut within = all.filter(|&it| extent.contains(&excerpt.positions(it).start));
+        let first = within.next()?;
+        let whole = first..within.next_back().unwrap_or(first) + 1;
+        let stretch = excerpt.wide(self, whole.clone(), reader)?;
         let mut parties = Parties::default();
-        parties.add(&own, reader);
-        let whole = stretch.uncut(&excerpt, sentence, &parties.sides(&own));
-        for other in whole.clone().filter(|&it| it != sentence) {
-            parties.add(&Inquiry::new(&stretch, &excerpt, other), reader);
+        for sentence in whole.clone() {
+            parties.add(&Inquiry::new(&stretch, &excerpt, sentence), reader);
         }
 
         let inquiry = Inquiry::spanning(&stretch, &excerpt, whole.clone());
         let sides = parties.sides(&inquiry);
         let Parties { mut rivals, open_marks, .. } = parties;
-        let copies = rivals.iter().map(|it| it.copy.start).collect();
+        let marked =
+            whole.clone().filter(|&it| whole.len() > 1 && excerpt.is_marked(self, it, reader));
+        let marked = marked.map(|it| excerpt.chars[excerpt.sentences[it].start]);
+        let other_places = rivals.iter().map(|it| it.copy.start).chain(marked).collect();
         // A rival saw nothing of this place, unless the sentence was put back where it had been.
         rivals.retain(|it| sides.contains(&it.edit) && !inquiry.holds_remains_of(it));
         let is_local = |side: &&Op| rivals.iter().all(|it| it.edit != **side);
         let sights = Vec::from_iter(sides.iter().filter(is_local).map(|&it| stretch.sight(it)));
+        let (landmark, cells) = (inquiry.landmark(&sights), inquiry.with_margins(&sights));
+        let start = self.position_of(stretch.chars[cells.start]);
+        let shown = cells.clone().filter(|&cell| stretch.is_shown(cell));
+        let text = Vec::from_iter(shown.map(|cell| stretch.letter(cell)));
+        let inquiry = Inquiry { cells, text: &text, ..inquiry };
         Some(Collision {
             root,
-            positions: excerpt.positions(whole.start).start..excerpt.positions(whole.end - 1).end,
+            positions: start..start + text.len() as u32,
             wordings: inquiry.wordings(&sights, &rivals),
             follows_exclusion: sights.iter().any(|it| it.sees_excluded(&inquiry.contributions)),
             follows_move: !rivals.is_empty(),
-            landmark: own.landmark(&sights),
+            landmark,
             firsts: whole.map(|it| excerpt.chars[excerpt.sentences[it].start]).collect(),
-            copies,
+            other_places,
             sides,
             open_marks,
         })
@@ -116,8 +166,33 @@ impl Parties {
     }
 }
 
+impl Excerpt {
+    fn is_marked(&self, dossier: &Dossier, sentence: usize, reader: &mut Reader) -> bool {
+        let narrow = self.narrow(dossier, sentence, reader);
+        !self.text(sentence).is_empty()
+            && narrow.is_some_and(|narrow| is_collision(&narrow, self, sentence, reader))
+    }
+
+    /// The positions that the wordings of a sentence cover, if it is marked.
+    fn reach_of_mark(
+        &self,
+        dossier: &Dossier,
+        sentence: usize,
+        reader: &mut Reader,
+    ) -> Option<Range<u32>> {
+        if !self.is_marked(dossier, sentence, reader) {
+            return None;
+        }
+        let stretch = self.wide(dossier, sentence..sentence + 1, reader)?;
+        let (own, mut parties) = (Inquiry::new(&stretch, self, sentence), Parties::default());
+        parties.add(&own, reader);
+        let whole = stretch.uncut(self, sentence, &parties.sides(&own));
+        Some(self.positions(whole.start).start..self.positions(whole.end - 1).end)
+    }
+}
+
 impl Stretch<'_> {
-    /// A sentence, with the neighbours that a side had as one with it. That side's wording holds
+    /// A sentence, out to the neighbours that a side had as one with it. That side's wording holds
     /// their words too, so a choice that replaced only the one sentence would repeat them.
     fn uncut(&self, excerpt: &Excerpt, sentence: usize, sides: &[Op]) -> Range<usize> {
         let shares = |theirs: &BTreeSet<Char>, index: usize| {
@@ -131,10 +206,10 @@ impl Stretch<'_> {
                 let theirs = cells.iter().map(|&cell| self.chars[cell]).collect();
                 if shares(&theirs, sentence) {
                     let shared = |index: &usize| shares(&theirs, *index);
-                    let before = (0..sentence).rev().take(reach).take_while(shared);
+                    let before = (0..sentence).rev().take(reach);
                     let after = (sentence + 1..excerpt.sentences.len()).take(reach);
-                    whole.start = before.fold(whole.start, usize::min);
-                    whole.end = after.take_while(shared).fold(whole.end, |end, it| end.max(it + 1));
+                    whole.start = before.filter(shared).fold(whole.start, usize::min);
+                    whole.end = after.filter(shared).fold(whole.end, |end, it| end.max(it + 1));
                 }
             }
         }

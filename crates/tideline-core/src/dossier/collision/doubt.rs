@@ -6,7 +6,6 @@
 
 use super::{
     change::{Cells, Change, overlap},
-    excerpt::Excerpt,
     inquiry::Inquiry,
     stretch::{Contribution, Sight, Stretch},
 };
@@ -52,10 +51,8 @@ impl Inquiry<'_> {
         let collision = |index: usize| {
             let (sentence, with_gaps) = (&reading.sentences[index], reading.with_gaps(index));
             let cells = reading.extent(sentence);
-            let margin = index
-                .checked_sub(1)
-                .map_or(0, |before| reading.cells[Excerpt::margin(&reading.sentences[before])]);
-            let surroundings = margin..with_gaps.end;
+            let surroundings = reading.surroundings(index);
+            let margin = surroundings.start;
             if !overlap(&cells, &self.with_gaps) || !(margin..=with_gaps.end).contains(&cell) {
                 return None;
             }

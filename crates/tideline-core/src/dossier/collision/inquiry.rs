@@ -38,17 +38,38 @@ impl Excerpt {
         Stretch::read(dossier, self.root, ends, reader)
     }
 
-    /// A sentence with its neighbours, over which it may have run on as someone else saw it.
+    /// Some sentences with their neighbours, over which one may have run on as someone else saw it.
     pub fn wide<'a>(
         &self,
         dossier: &'a Dossier,
-        sentence: usize,
+        Range { start, end }: Range<usize>,
         reader: &mut Reader,
     ) -> Option<Stretch<'a>> {
-        let sentences = sentence.saturating_sub(limits::NEIGHBOURING_SENTENCES)
-            ..sentence + 1 + limits::NEIGHBOURING_SENTENCES;
+        let sentences = start.saturating_sub(limits::NEIGHBOURING_SENTENCES)
+            ..end + limits::NEIGHBOURING_SENTENCES;
         Stretch::read(dossier, self.root, self.surroundings(&sentences), reader)
     }
+}
+
+/// Whether a sentence is marked, given its [narrow](Excerpt::narrow) stretch.
+pub(super) fn is_collision(
+    narrow: &Stretch,
+    excerpt: &Excerpt,
+    sentence: usize,
+    reader: &mut Reader,
+) -> bool {
+    let inquiry = Inquiry::new(narrow, excerpt, sentence);
+    if !inquiry.open_marks().is_empty() || inquiry.origins(reader).are_disputed() {
+        return true;
+    }
+    let is_plain = inquiry.is_plain();
+    if is_plain && inquiry.doubts().next().is_none() {
+        return false;
+    }
+    excerpt.wide(narrow.dossier, sentence..sentence + 1, reader).is_some_and(|wide| {
+        let inquiry = Inquiry::new(&wide, excerpt, sentence);
+        !is_plain && !inquiry.reads_as_someone_left_it() || inquiry.doubted_sides().is_some()
+    })
 }
 
 /// Whether the sentence at some positions reads as one of those who changed it left it; unless that
@@ -139,13 +160,28 @@ impl<'a> Inquiry<'a> {
 
     /// Whether it reads as one of those who changed it left it. This needs a wide stretch.
     pub fn reads_as_someone_left_it(&self) -> bool {
-        self.stretch.last_sights(&self.contributions).any(|sight| {
-            let reading = sight.reading();
-            reading.sentences.iter().any(|sentence| {
-                overlap(&reading.extent(sentence), &self.cells)
-                    && reading.letters[sentence.clone()] == *self.text
+        let stretch = self.stretch;
+        stretch.last_sights(&self.contributions).any(|sight| {
+            // A rival's deletion may have brought close an edit that they made to another sentence.
+            let Some(theirs) = self.surroundings_for(&sight) else { return false };
+            let branch = stretch.dossier.graph.position(sight.edit).0;
+            let rows = stretch.rows_in(&theirs).filter(|it| it.counts);
+            let own = rows.filter(|it| stretch.branches[it.slot] == branch);
+            own.map(|it| it.last().1).max().is_some_and(|last| {
+                last == sight.edit || self.surroundings_for(&stretch.sight(last)).is_some()
             })
         })
+    }
+
+    /// Its surroundings as someone saw them, if it read then as it does now.
+    fn surroundings_for(&self, sight: &Sight) -> Option<Cells> {
+        let reading = sight.reading();
+        let index = reading.sentences.iter().position(|sentence| {
+            overlap(&reading.extent(sentence), &self.cells)
+                && reading.letters[sentence.clone()] == *self.text
+        })?;
+        let Cells { start, end } = reading.surroundings(index);
+        Some(start..end + 1)
     }
 
     /// The [sides](Stretch::sides) of what has been done to its surroundings.

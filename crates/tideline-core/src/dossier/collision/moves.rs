@@ -28,7 +28,11 @@ struct Shelf {
 impl Author<'_> {
     /// Signs a note of each move that the edits from `first` on have completed.
     pub(in crate::dossier) fn note_moves(&mut self, first: Op) -> Result<(), Refusal> {
-        let moves = moves_completed(self.graph(), first);
+        let mut moves = moves_completed(self.graph(), first);
+        // Text that has itself been cut is where a sentence was, and not where it has gone.
+        moves.retain(|Move { copy, .. }| {
+            !self.is_placed(copy.start) || self.dossier().first_shown(copy).is_some()
+        });
         moves.into_iter().try_for_each(|it| self.edit(&Edit::Moved(it)).map(drop))
     }
 }

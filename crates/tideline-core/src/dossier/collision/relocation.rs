@@ -5,18 +5,16 @@
 //! copy to its source. The copy is then a collision until someone has been offered that change.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
 use super::{
     change::{Cells, Change},
-    choice::common_ends,
     deletions::Manner,
     inquiry::Inquiry,
     reader::Reader,
-    sentence::is_space,
-    stretch::{Stretch, summarize},
+    stretch::{Reading, Stretch, summarize},
     wording::Wording,
 };
 use crate::{Char, Dossier, Edit, Move, Op, graph::Effect, limits};
@@ -39,7 +37,8 @@ pub(super) struct Rival {
     pub copy: Range<Char>,
     /// The first character of the source.
     pub source: Char,
-    text: String,
+    /// What they had there, without the space around it.
+    chars: Vec<Char>,
 }
 
 impl Origins {
@@ -58,9 +57,10 @@ impl Inquiry<'_> {
             let first = dossier.first_shown(&it.copy);
             first.is_some_and(|first| self.offsets_of(&(first..first + 1)).is_some())
         });
-        let mut moves = Vec::from_iter(here.map(|it| (it, it.copy.clone(), BTreeSet::new())));
+        // The latest moves are all read before any that led to them, which may go round in a circle.
+        let mut moves = VecDeque::from_iter(here.map(|it| (it, it.copy.clone(), BTreeSet::new())));
         for _ in 0..limits::MOVES_FOLLOWED {
-            let Some((moved, copy, mut offered)) = moves.pop() else { break };
+            let Some((moved, copy, mut offered)) = moves.pop_front() else { break };
             let Some(source) = Stretch::source_of(dossier, moved, self.text.len(), reader) else {
                 continue;
             };
@@ -73,14 +73,13 @@ impl Inquiry<'_> {
             edits.sort_by_cached_key(|edit| (offered.contains(edit), dossier.graph.id(*edit)));
             edits.dedup();
             for edit in edits.into_iter().take(limits::RIVALS - origins.rivals.len()) {
-                let text = String::from_iter(source.sight(edit).reading().letters);
-                let text = text.trim_matches(is_space).to_owned();
+                let chars = source.trimmed(&source.sight(edit).reading());
                 let is_unheard = unseen.contains(&edit)
                     && !offered.contains(&edit)
-                    && !text.chars().eq(dossier.graph.chars(moved.copy.clone()))
+                    && !dossier.spell(&chars).chars().eq(dossier.graph.chars(moved.copy.clone()))
                     && !source.has_withdrawn_move(edit);
                 let (copy, source) = (copy.clone(), moved.first);
-                origins.rivals.push(Rival { edit, is_unheard, copy, source, text });
+                origins.rivals.push(Rival { edit, is_unheard, copy, source, chars });
             }
             let all = 0..source.chars.len();
             let earlier = source.arrivals(source.rows_in(&all).filter(|it| it.op == moved.cut));
@@ -92,14 +91,15 @@ impl Inquiry<'_> {
     /// The sentence with a rival's text in place of the copy.
     pub fn wording_of(&self, rival: &Rival) -> Option<Wording> {
         let replaced = self.offsets_of(&rival.copy)?;
-        let (before, after) = (&self.text[..replaced.start], &self.text[replaced.end..]);
-        let text = String::from_iter(before) + &rival.text + &String::from_iter(after);
-        let text = text.trim_matches(is_space).to_owned();
+        let mut chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
+        chars.splice(replaced, rival.chars.iter().copied());
+        let text = self.stretch.dossier.spell(&chars);
         let offsets = common_ends(&String::from_iter(self.text), &text);
         Some(Wording {
             authors: vec![self.stretch.dossier.graph.author(rival.edit)],
             text,
             offsets,
+            chars,
         })
     }
 
@@ -109,7 +109,7 @@ impl Inquiry<'_> {
         let shown = BTreeSet::from_iter(self.shown_cells().map(|cell| chars[cell]));
         notes.iter().filter_map(move |&(cell, op)| {
             let moved = dossier.move_of(op).filter(|it| it.first == chars[cell])?;
-            let is_elsewhere = !shown.contains(&dossier.first_shown(&moved.copy)?);
+            let is_elsewhere = !shown.contains(&dossier.destination(moved)?);
             let end = dossier.text.address(moved.last);
             let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
             is_elsewhere.then_some((cell..cell + length, moved.cut))
@@ -144,6 +144,13 @@ impl<'a> Stretch<'a> {
         let following = std::iter::once(first).chain(dossier.text.following(first).flatten());
         following.take(limits::SOURCE_CHARS + 4 * sentence_chars).find(|&it| it == last)?;
         Self::read(dossier, dossier.root_of(first), [Some(first), Some(last)], reader)
+    }
+
+    /// The characters of a reading, from its first sentence to its last.
+    fn trimmed(&self, Reading { cells, sentences, .. }: &Reading) -> Vec<Char> {
+        let ends = sentences.first().zip(sentences.last());
+        let cells = ends.map_or(&[][..], |(first, last)| &cells[first.start..last.end]);
+        cells.iter().map(|&cell| self.chars[cell]).collect()
     }
 
     /// The moves that brought the characters of these changes, in the same order on every replica.
@@ -196,6 +203,21 @@ impl Dossier {
         counted.filter_map(|op| self.sides_of(op)).flatten().copied()
     }
 
+    /// The first shown character of a move's copy, or of where that has been moved on to.
+    fn destination(&self, moved: &Move) -> Option<Char> {
+        let onward = |Move { copy, .. }: &&Move| {
+            let words = copy.clone().step_by(64).map(|start| start..copy.end.min(start + 64));
+            let notes = words.flat_map(|chars| self.collision_index.marks.at(chars));
+            let moves = notes.filter_map(|(at, op)| {
+                let next = self.move_of(op).filter(|it| it.first == at)?;
+                self.verdicts.counts(&self.graph, op).then_some((op, next))
+            });
+            moves.min_by_key(|&(op, _)| self.graph.id(op)).map(|it| it.1)
+        };
+        let mut moves = std::iter::successors(Some(moved), onward).take(limits::MOVES_FOLLOWED / 2);
+        moves.find_map(|it| self.first_shown(&it.copy))
+    }
+
     /// The first of some characters that is shown.
     pub(super) fn first_shown(&self, chars: &Range<Char>) -> Option<Char> {
         chars.clone().step_by(64).find_map(|start| {
@@ -203,4 +225,19 @@ impl Dossier {
             (shown != 0).then(|| start + shown.trailing_zeros())
         })
     }
+}
+
+/// For each letter of `new`, its offset in `old` if it is in the start or the end that they share.
+fn common_ends(old: &str, new: &str) -> Vec<Option<u32>> {
+    let shared = |(one, other): &(char, char)| one == other;
+    let [old_length, length] = [old, new].map(|text| text.chars().count());
+    let start = old.chars().zip(new.chars()).take_while(shared).count();
+    let backward = old.chars().rev().zip(new.chars().rev());
+    let end = backward.take(length.min(old_length) - start).take_while(shared).count();
+    let offset = |index: usize| match index {
+        _ if index < start => Some(index as u32),
+        _ if index >= length - end => Some((old_length - (length - index)) as u32),
+        _ => None,
+    };
+    (0..length).map(offset).collect()
 }

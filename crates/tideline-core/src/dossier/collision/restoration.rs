@@ -44,7 +44,7 @@ impl Dossier {
             let Some(excerpt) = &last else { continue };
             for sentence in excerpt.at(&positions) {
                 if done.insert((root, excerpt.positions(sentence).start))
-                    && let Some(stretch) = excerpt.wide(self, sentence, reader)
+                    && let Some(stretch) = excerpt.wide(self, sentence..sentence + 1, reader)
                 {
                     let changed = stretch
                         .contributions(&stretch.surroundings_of(excerpt, sentence..sentence + 1));

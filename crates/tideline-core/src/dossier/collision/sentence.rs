@@ -79,13 +79,20 @@ fn ends_between(text: &[char], space: &[char], next: char) -> bool {
 /// Whether a line that ends with this text, and with no stop, goes on in the next.
 fn is_wrapped(text: &[char], next: char) -> bool {
     let line = text.rsplit(|&it| it == '\n').next().unwrap_or_default();
-    let is_prose = line.len() == CONTEXT_CHARS || line.iter().any(char::is_ascii_uppercase);
+    // Any earlier sentence on the line makes it prose, so that editing one cannot recut the next.
+    let is_prose = line.len() == CONTEXT_CHARS
+        || line.iter().any(char::is_ascii_uppercase)
+        || line.windows(2).any(|pair| may_end_sentence(pair[0]) && is_space(pair[1]));
     let is_word = |listed: &&str| last_word(line).iter().copied().eq(listed.chars());
     let begins_item = matches!(next, '-' | '*' | '#' | '>' | '|' | '•');
     !begins_item
         && (line.ends_with(&[',']) && !next.is_ascii_uppercase()
             || LEADING_WORDS.iter().any(is_word)
             || is_prose && (next.is_ascii_lowercase() || line.ends_with(&['.'])))
+}
+
+fn may_end_sentence(letter: char) -> bool {
+    matches!(letter, '.' | '!' | '?') || is_closing(letter)
 }
 
 fn is_closing(letter: char) -> bool {
@@ -101,8 +108,9 @@ fn ends_in_abbreviation(text: &[char], next: char) -> bool {
         [.., one, '.', other] if one.is_ascii_alphabetic() && other.is_ascii_alphabetic() => true,
         // The word before tells "paid J. Hale" from "Schedule A. Rent is due".
         [initial] if initial.is_ascii_uppercase() => {
-            let before = last_word(&text[..text.len().saturating_sub(2)]);
-            !before.first().is_some_and(char::is_ascii_uppercase) || before.ends_with(&['.'])
+            let before = last_word(text[..text.len() - 1].strip_suffix(&[' ']).unwrap_or_default());
+            !before.first().is_some_and(char::is_ascii_uppercase)
+                || before.last().is_some_and(|&it| may_end_sentence(it))
         }
         _ => {
             is_in(&TITLES)
@@ -146,6 +154,15 @@ mod tests {
         let all =
             ["We paid J. R. Hale Ltd. on Jan. 5.", "See Schedule A.", "Ask Hale Ltd.", "Now."];
         assert_eq!(cut(&all.join(" ")), all);
+    }
+
+    #[test]
+    fn a_sentence_is_cut_alike_whatever_the_one_before_says() {
+        for next in ["5\nis due.", "J. Hale paid."] {
+            let last = |before| cut(&format!("{before}{next}")).pop();
+            assert_eq!(last("Pay Now! "), last("pay now! "));
+        }
+        assert_eq!(cut("Terms\nJ. Hale paid."), ["Terms", "J. Hale paid."]);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::{cell::OnceCell, collections::BTreeMap, ops::Range};
 use super::{
     change::{Cells, Change},
     deletions::{Deletion, Manner},
+    excerpt::Excerpt,
     reader::{LOOKUP_STEPS, Reader},
     sentence::sentences,
 };
@@ -255,6 +256,13 @@ impl Reading {
     /// The cells from the first character of one of its sentences to the last.
     pub fn extent(&self, sentence: &Range<usize>) -> Cells {
         self.cells[sentence.start]..self.cells[sentence.end - 1] + 1
+    }
+
+    /// The cells from the [margin](Excerpt::margin) of the sentence before the one at an index, to the
+    /// start of the next.
+    pub fn surroundings(&self, index: usize) -> Cells {
+        let margin = |before: usize| self.cells[Excerpt::margin(&self.sentences[before])];
+        index.checked_sub(1).map_or(0, margin)..self.with_gaps(index).end
     }
 
     /// The cells from the end of the sentence before the one at an index, to the start of the next.

@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use super::{
-    Collision, excerpt::Excerpt, inquiry::Inquiry, marks::places_of, reader::Reader,
-    stretch::Stretch,
-};
+use super::{Collision, excerpt::Excerpt, inquiry::is_collision, marks::places_of, reader::Reader};
 use crate::{
     Char, Dossier, Edit, Move, Op, OpId,
     graph::{Effect, Piece},
@@ -125,7 +122,7 @@ impl Survey {
         notes
     }
 
-    /// The first character of each collision. [`Dossier::collision_at`] describes one.
+    /// The first character of each marked sentence. [`Dossier::collisions_at`] describes them.
     pub fn places(&self) -> impl Iterator<Item = Char> {
         self.found.iter().copied()
     }
@@ -184,21 +181,6 @@ fn few(chars: Vec<Range<Char>>) -> Option<Vec<Range<Char>>> {
     (chars.iter().map(Range::len).sum::<usize>() <= REVISED_CHARS).then_some(chars)
 }
 
-fn is_collision(narrow: &Stretch, excerpt: &Excerpt, sentence: usize, reader: &mut Reader) -> bool {
-    let inquiry = Inquiry::new(narrow, excerpt, sentence);
-    if !inquiry.open_marks().is_empty() || inquiry.origins(reader).are_disputed() {
-        return true;
-    }
-    let is_plain = inquiry.is_plain();
-    if is_plain && inquiry.doubts().next().is_none() {
-        return false;
-    }
-    excerpt.wide(narrow.dossier, sentence, reader).is_some_and(|wide| {
-        let inquiry = Inquiry::new(&wide, excerpt, sentence);
-        !is_plain && !inquiry.reads_as_someone_left_it() || inquiry.doubted_sides().is_some()
-    })
-}
-
 impl Dossier {
     /// The collisions in all documents, by the id of the document and then in reading order.
     pub fn collisions(&self) -> Vec<Collision> {
@@ -206,11 +188,7 @@ impl Dossier {
         places.sort_by_cached_key(|&first| {
             (self.graph.id(self.graph.origin(self.root_of(first)).0), self.position_of(first))
         });
-        let mut collisions = Vec::from_iter(places.iter().filter_map(|&it| self.collision_at(it)));
-        // Both halves of a sentence that was cut in two may be collisions, which are then one.
-        collisions
-            .dedup_by(|one, other| (one.root, &one.positions) == (other.root, &other.positions));
-        collisions
+        self.collisions_at(places.into_iter()).map(|(_, collision)| collision).collect()
     }
 
     fn shows(&self, char: Char) -> bool {

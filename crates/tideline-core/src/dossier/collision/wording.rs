@@ -7,26 +7,26 @@ use super::{
     sentence::is_space,
     stretch::{Reading, Sight},
 };
-use crate::Key;
+use crate::{Char, Key};
 
 /// What can be chosen in place of a [collision](crate::Collision).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wording {
     /// Who left it so.
     pub authors: Vec<Key>,
-    /// Their whole sentence. It is empty if they deleted it, and several if the merge joined those.
+    /// Their whole sentence. It is blank if they deleted it, and several if the merge joined those.
     pub text: String,
     /// For each of its letters, the offset at which the collision shows that very character.
     pub(super) offsets: Vec<Option<u32>>,
+    /// For each of its letters, the character that it is read from.
+    pub(super) chars: Vec<Char>,
 }
 
 impl Inquiry<'_> {
     /// The different wordings of these sides and rivals, leaving out any that reads as the sentence
     /// does now.
     pub fn wordings(&self, sides: &[Sight], rivals: &[Rival]) -> Vec<Wording> {
-        // Text that has been moved is offered where it went. To offer it here too would repeat it.
-        let mut has_left = vec![false; self.stretch.chars.len()];
-        self.departures().for_each(|(source, _)| has_left[source].fill(true));
+        let has_left = self.departed_cells();
         let here = sides.iter().map(|side| self.wording(side, sides, &has_left));
         let mut wordings = Vec::<Wording>::new();
         for wording in here.chain(rivals.iter().filter_map(|it| self.wording_of(it))) {
@@ -40,9 +40,45 @@ impl Inquiry<'_> {
         wordings
     }
 
+    /// Its cells, and any space beside it that lies within a side's wording, as when a rival deleted
+    /// the first word or emptied the first cell of a row. A choice would otherwise repeat that space.
+    pub fn with_margins(&self, sides: &[Sight]) -> Cells {
+        let (has_left, Cells { start, end }) = (self.departed_cells(), self.with_gaps.clone());
+        let is_shown = |cell: &usize| self.stretch.is_shown(*cell);
+        let cells = sides.iter().flat_map(|side| self.cells_of(side, sides, &has_left));
+        let shown = cells.filter(|cell| (start..end).contains(cell) && is_shown(cell));
+        let mut all = shown.fold(self.cells.clone(), |all, cell| hull(&all, &(cell..cell + 1)));
+        if all.start < self.cells.start {
+            all.start = (start..all.start).rfind(is_shown).map_or(start, |cell| cell + 1);
+        }
+        if all.end > self.cells.end {
+            all.end = (all.end..end).find(is_shown).unwrap_or(end);
+        }
+        all
+    }
+
+    /// Text that has been moved is offered where it went. To offer it here too would repeat it.
+    fn departed_cells(&self) -> Vec<bool> {
+        let mut has_left = vec![false; self.stretch.chars.len()];
+        self.departures().for_each(|(source, _)| has_left[source].fill(true));
+        has_left
+    }
+
+    fn wording(&self, side: &Sight, all: &[Sight], has_left: &[bool]) -> Wording {
+        let (stretch, cells) = (self.stretch, self.cells_of(side, all, has_left));
+        let shown = Vec::from_iter(self.shown_cells());
+        let offset = |cell: &usize| shown.binary_search(cell).ok().map(|offset| offset as u32);
+        Wording {
+            authors: vec![stretch.dossier.graph.author(side.edit)],
+            text: cells.iter().map(|&cell| stretch.letter(cell)).collect(),
+            offsets: cells.iter().map(offset).collect(),
+            chars: cells.iter().map(|&cell| stretch.chars[cell]).collect(),
+        }
+    }
+
     /// An author records what they saw only of the sentences that they change. So those are read as
     /// the author saw them, and whatever else the merge has joined to them is read as it is now.
-    fn wording(&self, side: &Sight, all: &[Sight], has_left: &[bool]) -> Wording {
+    fn cells_of(&self, side: &Sight, all: &[Sight], has_left: &[bool]) -> Vec<usize> {
         let (stretch, reading) = (self.stretch, side.reading());
         let shown = Vec::from_iter(self.shown_cells());
         let mut theirs = self.sentences_at(&reading, &self.disputed_by(side, all));
@@ -51,20 +87,22 @@ impl Inquiry<'_> {
         theirs.start = common().rfind(|&&it| it < theirs.start).map_or(theirs.start, |it| it + 1);
         theirs.end = common().find(|&&it| it >= theirs.end).map_or(theirs.end, |&it| it);
 
-        let mut cells = Vec::from_iter(shown.iter().filter(|cell| !theirs.contains(cell)));
+        let mut cells = Vec::from_iter(shown.iter().copied().filter(|cell| !theirs.contains(cell)));
         cells.extend(
             reading.cells.iter().filter(|&&cell| theirs.contains(&cell) && !has_left[cell]),
         );
         cells.sort_unstable();
+
+        // Space at either end stays where a choice would replace it, since it may part a row's cells.
         let is_letter = |cell: &&usize| !is_space(stretch.letter(**cell));
-        let end = cells.iter().rposition(is_letter).map_or(0, |last| last + 1);
-        let cells = &cells[cells.iter().position(is_letter).unwrap_or(0)..end];
-        let offset = |cell: &&usize| shown.binary_search(cell).ok().map(|offset| offset as u32);
-        Wording {
-            authors: vec![stretch.dossier.graph.author(side.edit)],
-            text: cells.iter().map(|&&cell| stretch.letter(cell)).collect(),
-            offsets: cells.iter().map(offset).collect(),
-        }
+        let words = shown.iter().find(is_letter)..=shown.iter().rfind(is_letter);
+        let is_kept = |cell: &usize| {
+            is_letter(&cell)
+                || self.cells.contains(cell)
+                    && (stretch.is_shown(*cell) || !words.contains(&Some(cell)))
+        };
+        cells.truncate(cells.iter().rposition(is_kept).map_or(0, |last| last + 1));
+        cells.split_off(cells.iter().position(is_kept).unwrap_or(0))
     }
 
     /// The cells from the first to the last that a side changed unseen by another, or else the

@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, ops::Range};
 use boundary::{Boundary, Slots};
 pub(super) use index::Formats;
 use index::Ranked;
-pub(super) use restoration::ExcludedFormatting;
+pub(super) use restoration::CopyFormatting;
 pub use signing::Replaced;
 pub use spans::{Span, Spans};
 use sweep::{Segment, sweep};

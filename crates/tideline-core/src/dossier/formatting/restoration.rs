@@ -1,40 +1,41 @@
-//! The formatting that excluded text would have if its author counted, for the copy that restores it.
+//! The formatting of hidden text, for the copy that brings it back. Excluded text is copied with the
+//! formatting that it would have if its author counted.
 
 use std::collections::BTreeMap;
 
 use super::{Formats, Formatting, Spans, spans::Builder};
 use crate::{Attribute, Author, Char, Dossier, Key, Refusal};
 
-/// Works out the formatting of excluded passages, reading each author and document once.
-pub(in crate::dossier) struct ExcludedFormatting<'a> {
+/// Works out the formatting of copies, reading each author and document once.
+pub(in crate::dossier) struct CopyFormatting<'a> {
     dossier: &'a Dossier,
-    /// The formats that would count if each author did.
-    formats: BTreeMap<Key, Formats>,
+    /// The formats that count, or that would if an author did.
+    formats: BTreeMap<Option<Key>, Formats>,
     /// By root, and by the author whose excluded formats are included, if any.
     formattings: BTreeMap<(Char, Option<Key>), Formatting>,
 }
 
-impl<'a> ExcludedFormatting<'a> {
+impl<'a> CopyFormatting<'a> {
     pub fn new(dossier: &'a Dossier) -> Self {
         Self { dossier, formats: BTreeMap::new(), formattings: BTreeMap::new() }
     }
 
     /// What to set on a copy of `chars` that is put after `left`. Slot 0 is `left`, which has the
-    /// style of the paragraph if the copy begins one.
-    pub fn of(&mut self, author: Key, left: Char, chars: &[Char]) -> Spans {
+    /// style of the paragraph if the copy begins one. The excluded formats of `author` are taken to count.
+    pub fn of(&mut self, author: Option<Key>, left: Char, chars: &[Char]) -> Spans {
         let (dossier, root) = (self.dossier, self.dossier.root_of(left));
-        let formats = self.formats.entry(author).or_insert_with(|| {
-            let mut formats = dossier.formats.clone();
-            for piece in dossier.now().excluded_edits(author) {
-                formats.revise(dossier, piece.first(), true);
-            }
-            formats
-        });
-        for (key, formats) in [(Some(author), &*formats), (None, &dossier.formats)] {
+        for key in [author, None] {
+            let formats = self.formats.entry(key).or_insert_with(|| {
+                let mut formats = dossier.formats.clone();
+                for piece in key.iter().flat_map(|&author| dossier.now().excluded_edits(author)) {
+                    formats.revise(dossier, piece.first(), true);
+                }
+                formats
+            });
             let work_out = || Formatting::from_formats(dossier, root, formats.of(root));
             self.formattings.entry((root, key)).or_insert_with(work_out);
         }
-        let [wanted, present] = [Some(author), None].map(|key| &self.formattings[&(root, key)]);
+        let [wanted, present] = [author, None].map(|key| &self.formattings[&(root, key)]);
 
         let mut spans = Builder::default();
         for attribute in Attribute::all().filter(|it| wanted.is_set(*it) || present.is_set(*it)) {
@@ -63,7 +64,7 @@ impl Formatting {
 }
 
 impl Author<'_> {
-    /// Formats the last `length` characters that were inserted, as [`ExcludedFormatting::of`] said.
+    /// Formats the last `length` characters that were inserted, as [`CopyFormatting::of`] said.
     pub(in crate::dossier) fn format_copy(
         &mut self,
         left: Char,
