@@ -75,6 +75,7 @@ collisions that would overlap are one.
 | Typing a space just after a colleague's old work arrived | "may not repair" lost its mark, since everything had *arrived* in the last 15 s | See [Typing together](#typing-together) |
 | Undo of random choices | About one in ten left part of the merged text unmarked. One mark had to serve several sentences, and the retyped text went in front of it. | A mark in each sentence, and the copy is cut at each mark |
 | Moving a marked sentence twice | A second card, at its first place, offered to repeat it. In the random test, notes of moves went round in a circle and used up the bound, and a mark vanished. | The latest moves are read first, a mark follows a chain of moves, and no note leads to text that is gone. The bounds went from 8 to 16, which the random test needed for a sentence with ten moves in it. |
+| Deleting a clause that another lease, lately imported, also has | It was taken for a move, and a colleague's change was offered in the wrong document | A paste that comes before its cut counts only in the same document |
 | Counting a sentence as seen only by someone who *changed* it | The oracle had counted anything on anyone's screen. The stricter one found a miss: a rival's deletion brought an edit to the sentence before within reach, and its author passed for a witness. | A witness must have changed the sentence as they saw it |
 
 ## Typing together
@@ -82,15 +83,16 @@ collisions that would overlap are one.
 Keystrokes cross all the time, and each crossing is a collision until the next keystroke. `make bench-together` has three browsers type
 on real peers, with all that reaches each page 160 ms late, and counts the marks that anyone is shown.
 
-| Marks in ten minutes, when they type | A crossing lasts 2.5 s, load 40 to 150 | 8 s, load 30 to 50 | 15 s, load 50 to 60 |
-|---|---|---|---|
-| Each in a sentence of their own | 0 | 0 | 0 |
-| All in one sentence | 5 | 0 | 0 |
-| Anywhere in five sentences | 16 | 3 | 1 and 6, with seeds 1 and 2 |
+| Marks in ten minutes, when they type | A crossing lasts 2.5 s, load 40 to 150 | 8 s, load 30 to 50 | 15 s, load 50 to 60 | 8 s, the rich-text editor, load 35 to 45 |
+|---|---|---|---|---|
+| Each in a sentence of their own | 0 | 0 | 0 | Not run |
+| All in one sentence | 5 | 0 | 0 | 0 |
+| Anywhere in five sentences | 16 | 3 | 1 and 6, with seeds 1 and 2 | 2 and 2 |
 
 The aim is one in ten minutes. The last row misses it, and none of these was a quiet machine or a release build. Three runs of four minutes at 8 s gave 0, 4 and 2,
-so nothing shows that 15 s is better. A page sends one keystroke for each round trip, and falls seconds behind under load: in the marks that we read, a side had
-often not seen a whole word of the other's. Where neither has heard the other, nothing tells that from work done apart, and the mark stays. Sending all that
+so nothing shows that 15 s is better, and it let typing clear a mark that had been on screen for ten. It is 8 s again. A page sends one keystroke for each round trip, and falls seconds behind under load: in the marks that we read, a side had
+often not seen a whole word of the other's. Where neither has heard the other, nothing tells that from work done apart, and the mark stays. The benchmark delays a page's
+own peer, which in use answers at once, so it is harsher than 160 ms between laptops; that has not been measured. Sending all that
 is waiting in one message is the next thing to try. An earlier count took any collision that the peer listed for 2.5 s, and found 12 and 26 in two minutes: two people
 who type on in one sentence keep one listed all the while. The editor holds a collision back until it is steady.
 
@@ -111,7 +113,7 @@ That is one build, with the lab's records switched off for the first column. The
 too busy to show a small difference. The first survey of the history in runs of 8 took 1.9 s, and found 4,398 collisions, when records still looked ahead.
 
 The property test misses no sentence. We first counted 29% of its marks as needless, but its oracle was counting sentences that someone had typed in while they
-were marked, which must stay so. It now follows those, and moves, and finds 7 of 183.
+were marked, which must stay so. It now follows those, and moves. In 12,000 sessions it finds none missed, and 370 needless of 7,880.
 
 The lab plans its records with the real recorder, which reads the sentence at each run of typing. That is most of the cost of making a history.
 
@@ -142,7 +144,7 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 
 ## What it misses
 
-- A move is not noticed if the sentence is typed out again, changed at both ends, shorter than 8 characters, pasted more than 1,024 edits after its cut, or
+- A move is not noticed if the sentence is typed out again, changed at both ends, shorter than 8 characters, pasted into another document before its cut, pasted more than 1,024 edits after it, or
   part of more than 256 K characters that were cut at once. Its copy then reads as the mover saw it.
 - Hand-wrapped lines, initials and abbreviations are guessed at, and only for English. A line that ends in a noun, before one that begins
   with a capital, still ends a sentence.

@@ -146,6 +146,24 @@ fn a_marked_sentence_takes_its_mark_along() -> Result<()> {
 }
 
 #[test]
+fn a_deleted_sentence_has_not_moved_to_another_document_that_already_had_the_same() -> Result<()> {
+    let [mut ann, mut bob, _] = team(0, LEASE)?;
+    let root = ann.dossier.now().documents()[0].root;
+    bob.splice(17, 0, "not ")?;
+    let replacements = vec![(ann.dossier.splice(root, 0, 34)?, String::new())];
+    let other = Revision::Make { name: "other lease".into(), text: LEASE.into() };
+    for revision in [other, Revision::Replace { root, replacements }] {
+        let mut author = ann.dossier.author(&ann.signer, 0);
+        author.revise(&[revision])?;
+        author.seal()?.commit();
+    }
+    meet([&mut ann, &mut bob])?;
+    let [collision] = &ann.dossier.collisions()[..] else { panic!("expected one collision") };
+    assert!(collision.wordings.iter().any(|it| it.text.contains("shall not repair")));
+    Ok(())
+}
+
+#[test]
 fn a_move_marks_only_the_sentences_that_a_colleague_changed() -> Result<()> {
     let [mut ann, mut bob, _] = team(0, &format!("{LEASE}\nSigned today."))?;
     bob.type_over("monthly", "weekly")?;

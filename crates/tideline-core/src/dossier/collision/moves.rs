@@ -29,9 +29,14 @@ impl Author<'_> {
     /// Signs a note of each move that the edits from `first` on have completed.
     pub(in crate::dossier) fn note_moves(&mut self, first: Op) -> Result<(), Refusal> {
         let mut moves = moves_completed(self.graph(), first);
-        // Text that has itself been cut is where a sentence was, and not where it has gone.
-        moves.retain(|Move { copy, .. }| {
-            !self.is_placed(copy.start) || self.dossier().first_shown(copy).is_some()
+        // Text that was there before the cut is no copy if it has itself been cut since, nor if it
+        // is in another document: two leases may well have the same clause.
+        let dossier = self.dossier();
+        moves.retain(|Move { first, copy, .. }| {
+            !self.is_placed(copy.start)
+                || dossier.first_shown(copy).is_some()
+                    && self.is_placed(*first)
+                    && dossier.root_of(*first) == dossier.root_of(copy.start)
         });
         moves.into_iter().try_for_each(|it| self.edit(&Edit::Moved(it)).map(drop))
     }
