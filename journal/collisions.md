@@ -76,6 +76,7 @@ collisions that would overlap are one.
 | Undo of random choices | About one in ten left part of the merged text unmarked. One mark had to serve several sentences, and the retyped text went in front of it. | A mark in each sentence, and the copy is cut at each mark |
 | Moving a marked sentence twice | A second card, at its first place, offered to repeat it. In the random test, notes of moves went round in a circle and used up the bound, and a mark vanished. | The latest moves are read first, a mark follows a chain of moves, and no note leads to text that is gone. The bounds went from 8 to 16, which the random test needed for a sentence with ten moves in it. |
 | Deleting a clause that another lease, lately imported, also has | It was taken for a move, and a colleague's change was offered in the wrong document | A paste that comes before its cut counts only in the same document |
+| Typing together with no delay at all | Twelve marks flashed up in 18 s. A cursor overtook its keystroke and vanished, and a page that thinks itself alone holds no collision back. | The cursor stays where it was. The benchmark's last column is from before this. |
 | Counting a sentence as seen only by someone who *changed* it | The oracle had counted anything on anyone's screen. The stricter one found a miss: a rival's deletion brought an edit to the sentence before within reach, and its author passed for a witness. | A witness must have changed the sentence as they saw it |
 
 ## Typing together

@@ -32,7 +32,16 @@ pub(super) struct Cursor {
 pub(super) struct Company {
     own: Vec<u8>,
     shared_at: Option<Instant>,
-    others: BTreeMap<Key, (Instant, Vec<u8>)>,
+    others: BTreeMap<Key, Heard>,
+}
+
+/// What a colleague has said of their selection.
+struct Heard {
+    at: Instant,
+    latest: Vec<u8>,
+    /// The last whose characters have arrived. A cursor can overtake the keystroke that moved it,
+    /// and the editor would take its colleague for gone.
+    known: Vec<u8>,
 }
 
 impl Company {
@@ -58,27 +67,61 @@ impl Company {
     }
 
     pub fn hear(&mut self, from: Key, bytes: Vec<u8>) {
-        self.others.insert(from, (Instant::now(), bytes));
+        let known = self.others.remove(&from).map(|it| it.known).unwrap_or_default();
+        self.others.insert(from, Heard { at: Instant::now(), latest: bytes, known });
     }
 
     /// The members' selections that are in this document.
     pub fn cursors(&mut self, dossier: &Dossier, root: Char) -> Vec<Cursor> {
-        self.others.retain(|&key, (heard_at, _)| {
-            heard_at.elapsed() < SILENCE && dossier.permissions().roster.role(key).is_some()
+        self.others.retain(|&key, heard| {
+            heard.at.elapsed() < SILENCE && dossier.permissions().roster.role(key).is_some()
         });
-        let cursors = self.others.iter().filter_map(|(key, (_, bytes))| {
-            let from = &mut Reader::new(bytes);
-            let mut end = || {
-                let char = read_char(dossier.graph(), from)?;
-                (dossier.root_of(char) == root).then(|| position_after(dossier, char))
-            };
-            Some(Cursor { key: key.to_string(), anchor: end()?, head: end()? })
+        let cursors = self.others.iter_mut().filter_map(|(key, heard)| {
+            if read_ends(dossier.graph(), &heard.latest).is_some() {
+                heard.known.clone_from(&heard.latest);
+            }
+            let ends = read_ends(dossier.graph(), &heard.known)?;
+            let [anchor, head] =
+                ends.map(|it| (dossier.root_of(it) == root).then(|| position_after(dossier, it)));
+            Some(Cursor { key: key.to_string(), anchor: anchor?, head: head? })
         });
         cursors.collect()
     }
 }
 
+fn read_ends(graph: &Graph, bytes: &[u8]) -> Option<[Char; 2]> {
+    let from = &mut Reader::new(bytes);
+    Some([read_char(graph, from)?, read_char(graph, from)?])
+}
+
 fn read_char(graph: &Graph, from: &mut Reader) -> Option<Char> {
     let op = graph.locate(&Name::decode(from).ok()?)?;
     graph.chars_of(op).nth(from.number().ok()? as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_core::{Anchor, Founding, Signer};
+
+    use super::*;
+
+    #[test]
+    fn a_cursor_that_overtakes_its_keystroke_stays_where_it_was() {
+        let ann = Signer::from_seed([1; 32]);
+        let mut ours = Dossier::create(Founding::sole(ann.key(), [7; 32]), &ann, 0).unwrap();
+        let mut author = ours.author(&ann, 0);
+        let root = author.new_document("notes").unwrap();
+        author.seal().unwrap().commit();
+        let mut theirs = ours.clone();
+        let mut author = theirs.author(&ann, 0);
+        author.insert(Anchor::after(root), "a").unwrap();
+        author.seal().unwrap().commit();
+
+        let (mut sender, mut company) = (Company::default(), Company::default());
+        for char in [root, root + 1] {
+            sender.select(theirs.graph(), [char; 2]);
+            company.hear(ann.key(), sender.own.clone());
+            assert_eq!(company.cursors(&ours, root).len(), 1);
+        }
+    }
 }
