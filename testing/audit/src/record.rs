@@ -45,6 +45,8 @@ pub enum Event {
     Asked(Request),
     /// A request was acknowledged, with the id of the operation.
     Signed(Request, String),
+    /// A request got no answer at all, so it may or may not have been signed.
+    Unanswered(Request),
     /// A request to this path was refused or not answered, for this reason.
     Failed(String, String),
     /// A line of the log that no peer had shown before.
@@ -57,6 +59,12 @@ pub enum Event {
     NoCopy,
     /// A peer answered that its sync with this person was done.
     Synced(Key),
+    /// A peer listed its exhibits.
+    Exhibits(Vec<Exhibit>),
+    /// A peer answered that the whole of this exhibit is on its disk, or why not.
+    Fetched(String, Result<(), String>),
+    /// The hash of the bytes that a peer gave for this exhibit, or why it gave none.
+    Opened(String, Result<String, String>),
     /// A fault began.
     Fault(Fault),
     /// A fault of the hub began.
@@ -76,6 +84,8 @@ pub enum Event {
     Healed,
     /// An admin who is alerted that a member is cut off is about to let them back in.
     Settling,
+    /// The peers have been watched for long enough, and everyone now tries every exhibit.
+    Inventory,
     /// The calm is over, and from now on no two peers run at once.
     Shifts,
 }
@@ -111,6 +121,28 @@ pub enum Request {
     Propose(Vec<Key>),
     /// Votes for a charter.
     Vote(String),
+    /// Attaches a file.
+    Attach(File),
+}
+
+/// A file that a user attaches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// No other file has it.
+    pub name: String,
+    /// In bytes.
+    pub size: usize,
+    /// Of its bytes, by BLAKE3.
+    pub hash: String,
+}
+
+/// A file that a peer lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exhibit {
+    /// Its name.
+    pub name: String,
+    /// Whether all of it is on that peer's disk.
+    pub here: bool,
 }
 
 /// What is done to a laptop or a hub.

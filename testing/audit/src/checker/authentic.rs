@@ -10,12 +10,17 @@ use crate::record::{Event, Request, short};
 pub fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     let (mut tokens, mut deletions) = (HashSet::new(), HashMap::<&str, i64>::new());
+    // The edit that lists a file holds a key which no client sees, so its content cannot be worked out.
+    // It is known by its acknowledgement, or else set against a request that was never answered.
+    let (mut attachments, mut unanswered) = (HashSet::new(), HashMap::<&str, i64>::new());
     for entry in evidence.entries {
         let peer = entry.peer.as_str();
         match &entry.event {
             Event::Asked(Request::Insert(_, token)) => tokens.extend([(peer, token.to_string())]),
             Event::Asked(Request::Delete(_)) => *deletions.entry(peer).or_default() += 1,
+            Event::Unanswered(Request::Attach(_)) => *unanswered.entry(peer).or_default() += 1,
             Event::Signed(request, id) => {
+                attachments.extend(matches!(request, Request::Attach(_)).then_some(id));
                 // It is missing if its only copy was destroyed before anyone had listed it.
                 let Some(operation) = evidence.operations.get(short(id)) else { continue };
                 let is_right = operation.by == peer && fulfils(evidence, operation, request);
@@ -34,17 +39,21 @@ pub fn check(evidence: &Evidence) -> Verdict {
     for edit in later.filter(|it| it.act == Act::Edit && evidence.honest.contains(it.by.as_str())) {
         let was_asked = match evidence.content(edit) {
             Some(Content::Insert(_, text)) => tokens.remove(&(edit.by.as_str(), text.clone())),
-            Some(Content::Delete(_)) => {
-                let left = deletions.entry(&edit.by).or_default();
-                *left -= 1;
-                *left >= 0
-            }
+            Some(Content::Delete(_)) => take_one(deletions.entry(&edit.by).or_default()),
             Some(Content::Note) => typists.contains(edit.by.as_str()),
-            Some(Content::Document) | None => false,
+            Some(Content::Document) => false,
+            None => {
+                attachments.contains(&edit.id) || take_one(unanswered.entry(&edit.by).or_default())
+            }
         };
         verdict.require(was_asked, || format!("its author never asked for {edit:?}"));
     }
     verdict
+}
+
+fn take_one(left: &mut i64) -> bool {
+    *left -= 1;
+    *left >= 0
 }
 
 fn terms(charter: &Charter) -> (&String, HashSet<&String>, usize) {
@@ -74,6 +83,7 @@ fn fulfils(evidence: &Evidence, operation: &Operation, request: &Request) -> boo
             contest.is_some_and(|it| it.by == operation.by && matches!(it.act, Act::Revoke { .. }))
         }
         (Request::Delete(_), _, Some(Content::Delete(_)))
+        | (Request::Attach(_), Act::Edit, None)
         | (Request::Confirm(_), Act::Endorse { .. } | Act::Charter(_), _)
         | (Request::Contest, Act::Revoke { .. }, _) => true,
         _ => false,

@@ -9,6 +9,7 @@ mod content;
 mod convergence;
 mod damage;
 mod evidence;
+mod exhibits;
 mod finality;
 mod mailbox;
 mod saved;
@@ -66,6 +67,8 @@ pub enum Promise {
     Collisions,
     /// A member is alerted wherever the access roster differs from the applied one.
     Access,
+    /// An attached file is kept, reaches every member unaltered, and is denied to the removed.
+    Exhibits,
 }
 
 /// How one promise fared.
@@ -166,6 +169,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
         (Promise::Mailbox, mailbox::check(&evidence, &calm)),
         (Promise::Collisions, collisions::check(&evidence, &calm)),
         (Promise::Access, access::check(&evidence)),
+        (Promise::Exhibits, exhibits::check(&calm)),
     ]);
     Ok(Report { promises, converged_ms, events: census(entries)? })
 }
@@ -200,6 +204,7 @@ fn census(entries: &[Entry]) -> Result<BTreeMap<String, u64>> {
             Event::Read(reading) if reading.is_still() => "still reading".to_owned(),
             Event::Read(_) => "moving reading".to_owned(),
             Event::Synced(_) => "sync".to_owned(),
+            Event::Fetched(_, Ok(())) => "fetch".to_owned(),
             Event::Partition(_) => "partition".to_owned(),
             Event::Failed(..) => "refused or unanswered".to_owned(),
             _ => continue,

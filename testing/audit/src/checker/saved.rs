@@ -54,7 +54,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
 }
 
 /// What was answered before a backup was made is in the backup.
-fn could_undo(harm: &Entry, answer: &Entry) -> bool {
+pub fn could_undo(harm: &Entry, answer: &Entry) -> bool {
     let is_backed_up = matches!(harm.event, Event::Fault(Fault::OldDisk)) && answer.to < harm.from;
     answer.from <= harm.to && !is_backed_up
 }

@@ -7,7 +7,7 @@ use serde_json::Value;
 use ureq::{Agent, Body, http::Response};
 
 /// Longer than any pause, so that no request is still under way once its sender has moved on.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub struct Failure {
@@ -54,6 +54,12 @@ impl Api {
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, json: &Value) -> Answer<T> {
         self.post_within(PATIENCE, path, json)
+    }
+
+    pub fn post_bytes<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Answer<T> {
+        let request = self.agent.post(format!("{}/{path}", self.base));
+        let request = request.header("Authorization", &self.authorization);
+        parse(path, &body(path, request.content_type("application/octet-stream").send(bytes))?)
     }
 
     pub fn post_within<T: DeserializeOwned>(

@@ -12,6 +12,7 @@ use crate::record::{Event, Fault, Micros};
 
 const YEAR_S: i64 = 365 * 24 * 60 * 60;
 const FLIPPED_BYTES: usize = 12;
+const FLIPPED_BLOB_BYTES: usize = 3;
 const SCRATCHED_BYTES: usize = 100;
 
 pub struct Victim<'a> {
@@ -34,7 +35,7 @@ impl<'a> Victim<'a> {
         let victim = Self { laptop, host, disk, network };
         let blank = victim.beside("blank");
         copy_home(&victim.laptop.home, &blank)?;
-        for folder in ["dossiers", "records"].map(|name| blank.join(name)) {
+        for folder in ["blobs", "dossiers", "records"].map(|name| blank.join(name)) {
             if folder.exists() {
                 fs::remove_dir_all(folder)?;
             }
@@ -117,7 +118,7 @@ impl<'a> Victim<'a> {
             Fault::OldDisk => self.disk.restore(&self.beside("backup"))?,
             Fault::EmptyDisk => self.disk.restore(&self.beside("blank"))?,
             Fault::FlippedBytes => {
-                flip_bytes(&self.laptop.home, FLIPPED_BYTES, dice)?;
+                self.flip_home(dice)?;
                 // In a large home they would never hit the key.
                 let key = if self.laptop.is_sealed() { "key.sealed" } else { "key" };
                 let copy = if dice.random() { key.to_owned() } else { format!("{key}.copy") };
@@ -129,6 +130,18 @@ impl<'a> Victim<'a> {
                 self.disk.settle()?;
             }
             Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}
+        }
+        Ok(())
+    }
+
+    /// Attached files would draw most of the flips away from the log, so they get some of their own.
+    fn flip_home(&self, dice: &mut impl Rng) -> Result<()> {
+        let (blobs, aside) = (self.laptop.home.join("blobs"), self.beside("blobs"));
+        let has_blobs = fs::rename(&blobs, &aside).is_ok();
+        flip_bytes(&self.laptop.home, FLIPPED_BYTES, dice)?;
+        if has_blobs {
+            fs::rename(&aside, &blobs)?;
+            flip_bytes(&blobs, FLIPPED_BLOB_BYTES, &mut rand::rng())?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod api;
 mod attacks;
 mod cast;
 mod charters;
+mod exhibits;
 mod hub;
 mod journal;
 mod laptop;

@@ -18,6 +18,7 @@ use super::{
     Cast, WATCH,
     attacks::Hostile,
     cast::{FOUNDERS, Part},
+    exhibits::take_inventory,
     hub::Hub,
     journal::{Journal, now},
     laptop::Laptop,
@@ -75,6 +76,7 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     let mut storm = Storm { settings, network: &network, victims: &victims, hub, dice };
     storm.gather()?;
     storm.watch(directory)?;
+    take_inventory(&Vec::from_iter(victims.iter().map(|victim| &victim.laptop)))?;
     if let Some(hub) = &mut storm.hub {
         shifts::run(&victims, hub, &mut storm.dice)?;
         hub.kill()?;
@@ -142,11 +144,15 @@ impl Storm<'_> {
             let mut threads = Vec::new();
             for (index, victim) in victims.iter().enumerate() {
                 let [first, second] = [(); 2].map(|()| self.new_dice());
+                // A stream of its own leaves the seed's faults and edits as they are without files.
+                let mut third = second.clone();
+                third.set_stream(1);
                 let hand = deck.into_iter().cycle().skip(index).step_by(victims.len());
                 let habits = Habits { edits_per_second, typed: 0, purge_at, stop_at };
                 threads.extend([
                     scope.spawn(move || victim.suffer(hand, stop_at, first)),
                     scope.spawn(move || victim.laptop.work(habits, second)),
+                    scope.spawn(move || victim.laptop.handle_exhibits(stop_at - length / 3, third)),
                 ]);
             }
             let [first, second, third, fourth] = [(); 4].map(|()| self.new_dice());

@@ -5,11 +5,19 @@ use std::{thread::sleep, time::Duration};
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tideline_model::scenario::{Removal, Role};
 
-use super::{Cast, api::Api, cast::Part, charters, journal::now, laptop::Laptop};
-use crate::record::{DOCUMENT, Event, Micros, Request, Roster};
+use super::{
+    Cast,
+    api::{Answer, Api},
+    cast::Part,
+    charters,
+    exhibits::contents,
+    journal::now,
+    laptop::Laptop,
+};
+use crate::record::{DOCUMENT, Event, File, Micros, Request, Roster};
 
 /// Each person has a stretch of code points of their own, so a character tells who typed it and
 /// when. A token of one character cannot be split by a deletion whose position has gone stale.
@@ -62,12 +70,16 @@ impl Laptop<'_> {
 
     /// Sends a request, and says whether it was acknowledged.
     pub fn sign(&self, api: &Api, request: Request) -> Result<bool> {
-        let (path, body) = spell(&request);
         self.note(Event::Asked(request.clone()))?;
         let from = now();
-        match api.post::<Signed>(path, &body) {
+        match send(api, &request) {
             Ok(signed) => self.span(from, Event::Signed(request, signed.op)).map(|()| true),
-            Err(failure) => self.failed(from, failure).map(|()| false),
+            Err(failure) => {
+                if failure.status.is_none() {
+                    self.span(from, Event::Unanswered(request))?;
+                }
+                self.failed(from, failure).map(|()| false)
+            }
         }
     }
 
@@ -123,8 +135,11 @@ pub fn last_token(index: usize) -> Result<char> {
     char::from_u32(FIRST_TOKEN + (index as u32 + 1) * TOKENS_EACH - 1).context("out of tokens")
 }
 
-fn spell(request: &Request) -> (&'static str, Value) {
-    match request {
+fn send(api: &Api, request: &Request) -> Answer<Signed> {
+    let (path, body) = match request {
+        Request::Attach(File { name, size, .. }) => {
+            return api.post_bytes(&format!("attach?name={name}"), &contents(name, *size));
+        }
         Request::Insert(at, token) => {
             ("edit", json!({"document": DOCUMENT, "at": at, "insert": token}))
         }
@@ -135,5 +150,6 @@ fn spell(request: &Request) -> (&'static str, Value) {
         Request::Contest => ("contest", json!({})),
         Request::Propose(trustees) => ("propose", json!({"trustees": trustees})),
         Request::Vote(charter) => ("vote", json!({"op": charter})),
-    }
+    };
+    api.post(path, &body)
 }

@@ -9,8 +9,8 @@ use std::{
 use tideline_audit::{
     checker::{self, Promise, Report},
     record::{
-        Alert, Collision, Damage, Entry, Event, Fault, Hub, Partner, Person, Quote, Reading,
-        Request, short,
+        Alert, Collision, Damage, Entry, Event, Exhibit, Fault, File, Hub, Partner, Person, Quote,
+        Reading, Request, short,
     },
 };
 use tideline_model::scenario::{Act, Charter, Operation, Removal, Role};
@@ -575,6 +575,73 @@ fn work_that_is_not_left_at_the_hub_or_not_collected_in_time_is_caught() {
     assert!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 0, Some(11 * SECOND))) > 0);
     assert!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 0, None)) > 0);
     assert!(breaches(Promise::Mailbox, |it| work_in_shifts(it, 1, Some(0))) > 0);
+}
+
+/// A member attaches a file, by an edit that nobody lists. Returns who.
+fn attach(stage: &mut Stage) -> String {
+    let peer = stage.last().0;
+    let request = Request::Attach(File { name: "deed".into(), size: 1, hash: "true".into() });
+    stage.add(&peer, Event::Asked(request.clone()));
+    stage.add(&peer, Event::Signed(request, "f".repeat(64)));
+    peer
+}
+
+fn opened(hash: Result<&str, &str>) -> Event {
+    Event::Opened("deed".into(), hash.map(String::from).map_err(String::from))
+}
+
+#[test]
+fn a_file_that_is_altered_or_lost_is_caught() {
+    let after = |fault, event| {
+        breaches(Promise::Exhibits, |stage| {
+            let peer = attach(stage);
+            stage.add(&peer, Event::Fault(fault));
+            stage.add(&peer, event);
+        })
+    };
+    assert_eq!(after(Fault::PowerCut, opened(Ok("true"))), 0);
+    assert_eq!(after(Fault::FlippedBytes, opened(Err("damaged"))), 0);
+    assert!(after(Fault::FlippedBytes, opened(Ok("false"))) > 0);
+    assert!(after(Fault::PowerCut, opened(Err("damaged"))) > 0);
+}
+
+#[test]
+fn a_file_that_is_listed_as_gone_or_is_listed_uncounted_is_caught() {
+    let list = |is_in_inventory: bool, here| {
+        breaches(Promise::Exhibits, |stage| {
+            stage.0.retain(|it| is_in_inventory || !matches!(it.event, Event::Inventory));
+            let peer = attach(stage);
+            stage.add(&peer, Event::Exhibits(vec![Exhibit { name: "deed".into(), here }]));
+        })
+    };
+    assert!(list(false, false) > list(false, true));
+    assert!(list(true, true) > 0);
+}
+
+#[test]
+fn a_file_that_is_denied_to_a_member_or_given_to_the_removed_is_caught() {
+    let fetch = |is_member: bool, outcome: Result<(), String>| {
+        breaches(Promise::Exhibits, |stage| {
+            let (holder, members) = (attach(stage), stage.last().1.roster.members.clone());
+            stage.add(&holder, opened(Ok("true")));
+            let is_asker = |it: &&str| *it != holder && members.contains_key(*it) == is_member;
+            let asker = stage.readings().map(|it| it.0).find(is_asker).unwrap().to_owned();
+            stage.add(&asker, Event::Fetched("deed".into(), outcome));
+        })
+    };
+    let refusal = || Err("nobody has it".to_owned());
+    assert_eq!([fetch(true, Ok(())), fetch(false, refusal())], [0, 0]);
+    assert!(fetch(true, refusal()) > 0 && fetch(false, Ok(())) > 0);
+}
+
+#[test]
+fn an_unexplained_edit_that_answers_no_attaching_is_caught() {
+    let unexplained = |stage: &mut Stage| {
+        stage.0.retain(|it| !matches!(it.event, Event::Unanswered(_)));
+        let (peer, create) = (stage.last().0, stage.create().id);
+        stage.invent("c", &peer, &create, Act::Edit);
+    };
+    assert!(breaches(Promise::Authentic, unexplained) > 0);
 }
 
 /// Runs the program on what is left of the real record, and returns its complaint.

@@ -17,7 +17,7 @@ const MOST_STORMS: u64 = 8;
 
 /// Few short storms test all of these as well. Each storm is held to them, but it is `make audit`
 /// that insists on their being tested.
-const NOT_WAITED_FOR: [Promise; 8] = [
+const NOT_WAITED_FOR: [Promise; 9] = [
     Promise::Trustees,
     Promise::Finality,
     Promise::Synced,
@@ -26,6 +26,7 @@ const NOT_WAITED_FOR: [Promise; 8] = [
     Promise::Mailbox,
     Promise::Collisions,
     Promise::Access,
+    Promise::Exhibits,
 ];
 
 /// The first storm that put every other promise to the test or broke one. A breach is never passed over.
@@ -54,7 +55,8 @@ fn record_a_storm(seed: u64) -> Vec<Entry> {
 fn every_promise_is_kept_through_faults_and_attacks() {
     let report = checker::check(&RECORD).unwrap();
     assert_eq!(report.broken(), [], "{report:#?}");
-    for kind in ["insert", "delete", "revoke", "power_cut", "partition", "still reading"] {
+    for kind in ["insert", "delete", "attach", "revoke", "power_cut", "partition", "still reading"]
+    {
         assert!(report.events.contains_key(kind), "the run had no {kind}: {report:#?}");
     }
 }
