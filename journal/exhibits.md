@@ -14,6 +14,7 @@ and whether it is deleted. Renaming, deleting, exclusion with its author and pas
 | The hash | Any editor can replace the key or the size of a colleague's file. A false size would also make a holder misread its own good copy, and set it aside as damaged. |
 | **A hash of the hash, key and size** | Nothing that we have found. A changed field names another exhibit, which cannot be opened. |
 
+Two exhibits can still name one blob, which [a review](hostile-reviews.md#the-mailbox-again-and-exhibits) used to have the last copy freed.
 The second row was found on paper, while writing the code that handles damage. For the same reason a blob's file is named by its size
 as well as its hash. Who attached a file is the author of its earliest setting that counts, and not of the first in the chain of
 replacements, since an editor can claim to replace anyone's.

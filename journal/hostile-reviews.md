@@ -389,3 +389,47 @@ The longer settling leaves out the start of 270 peers at once, which is not the 
 - With 64 keys, a former member can use up a laptop's hearing for strangers, and so keep out a newcomer whose grant it lacks.
 - iroh never forgets a caller, at a laptop or at a hub's mailboxes.
 - The editor's advice names `tideline join`, though its own page has a form for that, and tells an admin to ask an admin.
+
+## The mailbox again, and exhibits
+
+Under an hour, with the source. Each finding came from reading, and was then shown by a test that failed, on real peers or against the hub's real store.
+
+### What broke
+
+| Who | What happened | The mistake | Now |
+|---|---|---|---|
+| A removed member | **Was served new text while his removal lay at the hub.** The laptop had been behind an outage or a hotel's login page, and he called as it ended. | Peers were held back only when the laptop's own addresses changed | The first contact after reaching nobody counts as a new network |
+| A hub and a removed member | **Read text that was written on notice of his removal**, once a colleague had been given it in a bundle | A bundle had no place for notices | It ends with them, if there are any |
+| The same | **The same, through someone who was removed later.** The text was in her readable past, and she sealed it for him. | She was told only of her own standing | And of the removals that do not follow hers |
+| A member | Kept two colleagues apart for as long as he visited first, by leaving empty notices under a true label | A sound frame raised no doubt, so his word that they had been told still counted | Notices that do not make their removals known raise one |
+| A finally removed member | Had every colleague fetch his whole quota before they could post. In the test that was 24 MB, and it can be 256 MiB a day. | He was shunned only for an unusable parcel. Padding is usable, and no budget counted it. | He is also shunned beyond 4 MiB in a visit |
+| Anyone with a ticket | Made laptops lose sight of a newcomer's work, with 64 empty parcels from made-up keys | A page names only 64 of the posters whom it passes over | A laptop that may have forgotten one posts a Report |
+| Two honest holders | **Lost the only copies of an exhibit** by freeing it at the same time | Each was told that the other held it | A file that is being freed is offered to nobody |
+| An editor | Had a colleague **delete the only copy** of her exhibit, by naming its bytes under a wrong key and deleting that | A deleted exhibit is freed unchecked, and two can share a blob | It is checked if any listed exhibit has that hash |
+
+For the former member, I first thought of having her pass on nobody else's work. But a contest builds on that work, and she may hold the last copy of some.
+The price of telling her is that she learns of removals that were concurrent with hers, with the grants in their past.
+
+The outage costs something too. Beside a hub that is silent and not refusing, a laptop that was alone now waits 1.5 s before it serves its first colleague.
+
+### What held
+
+- **A holder who lies.** One who flips a bit, cuts a segment or its proof short, sends another segment, or falls silent costs at most 6 s and spoils nothing. That is now a test.
+- **A removal stops a transfer.** With the holder's check of membership taken out, the test of that fails.
+- Read, and not run: a stranger or another dossier's member gets no answer about any blob, and naming another dossier's hash fetches nothing. Nobody can put back
+  an alarm that a removal has replaced. A post that is refused evicts nothing. No order of crashes leaves a home under a passphrase that the keychain lacks.
+
+### What remains
+
+The first was run, and the rest were only read.
+
+- **An admin can stop the mailbox for good.** A removal that cannot be held as a notice stops the packs behind it for whoever lacks more than one, newcomers included, until they meet a colleague.
+  With 4 MB of grants before his revocation, removing him ended that. With 14 MB it did not. The cure is to excuse the packs that are in the removal's own past, and to post those first.
+- A peer with a longer fork of the remover's log gets text a round trip before the notice, and so does the reader of a bundle whose later pack brings the removal.
+  To use either, the removed person must be connected to that peer in that moment, or cut its line then.
+- Anyone with a ticket can raise the alarm from a made-up key. Peers then wait until the whole visit has been collected, which reaches 30 s on a thin link with a backlog,
+  or behind some millions of his empty parcels.
+- A laptop that keeps a colleague through an outage does not notice its end, and an outage may be too short to be noticed. It hears the hub within 90 s.
+- Only 64 posters can be doubted, so more removed keys than that can still flood a mailbox.
+- A holder who sends one true segment a minute is not replaced by one who was passed over earlier in the same fetch. Asking again ends that.
+- A holder says that it has a file without reading it, so a colleague may free the last undamaged copy.
