@@ -88,7 +88,8 @@ link-time optimization, on a quiet 8-core machine and the office link, one run e
 |---|---|---|
 | `0d67e91`, with our own congestion controller | median 363 ms, worst 375, in 20 trials | 644 and 726, in 5 |
 | With CUBIC, and small packs taken as one | 426, and 465 at p99, in 100 | 568 and 582, in 10 |
-| And the key wrapped meanwhile, and the page opened on two threads | **400, and 445 at p99**, in 100 | **518 and 538**, in 10: **missed** |
+| And the key wrapped meanwhile, and the page opened on two threads | **400, and 445 at p99**, in 100 | 518 and 538, in 10 |
+| And a first congestion window of 1 MiB at the mailboxes | not measured again | **463 and 483**, in 10 |
 
 The target is 500 ms at p99, and three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one.** Each was admitted and synced
 to disk alone, because each has its own poster to charge. Commits that are not synced would make a power cut look like
@@ -96,8 +97,17 @@ to disk alone, because each has its own poster to charge. Commits that are not s
 as one batch, in which each poster answers for their own work.
 
 I expected that to be enough, and it gave 76 ms. A profile then showed 50 ms of wrapping a new key after the removal, 55 of checking signatures, and 125 from
-the request's answer being due until the last of the page had come. The first two now overlap other work. The third remains, probably because 300 parcels
-overflow the first congestion window. All 300 came from one poster; 150 posters would add as many unwrappings.
+the request's answer being due until the last of the page had come. The first two now overlap other work. The third was the first congestion window,
+since 300 parcels are a page of 370 kB. Leaner parcels would still be about 290 kB, with less padding, so the hub's window was widened. It also sets the pace.
+
+| The mailboxes' first window | Office, median and worst | Field, in 4 trials on a history of 200,000 |
+|---|---|---|
+| 256 KiB, as between laptops | 519 and 528 ms, in 5 | 6.4 to 7.1 s |
+| 512 KiB | 485 and 508 ms, in 17 | 6.7 to 8.7 s, with the laptop's as wide |
+| **1 MiB** | **463 and 483 ms**, in 10 | 7.0 to 7.8 s |
+
+So the office link gains a tenth, and the field link, whose queue the first burst overflows, loses about as much. Ten trials are too few for a p99.
+All 300 came from one poster; 150 posters would add as many unwrappings.
 
 `bench mailbox-members` has a member of a dossier of 302 leave one sentence over the field link, once each:
 

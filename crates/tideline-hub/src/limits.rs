@@ -85,3 +85,6 @@ pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 pub const MAILBOX_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
 /// A connection to the mailboxes is closed after this long without a request.
 pub const MAILBOX_IDLE: Duration = Duration::from_secs(5);
+/// What the mailboxes send before anything is confirmed. An ordinary catch-up that was left in 300
+/// parcels is a page of 370 kB, and is paced by this too. `journal/mailbox.md` has the trade-off.
+pub const MAILBOX_FIRST_FLIGHT_BYTES: u32 = 1 << 20;

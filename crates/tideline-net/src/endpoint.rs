@@ -52,12 +52,21 @@ pub struct Config {
     pub discovery: bool,
     /// Whether to ask each router to forward a port. It has no effect on those peers either.
     pub port_mapping: bool,
+    /// The first congestion window towards a caller: what is sent to them before anything is confirmed.
+    pub first_flight_bytes: u32,
 }
 
 impl Config {
     /// A peer that talks only to those whom it dials and those who dial it.
     pub fn new(secret: [u8; 32], listen: SocketAddr) -> Self {
-        Self { secret, listen, advertise: None, discovery: false, port_mapping: false }
+        Self {
+            secret,
+            listen,
+            advertise: None,
+            discovery: false,
+            port_mapping: false,
+            first_flight_bytes: limits::FIRST_CONGESTION_WINDOW_BYTES,
+        }
     }
 
     fn discovers(&self) -> bool {
@@ -105,9 +114,10 @@ impl Endpoint {
         let (arrived, arrivals) = mpsc::channel(1);
         let (asked, questions) = mpsc::channel(limits::WAITING_QUESTIONS);
         let mut tasks = JoinSet::new();
-        let narrow = quic
-            .create_server_config_builder(vec![PROTOCOL.to_vec()])
-            .set_transport_config(limits::transport_config(limits::NARROW_WINDOW_BYTES));
+        let narrow =
+            quic.create_server_config_builder(vec![PROTOCOL.to_vec()]).set_transport_config(
+                limits::transport_config(limits::NARROW_WINDOW_BYTES, config.first_flight_bytes),
+            );
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
         tasks.spawn(lobby::run(own, hubs.clone(), Arc::new(narrow.build()), arrived, asked));
         if config.advertise.is_none() {
@@ -349,7 +359,10 @@ fn builder(config: &Config) -> Builder {
         .secret_key(SecretKey::from_bytes(&config.secret))
         .crypto_provider(ciphers::provider())
         .alpns(vec![PROTOCOL.to_vec()])
-        .transport_config(limits::transport_config(limits::WIDE_WINDOW_BYTES))
+        .transport_config(limits::transport_config(
+            limits::WIDE_WINDOW_BYTES,
+            config.first_flight_bytes,
+        ))
         // Resuming a session with a narrower first window than it began with is a protocol error,
         // so a member who redialled a besieged peer would be turned away.
         .max_tls_tickets(0)

@@ -45,7 +45,7 @@ pub(crate) const ADMITTED_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 3 * MIB;
 /// What a connection sends before it hears anything. The window also sets the pace, so although half
 /// of this would hold an ordinary catch-up, that would leave a few milliseconds later.
-const FIRST_CONGESTION_WINDOW_BYTES: u32 = 256 * KIB;
+pub(crate) const FIRST_CONGESTION_WINDOW_BYTES: u32 = 256 * KIB;
 /// QUIC shrinks the window to two packets after a silence of three probe timeouts, which made a
 /// connection that outlived an outage slower than a new one. After this many, a distant one has ended.
 const OUTAGE_PROBE_TIMEOUTS: u32 = 100;
@@ -162,19 +162,27 @@ pub(crate) const PORT_MAPPING_RETRY: Duration = Duration::from_secs(60);
 pub(crate) const SOCKET_BUFFER_BYTES: usize = 4 * MIB as usize;
 
 /// The settings with which every call is answered.
-pub(crate) fn transport_config(first_window_bytes: u32) -> QuicTransportConfig {
-    transport_builder(first_window_bytes).keep_alive_interval(LISTENERS_KEEP_ALIVE).build()
+pub(crate) fn transport_config(
+    first_window_bytes: u32,
+    first_flight_bytes: u32,
+) -> QuicTransportConfig {
+    let builder = transport_builder(first_window_bytes, first_flight_bytes);
+    builder.keep_alive_interval(LISTENERS_KEEP_ALIVE).build()
 }
 
 /// The settings for a dial. If it `asks` a question, the answer comes on a one-way stream.
 pub(crate) fn transport_config_for_dialling(asks: bool) -> QuicTransportConfig {
-    let builder = transport_builder(WIDE_WINDOW_BYTES).keep_alive_interval(DIALLERS_KEEP_ALIVE);
+    let builder = transport_builder(WIDE_WINDOW_BYTES, FIRST_CONGESTION_WINDOW_BYTES)
+        .keep_alive_interval(DIALLERS_KEEP_ALIVE);
     builder.max_concurrent_uni_streams(u32::from(asks).into()).build()
 }
 
-fn transport_builder(first_window_bytes: u32) -> QuicTransportConfigBuilder {
+fn transport_builder(
+    first_window_bytes: u32,
+    first_flight_bytes: u32,
+) -> QuicTransportConfigBuilder {
     let mut cubic = CubicConfig::default();
-    cubic.initial_window(FIRST_CONGESTION_WINDOW_BYTES.into());
+    cubic.initial_window(first_flight_bytes.into());
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STRANGER_STREAMS.into())
         .max_concurrent_uni_streams(0_u32.into())

@@ -44,16 +44,15 @@ impl Service {
     ) -> Result<Self, BindError> {
         let beside = SocketAddr::new(listen.ip(), listen.port().wrapping_add(1));
         let advertise = address.mailbox_sockets().first().copied();
-        let endpoint = match Endpoint::bind(Config {
-            advertise,
-            ..Config::new(identity.secret, beside)
-        })
-        .await
-        {
+        let config = |listen| Config {
+            first_flight_bytes: limits::MAILBOX_FIRST_FLIGHT_BYTES,
+            ..Config::new(identity.secret, listen)
+        };
+        let endpoint = match Endpoint::bind(Config { advertise, ..config(beside) }).await {
             Ok(endpoint) => endpoint,
             Err(error) => {
                 tracing::warn!(%error, "laptops will reach the mailboxes through the relay");
-                Endpoint::bind(Config::new(identity.secret, (listen.ip(), 0).into())).await?
+                Endpoint::bind(config((listen.ip(), 0).into())).await?
             }
         };
         let own_relay =

@@ -113,11 +113,10 @@ impl Peer {
             return Ok(endpoint.listen_address());
         }
         let bound = Endpoint::bind(Config {
-            secret: self.0.seed,
-            listen,
             advertise,
             discovery,
             port_mapping,
+            ..Config::new(self.0.seed, listen)
         })
         .await?;
         let endpoint = self.0.endpoint.get_or_init(|| bound);
