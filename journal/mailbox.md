@@ -89,7 +89,7 @@ link-time optimization, on a quiet 8-core machine and the office link, one run e
 | `0d67e91`, with our own congestion controller | median 363 ms, worst 375, in 20 trials | 644 and 726, in 5 |
 | With CUBIC, and small packs taken as one | 426, and 465 at p99, in 100 | 568 and 582, in 10 |
 | And the key wrapped meanwhile, and the page opened on two threads | **400, and 445 at p99**, in 100 | 518 and 538, in 10 |
-| And a first congestion window of 1 MiB at the mailboxes | not measured again | **463 and 483**, in 10 |
+| And a first congestion window of 1 MiB at the mailboxes | 365 and 392, in 20 | **463 and 483**, in 10 |
 
 The target is 500 ms at p99, and three round trips are 240 ms of it. **Many small parcels are the usual case, and the slow one.** Each was admitted and synced
 to disk alone, because each has its own poster to charge. Commits that are not synced would make a power cut look like
