@@ -1,6 +1,9 @@
 //! All that is shown of one collision, and all that a choice needs to settle it.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     Wording,
@@ -38,6 +41,9 @@ pub struct Collision {
     pub(super) other_places: BTreeSet<Char>,
 }
 
+/// The [reach](Excerpt::reach_of_mark) of each sentence that has been read, by root and position.
+type Reaches = BTreeMap<(Char, u32), Option<Range<u32>>>;
+
 /// Who is party to a collision, and which marks hold it open.
 #[derive(Default)]
 struct Parties {
@@ -57,13 +63,13 @@ impl Dossier {
         &self,
         places: impl Iterator<Item = Char>,
     ) -> impl Iterator<Item = (usize, Collision)> {
-        let mut done = None::<(Char, u32)>;
+        let (mut done, mut reaches) = (None::<(Char, u32)>, Reaches::new());
         places.enumerate().filter_map(move |(index, first)| {
             let (root, position) = (self.root_of(first), self.position_of(first));
             if done.is_some_and(|it| it.0 == root && position < it.1) {
                 return None;
             }
-            let collision = self.describe(root, self.extent(root, position)?)?;
+            let collision = self.describe(root, self.extent(root, position, &mut reaches)?)?;
             done = Some((root, collision.positions.end));
             Some((index, collision))
         })
@@ -71,7 +77,7 @@ impl Dossier {
 
     /// The positions of the collision at a marked sentence. Marked sentences whose wordings would
     /// overlap are one collision, so that no choice rewrites part of another.
-    fn extent(&self, root: Char, position: u32) -> Option<Range<u32>> {
+    fn extent(&self, root: Char, position: u32, reaches: &mut Reaches) -> Option<Range<u32>> {
         let (neighbours, reader) = (limits::NEIGHBOURING_SENTENCES, &mut Reader::unlimited());
         let (mut extent, mut examined) = (position..position + 1, BTreeSet::new());
         let (mut ends, mut others) = (vec![position], Vec::new());
@@ -81,7 +87,13 @@ impl Dossier {
             let near = at.start.saturating_sub(neighbours - 1)
                 ..excerpt.sentences.len().min(at.end + neighbours - 1);
             for sentence in near.filter(|&it| examined.insert(excerpt.positions(it).start)) {
-                others.extend(excerpt.reach_of_mark(self, sentence, reader));
+                let known = reaches.entry((root, excerpt.positions(sentence).start));
+                let reach = known.or_insert_with(|| {
+                    let is_marked = excerpt.positions(sentence).start == position
+                        || excerpt.is_marked(self, sentence, reader);
+                    is_marked.then(|| excerpt.reach_of_mark(self, sentence, reader))?
+                });
+                others.extend(reach.clone());
             }
             let before = extent.clone();
             let overlaps =
@@ -173,15 +185,15 @@ impl Excerpt {
             && narrow.is_some_and(|narrow| is_collision(&narrow, self, sentence, reader))
     }
 
-    /// The positions that the wordings of a sentence cover, if it is marked.
+    /// The positions that the wordings of a marked sentence cover.
     fn reach_of_mark(
         &self,
         dossier: &Dossier,
         sentence: usize,
         reader: &mut Reader,
     ) -> Option<Range<u32>> {
-        if !self.is_marked(dossier, sentence, reader) {
-            return None;
+        if self.sentences.len() == 1 {
+            return Some(self.positions(sentence));
         }
         let stretch = self.wide(dossier, sentence..sentence + 1, reader)?;
         let (own, mut parties) = (Inquiry::new(&stretch, self, sentence), Parties::default());

@@ -43,8 +43,12 @@ impl Inquiry<'_> {
     /// Its cells, and any space beside it that lies within a side's wording, as when a rival deleted
     /// the first word or emptied the first cell of a row. A choice would otherwise repeat that space.
     pub fn with_margins(&self, sides: &[Sight]) -> Cells {
-        let (has_left, Cells { start, end }) = (self.departed_cells(), self.with_gaps.clone());
+        let Cells { start, end } = self.with_gaps;
         let is_shown = |cell: &usize| self.stretch.is_shown(*cell);
+        if (start..self.cells.start).chain(self.cells.end..end).all(|cell| is_shown(&cell)) {
+            return self.cells.clone();
+        }
+        let has_left = self.departed_cells();
         let cells = sides.iter().flat_map(|side| self.cells_of(side, sides, &has_left));
         let shown = cells.filter(|cell| (start..end).contains(cell) && is_shown(cell));
         let mut all = shown.fold(self.cells.clone(), |all, cell| hull(&all, &(cell..cell + 1)));
