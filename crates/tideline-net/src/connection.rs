@@ -6,8 +6,8 @@ use iroh::TransportAddr;
 use tokio::sync::Notify;
 
 use crate::{
-    Disconnected, FrameReceiver, FrameSender, Key, frames::framed, limits, pinned, question::Asked,
-    stall, throttle,
+    Disconnected, FrameReceiver, FrameSender, Key, frames::framed, hubs, limits, pinned,
+    question::Asked, stall, throttle,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
@@ -34,6 +34,7 @@ impl Connection {
     pub(crate) fn new(quic: iroh::endpoint::Connection, admitted: Arc<Notify>) -> Self {
         let has_sent = Arc::<Notify>::default();
         tokio::spawn(stall::probe(quic.weak_handle(), has_sent.clone()));
+        hubs::close_on_fallback(&quic);
         Self { quic, admitted, junk: Arc::default(), has_sent, asked: None }
     }
 

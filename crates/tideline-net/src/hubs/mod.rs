@@ -7,6 +7,7 @@
 
 mod address;
 mod connect;
+mod fallback;
 mod leaving;
 mod link;
 mod proxy;
@@ -22,6 +23,7 @@ use std::{
 
 pub use address::{BadHub, Hub, Password};
 pub(crate) use connect::system_resolver;
+pub(crate) use fallback::close_on_fallback;
 use iroh::{
     SecretKey, TransportAddr,
     endpoint::{Builder, Connection},

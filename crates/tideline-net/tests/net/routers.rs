@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tideline_net::{Change, Config, Endpoint};
+use iroh_relay::server::{RelayConfig, Server, ServerConfig};
+use tideline_net::{Change, Config, Endpoint, Hub};
 use tideline_netns::{Host, Internet, Link, Namespace, RouterKind};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -133,4 +134,36 @@ fn a_connection_whose_line_is_down_keeps_trying_at_a_steady_pace() -> Result<()>
         assert!(totals.len() > 6, "it had sent {totals:?}");
         Ok(())
     })
+}
+
+#[test]
+fn a_connection_that_loses_its_direct_path_ends_and_the_next_goes_through_the_hub() -> Result<()> {
+    let Some(internet) = Internet::start_or_skip(0)? else { return Ok(()) };
+    let [anas, bens, rack] = [(); 3].map(|()| internet.server(Link::UNLIMITED));
+    let (anas, bens, rack) = (anas?, bens?, rack?);
+    let (ana, ben) = (Peer::start(&anas, 1, false)?, Peer::start(&bens, 2, false)?);
+    let operator = Peer::start(&rack, 3, false)?;
+    let mut config = ServerConfig::default();
+    config.relay = Some(RelayConfig::new((rack.ipv4(), 80)));
+    let _relay = rack.enter(|| Ok(operator.runtime.block_on(Server::spawn(config))?))?;
+    let hub: Hub = format!("http://{}", rack.ipv4()).parse()?;
+    for (one, other) in [(&ana, &ben), (&ben, &ana)] {
+        one.endpoint.set_hubs([(hub.clone(), [other.endpoint.key()].into())].into());
+    }
+    let story = async {
+        let first = ana.endpoint.dial(ben.endpoint.key(), &[]).await?;
+        let _accepted = ben.endpoint.accept().await;
+        while first.remote_address().is_none() {
+            sleep(Duration::from_millis(20)).await;
+        }
+        anas.ip(&format!(
+            "route add blackhole {}\nroute add blackhole {}",
+            bens.ipv4(),
+            bens.ipv6()
+        ))?;
+        first.closed().await;
+        let second = ana.endpoint.dial(ben.endpoint.key(), &[]).await?;
+        carries_a_frame(&second, &ben.endpoint.accept().await.context("closed")?).await
+    };
+    ana.runtime.block_on(async { timeout(PATIENCE, story).await })?
 }

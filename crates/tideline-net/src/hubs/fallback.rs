@@ -1,0 +1,25 @@
+//! Ending a connection that has lost its direct path, in place of letting it fall back on a hub.
+//!
+//! Usually the whole line is down, and the hub is as dead. What QUIC then sends that way it repeats only
+//! seconds later, even if a direct path is back by then. A new dial is quicker, whichever route works.
+
+use futures_util::StreamExt;
+use iroh::endpoint::{Connection, PathEvent};
+
+use super::peer_at;
+
+/// Starts a watch that ends with the connection, and does not keep it open.
+pub(crate) fn close_on_fallback(connection: &Connection) {
+    let (mut events, connection) = (connection.path_events(), connection.weak_handle());
+    tokio::spawn(async move {
+        let mut has_been_direct = false;
+        while let Some(event) = events.next().await {
+            let PathEvent::Selected { remote_addr, .. } = event else { continue };
+            if peer_at(&remote_addr).is_none() {
+                has_been_direct = true;
+            } else if has_been_direct && let Some(connection) = connection.upgrade() {
+                connection.close(0_u32.into(), b"the direct path is gone");
+            }
+        }
+    });
+}
