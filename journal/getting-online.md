@@ -105,6 +105,7 @@ No trial finished within 30 s, and we had suspected the machine. A quiet one of 
 
 **The first two remedies alone did not help**: the trial still timed out. One finished, in 1.3 s, once the hub had the processor that a real one would have, and the colleagues 30 s to take their side of the work.
 With 15 s, and every remedy, three took 3.2, 1.0 and 1.2 s, at a load of about 300.
+Later runs were worse: 4.6, 5.6, 1.6, 3.0, 0.8 and 1.8 s at the default settings, and one of six took **18.9 s** with 20 s of rest, while no core was idle.
 So the last row was the machine's fault, and the others ours. A hub that is really that slow would still make its clients reconnect.
 
 **A wrong turn.** We first only moved X25519 to the head of the list. The server picks the strongest group that is offered at all, so it asked every caller to begin again.
@@ -125,6 +126,9 @@ QUIC doubles its wait after each unanswered probe. Our library says that it caps
 
 The losses still shrink the window as any do, and a new connection would have begun with a full one. iroh offers no ping, hence the datagram. A short keep-alive would have
 cost every idle connection. Closing a connection when a hub says that its peer has come back would let a hub cut direct connections at will.
+
+A drop of six to eight seconds then showed a third cause. The direct path was given up, the connection fell back on a hub that was just as dead, and what it sent there was not repeated
+for seconds after a direct path had returned. Of 72 trials, 7 took 4 to 5 s. Such a connection now ends, and of 72 beside them the worst took 1.35 s. At a load of over 60 on 32 cores, some still took 3.
 
 ## What remains
 

@@ -354,8 +354,8 @@ its stream, 14 runs of 40 failed so. It now sends again if the peer has said hel
 
 ## Hubs, and getting online
 
-The reader was an unlucky traveller, a former member with a hub's address, and a hostile hub. Each of the first five findings has a test, which failed before but for the last,
-whose fault was seen in a browser.
+The reader was an unlucky traveller, a former member with a hub's address, and a hostile hub. Each of the first six findings has a test. Five of those were seen to fail without the fix,
+and the sixth's fault was seen in a browser.
 
 ### What broke
 
@@ -365,6 +365,7 @@ whose fault was seen in a browser.
 | A former member | **Kept a laptop from being dialled** through its hub, with one connection | A batch could claim to be 60,000 packets of one byte. The hub's fair queue counts bytes, and the laptop's work is by packets. | Such a batch is dropped whole, and the dial takes under 10 ms on loopback |
 | A former member | Had 3,990 of 4,000 roll calls answered, on the laptop's outward line, which no fair queue guards | Every call was answered | Eight a second for each key, and 64 strangers |
 | Nobody | After a drop of the line for 2 to 3 s, catching up took 3.1 s | [Two habits of QUIC](getting-online.md#a-line-that-drops-for-a-few-seconds) | 0.76 s |
+| Nobody | After a drop of 6 to 8 s, one catch-up in ten took 4 to 5 s | The connection fell back on a hub that was as dead | It ends, and a new one takes 1.35 s at worst |
 | Nobody | With the Wi-Fi off, `status` and the editor said to ask for a hub, or to look for a sign-in page | "On no network" was said if there was no address, and loopback always is one | It is said |
 | A hub | Could invent callers as fast as the line allows, and iroh remembers each for good (read, not run) | | The limit on strangers slows that to about 2 GB a day |
 | Nobody | `bench hub --flooders 1000` gave no result, which had been held against both servers | The benchmark took 90 ms to connect each, and never began | It runs |
@@ -379,12 +380,14 @@ The editor told a direct peer from a relayed one, and gave each of the other cau
 **Leaving iroh's server was warranted.** Its one queue for each receiver cannot be made fair from outside, and 100 flooders stopped it. The handshake and the frames are still the library's.
 
 **The benchmark's lower priority for colleagues is fair.** It slows one side of every catch-up, and gives the laptop, the hub and the backbone only what machines of their own would.
-The longer settling leaves out the start of 270 peers at once, which is not the case in question. `--away-s 15` did help, by letting the colleagues rest first, so the figures are now taken without it.
+The longer settling leaves out the start of 270 peers at once, which is not the case in question. The figure for 270 had been taken with `--away-s 15`, which lets the colleagues rest, and from three trials. Twelve more were worse, with the rest and without.
 
 ### What remains
 
 - **A former member can exhaust a small hub's memory.** 2,000 connections that sent themselves large batches and never read held 690 MB: 220 kB each, where an honest one takes 25,
   besides the first queues, which keep the size that they had when the host had few. A cap for each host would be a cap on a newsroom. The remedy is a new address.
+- **With 270 online on one machine, 4 trials of 12 missed two seconds, and one took 18.9.** The cause was not found.
+- Without a hub, the time to find a dialable member who has never answered before is still not measured.
 - A plain relay still accepts the challenge, so a hostile hub that is listed beside one can take a laptop's place there.
 - With 64 keys, a former member can use up a laptop's hearing for strangers, and so keep out a newcomer whose grant it lacks.
 - iroh never forgets a caller, at a laptop or at a hub's mailboxes.
