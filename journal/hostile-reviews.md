@@ -368,7 +368,7 @@ and the sixth's fault was seen in a browser.
 | Nobody | After a drop of 6 to 8 s, one catch-up in ten took 4 to 5 s | The connection fell back on a hub that was as dead | It ends, and a new one takes 1.35 s at worst |
 | Nobody | With the Wi-Fi off, `status` and the editor said to ask for a hub, or to look for a sign-in page | "On no network" was said if there was no address, and loopback always is one | It is said |
 | A hub | Could invent callers as fast as the line allows, and iroh remembers each for good (read, not run) | | The limit on strangers slows that to about 2 GB a day |
-| Nobody | `bench hub --flooders 1000` gave no result, which had been held against both servers | The benchmark took 90 ms to connect each, and never began | It runs |
+| Nobody | `bench hub --flooders 1000` gave no result, which had been held against both servers | The benchmark took 90 ms to connect each, and never began | The hub carries 30,000 packets a second beside them, and is slow at 40,000 |
 
 A first limit on roll calls was one allowance for all strangers. The hub's own mailboxes are a client to which everyone is a stranger, so it would have shut out most laptops after a restart.
 
