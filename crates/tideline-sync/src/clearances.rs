@@ -60,11 +60,14 @@ impl<D: Disk> Replica<D> {
 
     fn has_waited_enough(&self, waiter: &Waiter, now: Millis) -> bool {
         let since = self.waiting_since(waiter, now);
-        // Whoever brings a first copy brings everything, though in another order than a waiter would.
-        let brings_other_work = |it: &Transfer| {
-            self.is_complete && it.pack_at.is_some_and(|at| at > since) && !self.holds_mark(waiter)
+        let brings_other_work = |(sender, transfer): (&Session, &Transfer)| {
+            // Each partner has its own order, so the mark may come last from one who holds it too.
+            let may_bring_mark = !self.is_complete || waiter.mark.is_some_and(|it| sender.owes(&it));
+            transfer.pack_at.is_some_and(|at| at > since)
+                && !may_bring_mark
+                && !self.holds_mark(waiter)
         };
-        self.transfers(now).all(brings_other_work) || now >= since + limits::LONGEST_WAIT
+        self.senders(now).all(brings_other_work) || now >= since + limits::LONGEST_WAIT
     }
 
     /// Whoever was cleared last may be bringing the waiter's bulk, so its wait begins again then.
@@ -108,11 +111,15 @@ impl<D: Disk> Replica<D> {
         self.sessions.values().filter_map(|session| Some((session, session.download.waiter()?)))
     }
 
+    fn transfers(&self, now: Millis) -> impl Iterator<Item = &Transfer> {
+        self.senders(now).map(|(_, transfer)| transfer)
+    }
+
     /// The transfers that others wait for. Those of outsiders count only towards a first copy, or a
     /// removed member could keep members waiting. A flood of orphans never counts.
-    fn transfers(&self, now: Millis) -> impl Iterator<Item = &Transfer> {
+    fn senders(&self, now: Millis) -> impl Iterator<Item = (&Session, &Transfer)> {
         let counted =
             self.sessions.values().filter(|it| it.access() == Access::Member || !self.is_complete);
-        counted.filter(|it| !it.is_flooding()).filter_map(move |session| session.download.live(now))
+        counted.filter(|it| !it.is_flooding()).filter_map(move |it| Some((it, it.download.live(now)?)))
     }
 }

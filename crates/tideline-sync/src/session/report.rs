@@ -130,6 +130,12 @@ impl Session {
         self.fetch.is_dependable() && self.known_holdings().asked.contains(name)
     }
 
+    /// Whether we have asked the peer for `name`, or for something later in the same log.
+    pub fn owes(&self, name: &Name) -> bool {
+        let next = self.known_holdings().asked.range(name..).next();
+        next.is_some_and(|next| (next.author, next.log) == (name.author, name.log))
+    }
+
     /// Whether we asked for everything, and that is still coming in good time.
     pub fn is_catching_up(&self) -> bool {
         self.fetch.is_dependable()

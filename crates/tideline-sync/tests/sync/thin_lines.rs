@@ -235,3 +235,34 @@ fn a_first_copy_comes_once_from_six_partners_who_are_typing() -> Result<()> {
     assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
     Ok(())
 }
+
+#[test]
+fn a_long_absence_is_made_up_once_by_six_partners_who_hold_it_in_six_orders() -> Result<()> {
+    let cost_of_return = |partners: usize| -> Result<(Millis, usize)> {
+        let (mut office, sam) = (newsroom(0)?, key("sam"));
+        // The line needs a minute for these, which is longer than any partner waits in vain.
+        let imports = PARTNERS.iter().map(|name| import(&mut office, name, 4_000_000));
+        let imports = imports.collect::<Result<Vec<_>>>()?;
+        office.converge(&PARTNERS, 60_000)?.context("they never agreed")?;
+        for name in &PARTNERS[..partners] {
+            office.fleet.connect(sam, key(name), Opening::Chosen, Link::OFFICE)?;
+        }
+        let began = office.fleet.now;
+        for name in PARTNERS.iter().cycle().take(3000) {
+            let graph = office.peer("sam").dossier().graph();
+            if imports.iter().all(|import| graph.locate(import).is_some()) {
+                break;
+            }
+            office.insert(name, Some(0), "x")?;
+            office.fleet.run(100)?;
+        }
+        let took = office.fleet.now - began;
+        office.fleet.run(60_000)?;
+        let downloads = office.fleet.sent_bytes.iter().filter(|((_, to), _)| *to == sam);
+        Ok((took, downloads.map(|(_, bytes)| bytes).sum()))
+    };
+    let (alone, six) = (cost_of_return(1)?, cost_of_return(6)?);
+    println!("{alone:?} with one partner, {six:?} with six");
+    assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
+    Ok(())
+}

@@ -224,6 +224,7 @@ impl Member {
         let (graph, Epoch { holdings, backlog, upload, named_tips, tips_query, .. }) =
             (local.graph, &mut self.epoch);
         let find = |name: &Name| graph.locate(name);
+        let held_before = upload.waiting().map(|_| holdings.confirmed.clone());
         match message {
             Message::Probe(Query { number, names }) => {
                 conversation.say(Message::Holds(number, holdings.note_held(graph, &names, find)));
@@ -252,6 +253,9 @@ impl Member {
             _ => {}
         }
         upload.on_confirmed(graph, &holdings.confirmed, local.now);
+        if held_before.is_some_and(|it| bulk_mark(graph, &it, &holdings.confirmed).is_some()) {
+            upload.renew_request(conversation, graph);
+        }
     }
 
     /// A new link is pushed whatever it lacks.

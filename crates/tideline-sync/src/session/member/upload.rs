@@ -126,6 +126,14 @@ impl Upload {
         self.clearance == Clearance::Given
     }
 
+    /// The receiver has had part of the bulk that waits from someone else, which only we can tell.
+    /// Asking again begins our wait afresh.
+    pub fn renew_request(&self, conversation: &mut Conversation, graph: &Graph) {
+        if let Clearance::Requested(op) = self.clearance {
+            conversation.say(Message::RequestToSend(Some(graph.name(op))));
+        }
+    }
+
     /// A pack of a bulk has been sent, whose last operation is this.
     pub fn on_sent(&mut self, last: Op, now: Millis) {
         let since = if let Flight::Underway { since, .. } = self.flight { since } else { now };
