@@ -103,7 +103,7 @@ demo: build
 
 # Plays the full-size scripts: 300 real peers on two million operations. They need about 25 GB of
 # room under TMPDIR and 50 GB of memory. SCRIPTS picks some.
-SCRIPTS ?= return duel everyone splits siege removed faults strangers trustees crowd prolific mixtures slow-hub
+SCRIPTS ?= return absence duel everyone splits siege removed faults strangers trustees crowd prolific mixtures slow-hub
 .PHONY: scripts
 scripts: build
 	failed=0; for name in $(SCRIPTS); do \

@@ -51,7 +51,21 @@ With both cures it takes 180 to 220 ms, and 4.9 to 5.9 s.
 **How we knew.** In the full-size script of faults, a wiped laptop with seven partners on the hotel link took 39 s and 52 MB. The simulator then showed 2.5 copies with six partners, where one partner sends one.
 
 Each partner holds the history in its own order of arrival, and names its bulk by the first operation in that order. The source's next pack seldom holds that one, so it seemed to be bringing something else, and a second
-sender was cleared. That test is no longer made during a first copy, whose source brings everything: 1.11 copies. **It is still made on a long return**, since a flooder could otherwise keep his clearance for 20 s.
+sender was cleared. That test is no longer made during a first copy, whose source brings everything: 1.11 copies.
+
+**A long return had the same fault, and two more.** Six colleagues each wrote 300,000 keystrokes apart and then met. A real laptop that came back to them on 1 Mbit/s took 51 s and 6.5 MB, where one partner took 17.5 s and 2.15 MB.
+
+| Cause | Cure | Copies, simulated |
+|---|---|---|
+| The first sender seemed to be bringing something else | Not if it has been asked for the waiter's operation too | 2.8, then 1.11 |
+| After 20 s, a waiter whose operation came late in the sender's order was cleared anyway | Only the waiter can tell that a receipt is for part of its bulk, so it then asks again | 1.76, then 1.10 |
+| When colleagues called the laptop, its tips cleared them all, since none had yet sent a byte | On a return, tips are `busy` while another partner may have anything for us | 2.9, then 1.10 |
+
+The simulator passed after the first two cures, and real peers still took 39 to 48 s in about half of the runs: only they dial from both ends. With all three it takes 20 s and 2.5 MB, which is 1.16 copies.
+A flooder can keep his clearance for 20 s by claiming to hold the waiter's operation, if he fills the line. One long frame already let him do that.
+
+**A wide line still gets a second sender**, since the ping shows room, although the receiver's processor may be the limit. We tried pinging nobody while news came at 300,000 keystrokes a second.
+The simulator has no processor, so no test of ours failed without that, and we left it out.
 
 ## A thin line got an import from everyone
 

@@ -53,9 +53,10 @@ impl<D: Disk> Replica<D> {
         silences.chain(self.ping_due(now)).chain([longest + limits::LONGEST_WAIT]).min()
     }
 
-    /// Whether some partner is known to be bringing a bulk.
+    /// Whether some partner is known to be bringing a bulk, or probably is because we have been away.
     pub(crate) fn is_receiving_bulk(&self, now: Millis) -> bool {
-        self.transfers(now).any(|transfer| transfer.has_bulk)
+        self.senders(now)
+            .any(|(sender, it)| it.has_bulk || sender.may_owe_anything() && self.is_returning())
     }
 
     fn has_waited_enough(&self, waiter: &Waiter, now: Millis) -> bool {

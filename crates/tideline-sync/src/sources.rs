@@ -61,17 +61,21 @@ impl<D: Disk> Replica<D> {
     /// away. Any operation asked of another meanwhile would bring its whole past a second time.
     pub(crate) fn bulk_source(&self) -> Option<Key> {
         // Once in step, we must not stand still for each new partner: it may never answer.
-        let is_returning = || !self.sessions.values().any(Session::has_brought_us_up_to_date);
         let is_bulk = |session: &&Session| {
             !self.is_complete
                 || (session.is_source && self.stranded() > 0)
-                || (session.may_bring_all() && is_returning())
+                || (session.may_bring_all() && self.is_returning())
         };
         self.sessions
             .values()
             .filter(|session| session.is_catching_up())
             .find(is_bulk)
             .map(|session| session.peer)
+    }
+
+    /// Whether none of the present partners has yet sent us all that it has.
+    pub(crate) fn is_returning(&self) -> bool {
+        !self.sessions.values().any(Session::has_brought_us_up_to_date)
     }
 
     /// Whether a peer is bringing our first copy, and is not known to be a former member.

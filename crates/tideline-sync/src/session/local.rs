@@ -21,7 +21,7 @@ pub(crate) struct Local<'a> {
     pub no_room_for: &'a [Key],
     /// How many sessions there are.
     pub partners: usize,
-    /// Whether some partner is known to be bringing a bulk.
+    /// Whether some partner seems to be bringing a bulk.
     pub is_receiving_bulk: bool,
     /// How late timers have lately been.
     pub lateness: Millis,

@@ -136,6 +136,12 @@ impl Session {
         next.is_some_and(|next| (next.author, next.log) == (name.author, name.log))
     }
 
+    /// Whether we have asked the peer for something that has not come, or have yet to hear its tips.
+    pub fn may_owe_anything(&self) -> bool {
+        !matches!(self.conversation.phase(), Phase::Open(..))
+            || !self.known_holdings().asked.is_empty()
+    }
+
     /// Whether we asked for everything, and that is still coming in good time.
     pub fn is_catching_up(&self) -> bool {
         self.fetch.is_dependable()

@@ -238,14 +238,15 @@ fn a_first_copy_comes_once_from_six_partners_who_are_typing() -> Result<()> {
 
 #[test]
 fn a_long_absence_is_made_up_once_by_six_partners_who_hold_it_in_six_orders() -> Result<()> {
-    let cost_of_return = |partners: usize| -> Result<(Millis, usize)> {
+    let cost_of_return = |partners: usize, is_called: bool| -> Result<(Millis, usize)> {
         let (mut office, sam) = (newsroom(0)?, key("sam"));
         // The line needs a minute for these, which is longer than any partner waits in vain.
         let imports = PARTNERS.iter().map(|name| import(&mut office, name, 4_000_000));
         let imports = imports.collect::<Result<Vec<_>>>()?;
         office.converge(&PARTNERS, 60_000)?.context("they never agreed")?;
         for name in &PARTNERS[..partners] {
-            office.fleet.connect(sam, key(name), Opening::Chosen, Link::OFFICE)?;
+            let (caller, callee) = if is_called { (key(name), sam) } else { (sam, key(name)) };
+            office.fleet.connect(caller, callee, Opening::Chosen, Link::OFFICE)?;
         }
         let began = office.fleet.now;
         for name in PARTNERS.iter().cycle().take(3000) {
@@ -261,8 +262,11 @@ fn a_long_absence_is_made_up_once_by_six_partners_who_hold_it_in_six_orders() ->
         let downloads = office.fleet.sent_bytes.iter().filter(|((_, to), _)| *to == sam);
         Ok((took, downloads.map(|(_, bytes)| bytes).sum()))
     };
-    let (alone, six) = (cost_of_return(1)?, cost_of_return(6)?);
-    println!("{alone:?} with one partner, {six:?} with six");
-    assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
+    let alone = cost_of_return(1, false)?;
+    for is_called in [false, true] {
+        let six = cost_of_return(6, is_called)?;
+        println!("{alone:?} with one partner, {six:?} with six");
+        assert!(six.1 * 10 <= alone.1 * 12 && six.0 * 10 <= alone.0 * 12, "{six:?} {alone:?}");
+    }
     Ok(())
 }
