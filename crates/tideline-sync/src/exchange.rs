@@ -348,7 +348,9 @@ impl<D: Disk> Replica<D> {
         let is_news = is_mostly_new(graph, pack, &mut session.delivered)
             && session.orphans.work() <= 4 * pack.work();
         if new > 0 {
-            session.fetch.on_news(now);
+            if pack.signed_in(graph).any(|op| graph.author(op) != peer) {
+                session.fetch.on_relayed(now);
+            }
             let mut orphans = session.orphans.take();
             self.release(&mut orphans, Origin::Peer { sender: peer, needed: false }, now);
             let session = self.sessions.get_mut(&peer);

@@ -3,9 +3,9 @@
 //! Each member tells its partners which *root* it has and how many hops away that is, and takes as its
 //! *parent* the partner nearest to the lowest key. Parent and child push each other all that they gain,
 //! so an edit crosses each link once, and in causal order. Other partners only make offers. An offer
-//! that the tree does not make good in time is pulled, and a parent that was silent meanwhile is left.
+//! that the tree does not make good in time is pulled, and a parent that relayed nothing meanwhile is left.
 //!
-//! Nobody checks what a partner says of its place. A lie can cost only the wait before that pull.
+//! Nobody checks what a partner says of its place. A lie can cost only the waits before such pulls.
 
 use tideline_core::Key;
 
@@ -43,7 +43,7 @@ impl<D: Disk> Replica<D> {
     }
 
     /// The tree has failed to bring something that has been on offer `since` then. If our parent has
-    /// brought nothing else either, it is gone or withholding, or has lost its own way to the root.
+    /// relayed nothing else either, it is gone or withholding, or has lost its own way to the root.
     /// Others are then probably cut off too, and are offered it without waiting for their turns.
     pub(crate) fn blame_parent(&mut self, since: Millis) {
         let parent = self.sessions.values_mut().find(|session| session.is_parent());

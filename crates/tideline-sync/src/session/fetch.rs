@@ -36,15 +36,15 @@ pub(crate) struct Fetch {
     awaited: Awaited,
     watch: Option<Watch>,
     round_trip: Millis,
-    /// When it last brought anything new, or else when the session began.
-    brought_at: Millis,
+    /// When it last brought news of someone else's, or else when the session began.
+    relayed_at: Millis,
     /// It let something fall due, so nobody waits for it until it is prompt again.
     is_slow: bool,
 }
 
 impl Fetch {
     pub fn new(round_trip: Millis, now: Millis) -> Self {
-        Self { awaited: Awaited::Nothing, watch: None, round_trip, brought_at: now, is_slow: false }
+        Self { awaited: Awaited::Nothing, watch: None, round_trip, relayed_at: now, is_slow: false }
     }
 
     /// Beginning again earns no more time, or a peer could keep others waiting for ever.
@@ -68,13 +68,13 @@ impl Fetch {
         self.await_nothing();
     }
 
-    pub fn on_news(&mut self, now: Millis) {
-        self.brought_at = now;
+    pub fn on_relayed(&mut self, now: Millis) {
+        self.relayed_at = now;
     }
 
     /// Takes the peer for slow if it has brought nothing since then, and says whether it is.
     pub fn doubt_if_silent(&mut self, since: Millis) -> bool {
-        self.is_slow |= self.brought_at < since;
+        self.is_slow |= self.relayed_at < since;
         self.is_slow
     }
 

@@ -1,7 +1,7 @@
 //! A busy dossier among many partners.
 
 use anyhow::{Context, Result};
-use tideline_core::Key;
+use tideline_core::{Anchor, Key, Op};
 use tideline_sim::Link;
 use tideline_sync::{Message, Millis, Opening, Place, Tie};
 
@@ -83,6 +83,40 @@ fn the_tree_grows_round_withholders_while_people_type() -> Result<()> {
     let pulls = [pulls_in_ten_seconds()?, pulls_in_ten_seconds()?];
     println!("{pulls:?}");
     assert!(pulls[0] > 0 && pulls[1] == 0, "{pulls:?}");
+    Ok(())
+}
+
+#[test]
+fn the_tree_grows_round_everyones_parent_who_sends_only_edits_of_his_own() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    let (mal, honest) = (names[0], &names[1..]);
+    honest.iter().try_for_each(|name| office.connect(mal, name))?;
+    office.fleet.run(5000)?;
+    office.fleet.withholders.insert(key(mal));
+    let (mut own, signer) = (office.copy(mal), office.peer(mal).signer.clone());
+    let mut push_a_keystroke = |office: &mut Office| -> Result<()> {
+        let (mut held, root) = (own.graph().whole(), own.now().documents()[0].root);
+        let mut author = own.author(&signer, 0);
+        author.insert(Anchor::after(root), "m")?;
+        author.seal()?.commit();
+        let bytes = own.graph().next_pack(&mut held, &own.graph().whole())?.context("no pack")?;
+        let pack = Message::Pack { epoch: 0, spare: None, bytes };
+        honest.iter().try_for_each(|name| office.say(mal, name, &pack).map(drop))
+    };
+    let mut delays = Vec::new();
+    for writer in honest.iter().step_by(4) {
+        office.insert(writer, Some(0), "x")?;
+        let graph = office.peer(writer).dossier().graph();
+        let (edit, began) = (graph.name(Op(graph.end().0 - 1)), office.fleet.now);
+        while honest.iter().any(|it| office.peer(it).dossier().graph().locate(&edit).is_none()) {
+            assert!(office.fleet.now < began + 10_000, "{writer}'s edit is late");
+            push_a_keystroke(&mut office)?;
+            office.fleet.run(100)?;
+        }
+        delays.push(office.fleet.now - began);
+    }
+    println!("{delays:?}");
+    assert!(delays[5..].iter().all(|&delay| delay < 2000), "{delays:?}");
     Ok(())
 }
 
