@@ -436,3 +436,31 @@ The first was run, and the rest were only read.
 - Only 64 posters can be doubted, so more removed keys than that can still flood a mailbox.
 - A holder who sends one true segment a minute is not replaced by one who was passed over earlier in the same fetch. Asking again ends that.
 - A holder says that it has a file without reading it, so a colleague may free the last undamaged copy.
+
+## The round of speed work
+
+The reader attacked short witnesses, packs chosen from a window, background transfers, snapshots as tables, and the spanning tree. Nothing that was found loses work, leaks text or gives a wrong answer.
+
+### What broke
+
+| Who | What happened | Now | Test |
+|---|---|---|---|
+| A laptop that was away for long, with six partners on a thin line | It received three copies | [Three causes](slowest.md#a-first-copy-from-several-partners-at-once) are cured: 1.16 copies | `thin_lines::a_long_absence`, `scripts/full/absence.jsonl` |
+| One editor with the lowest key, connected to 39 others | He passed on nothing, but typed, and so was never found silent. **Every edit took 5 to 8 s**, for as long as he liked. | Only what a parent relays counts in its favour. The first edit took 3.5 s, and the rest 0.4 to 1.7. | `spreading::the_tree_grows_round_everyones_parent` |
+
+### What held
+
+- Seeds 200000 to 230000 of the simulator, with and without charters.
+- The simulator never loads a snapshot. So in a throwaway build, every third commit replaced the dossier by a snapshot of itself, and every update compared the incremental essentials with the full ones.
+  8,000 more seeds passed. The one difference that the engine's tests showed is harmless: a restored catalogue also lists admin-only settings whose author became an admin later, and those still take no effect.
+- Read, and not run: a short witness is checked against the key and id of the operation that it finds, and an outsider may use none. Sealing still demands every proof, so a lie about signatures held costs only its teller.
+
+### What remains
+
+- A parent who relays some edits and drops others is kept. Those that he drops travel by paced offers, which took 5 to 8 s among 40 peers and may pass 10 s among 300. Leaving a parent after a few repairs would cure it,
+  but that was not measured under overload, where honest parents are late too.
+- A first copy on a wide line can still come from two or three partners. The last check of `scripts/full/faults.jsonl` took 32 s and 36 MB, after 39 s and 52 MB.
+- Five minutes of the cost fuzzer's search flagged two growths, neither followed up. Serving a member a removed admin's chain of puppets had an exponent of 1.6, at 14 ms.
+  Listing excluded work after many grants and revocations had 1.4, at 164 ms.
+- The siege's clock now stops when every peer has applied the removal. That is fair, since all that counts is in its past and the digests must agree at the first look.
+  The mixture's two timed laptops now have cores to themselves, as real ones do. That is fair too, but part of its gain over `2ba3e0e` is the driver's. It never checks that its bystanders' transfers began.

@@ -63,7 +63,8 @@ impl<D: Disk> Replica<D> {
         let since = self.waiting_since(waiter, now);
         let brings_other_work = |(sender, transfer): (&Session, &Transfer)| {
             // Each partner has its own order, so the mark may come last from one who holds it too.
-            let may_bring_mark = !self.is_complete || waiter.mark.is_some_and(|it| sender.owes(&it));
+            let may_bring_mark =
+                !self.is_complete || waiter.mark.is_some_and(|it| sender.owes(&it));
             transfer.pack_at.is_some_and(|at| at > since)
                 && !may_bring_mark
                 && !self.holds_mark(waiter)
@@ -121,6 +122,8 @@ impl<D: Disk> Replica<D> {
     fn senders(&self, now: Millis) -> impl Iterator<Item = (&Session, &Transfer)> {
         let counted =
             self.sessions.values().filter(|it| it.access() == Access::Member || !self.is_complete);
-        counted.filter(|it| !it.is_flooding()).filter_map(move |it| Some((it, it.download.live(now)?)))
+        counted
+            .filter(|it| !it.is_flooding())
+            .filter_map(move |it| Some((it, it.download.live(now)?)))
     }
 }
