@@ -142,3 +142,34 @@ There were 68 runs: 18 at `7b36846`, 18 at `48f9068`, and 32 after the last fix,
 | `a_lost_block_strands_only_the_work_that_builds_on_it` was given a bare insertion | **Looser, and the original still fails.** A real edit follows a record that links a colleague's later work, so losing that block strands the edit until the block is fetched again. |
 | `make check-rule` searches 16 operations and 6 keys, not 20 and 7; and 13 and 5, or 12 and 6, not 15 and 6 | Looser. The claims are new and the circuits larger, but the larger sizes have not been run. |
 | The test of one quota among several peers left `make test` for `make test-attacks` | As strict for the new quota, but `.ci/run` no longer runs it |
+
+## The fourth round
+
+This round brought formatting, notes of moves, exhibits, the spanning tree, new snapshots and a stricter mailbox. Every edit of a storm goes by the tree, and the
+runs with a hub use the new mailbox. No storm has a format, a note of a move or a snapshot. If an honest peer signed either edit unasked, *authentic* would fail, as the checker knows neither.
+
+Storms now have **exhibits**. Three things were needed so that they would make nothing else easier.
+
+| The risk | What was done |
+|---|---|
+| Files are most of a home's bytes, and would draw the flips away from the log | The rest of the home gets its twelve flips as before, and the files get three more |
+| A fetch dials colleagues, which could help peers to find each other | Fetching stops when the asking for syncs does, ten seconds before the faults end |
+| The edit that lists a file holds a secret key, so its content cannot be guessed from its id | It passes if it was acknowledged as an attachment. Each request to attach that was never answered excuses one more by the same author. That is the only slack that *authentic* has gained. |
+
+The new check can fail on real peers too. With `--lying-disks`, two runs of two lost files. With a peer that was altered to serve exhibits to anyone, both runs
+in which someone removed asked for a file caught it. A first version ended each inventory after three failed fetches, for fear of slow ones. They are
+quick, and the files that had died with their only disk were hiding most of the rest, so the limit went.
+
+### Changes that others had made to tests
+
+| Change | Verdict |
+|---|---|
+| The fleet's driver posts each keystroke on a thread of its own, and cycles its laptops | No lighter. A seed gives the same plan, since the usual minute of turnover never used up the closed laptops. Keystrokes no longer wait for a slow peer, and delays still count from when each was due. |
+| The emulated network's threads run at the highest priority. This followed a failure of the duel among 300. | **Easier, and the pass depends on it.** With one build, on eight quiet cores and turn about, the duel took 4.2, 7.5 and 6.2 s with the priority. Without, 90, 25 and 92 peers were behind after 30 s, and 390 to 530 MB had been sent, against 41 to 106. The reason is fair, since a starved emulator is not the link that the script names. But the priority needs root, and nothing says when it was refused. |
+| `get-online` lowers the colleagues' priority and lets them settle. This followed a timeout with 270 online. | **Easier**, so the figures before and after are of different tests. The first fixes alone still timed out. The case is reported as missed even so. |
+| A siege's clock stops when all have applied the removal, and not when their digests agree | Shorter by the time that digests take. They must now agree at the first try. |
+| The simulator charges for `Junk` | As strict: those frames were `NoNews`, and charged alike, as a real peer does. The simulator does not narrow a flooder's window, which is the harder case. |
+| The mailbox's tests moved to `testing/mail-sim`, and the thief's `relabel` became `reseal` | The same seeds, steps and assertions. A text is now a secret if its author had mere notice of the removal, which is stricter. |
+| Outsiders may not be sent short names or `GotTips`. A busy dossier has a tenth of the duplicates and offers. | Stricter |
+| The lost block's original test is back, and its weakened twin is gone | Stricter |
+| The bound on needless marks went from a third to an eighth | Not comparable, since the oracle now excuses more. The test for missed marks is stricter: to have had a sentence on screen is no longer to have written it. |

@@ -71,7 +71,7 @@ What is left is pings. iroh allows no more than five seconds between them, and a
 
 A peer with no partner sweeps the roster with short dials. When 300 came online together, the first handshakes took longer than the sweep's pause, so all of them dialled everyone, and no dial
 lasted long enough to end. A duel had not spread in 30 s. Waits for dials now grow with the lateness of timers. The lab's emulated network was starved too, as one thread among thousands, and now
-runs at a higher priority. We did not measure the two apart. [Scale](../docs/SCALE.md#three-hundred-at-once) has the results.
+runs at a higher priority. [Measured apart](audit.md#the-fourth-round), the longer waits alone do not pass. [Scale](../docs/SCALE.md#three-hundred-at-once) has the results.
 
 The 1,500 revocations are still too slow. Their notices cross every link, half a megabyte each time, and each copy's signatures are checked. Sending a long past along the tree alone would
 end that, at the price of letting a hostile admin delay a revocation by padding it. It has not been tried.
