@@ -2,7 +2,7 @@
 
 use tideline_core::{Key, OpId, Pack, Refusal, VerifiedPack};
 
-use crate::{Hello, Message, Notice};
+use crate::{Hello, Message, SignatureCache};
 
 /// A frame that has been decoded, and whose signatures are good. Making one is most of the work of
 /// receiving, so a host does it before taking any lock.
@@ -20,6 +20,15 @@ pub(crate) enum Content {
 impl Incoming {
     /// Checks a frame about `dossier`. No honest peer sends one that fails.
     pub fn check(dossier: OpId, frame: &[u8]) -> Result<Self, Refusal> {
+        Self::check_with(&SignatureCache::default(), dossier, frame)
+    }
+
+    /// Gives the answer of [`Incoming::check`], and sooner for notices that `cache` has seen before.
+    pub fn check_with(
+        cache: &SignatureCache,
+        dossier: OpId,
+        frame: &[u8],
+    ) -> Result<Self, Refusal> {
         let content = match Message::decode(frame)? {
             Message::Pack { epoch, spare, bytes } => {
                 let pack = Pack::decode(&bytes)?;
@@ -27,7 +36,7 @@ impl Incoming {
                 Content::Pack { epoch, spare, pack: pack.verify()? }
             }
             Message::Notices(notices) | Message::Hello(Hello { credentials: notices, .. })
-                if !Notice::verify_all(dossier, &notices) =>
+                if !cache.verify_all(dossier, &notices) =>
             {
                 return Err(Refusal::BadSignature);
             }

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | a stream opens or ends | calls [`Replica::attach`] or [`Replica::detach`] |
 //! | a caller asks during the handshake | sends [`Replica::preview_for`], which the caller gives to [`Replica::handle_preview`] |
-//! | a frame arrives | waits out [`Replica::deaf_until`], calls [`Replica::set_wall_clock`], then [`Incoming::check`] and [`Replica::handle_frame`] |
+//! | a frame arrives | waits out [`Replica::deaf_until`], calls [`Replica::set_wall_clock`], then [`Incoming::check_with`] and [`Replica::handle_frame`] |
 //! | a long frame is still arriving | calls [`Replica::handle_arrival`] |
 //! | it has spent time on a frame that was [no news](Handled::NoNews) | calls [`Replica::charge_time`] |
 //! | a stream can take a frame | sends [`Replica::poll_message`] |
@@ -54,6 +54,7 @@ pub use loader::Loader;
 pub use message::{
     CopyState, Decline, End, Hello, Message, Place, Query, Status, Tie, TipSummary, Tips,
 };
+pub use notice::SignatureCache;
 pub use preview::Preview;
 pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};

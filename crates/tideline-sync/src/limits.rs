@@ -50,6 +50,10 @@ pub(crate) const NOTICES: usize = 4096;
 pub(crate) const NOTICES_BYTES: usize = MIB as usize;
 /// The same for the first frame to a member who takes us for none. Each is eight times the last.
 pub(crate) const FIRST_STANDING_BYTES: usize = 16 << 10;
+/// How many notices have their signatures checked together.
+pub(crate) const NOTICES_A_BATCH: usize = 256;
+/// The most signatures of notices that are remembered to be good, in some 3 MB. Then all are forgotten.
+pub(crate) const CACHED_SIGNATURES: usize = 4 * NOTICES;
 /// How many bytes of one account's notices come to be held: 10,000 at once, and then one in three seconds.
 pub(crate) const NOTICE_PACE: Rate = Rate { burst: 2 * MIB, per_second: 64 };
 /// The live keys' notices, with their past, that may wait with one stream. That is 150,000 or so.

@@ -329,10 +329,10 @@ impl Fleet {
             return Ok(());
         }
         let (dossier, now) = (self.dossier, self.now);
-        let replica = &mut self.laptop(to)?.replica;
+        let Laptop { replica, signatures, .. } = self.laptop(to)?;
         replica.set_wall_clock((now / 1000) as u32);
-        let checked =
-            Incoming::check(dossier, &frame).inspect_err(|_| replica.handle_bad_frame(from, now));
+        let checked = Incoming::check_with(signatures, dossier, &frame)
+            .inspect_err(|_| replica.handle_bad_frame(from, now));
         // The user interrupts most long packs once, at a point that the frame's length picks.
         let records_left = Cell::new(frame.len() % 64);
         let is_interrupted = || records_left.replace(records_left.get().saturating_sub(1)) == 0;

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tideline_core::{
     Act, ActError, Author, Dossier, Founding, Key, Op, OpId, Refusal, Signer, View,
 };
-use tideline_sync::{Disk, Inventory, Millis, Replica};
+use tideline_sync::{Disk, Inventory, Millis, Replica, SignatureCache};
 
 use crate::{disk::MemoryDisk, set_aside::SetAside};
 
@@ -18,6 +18,8 @@ pub struct Laptop {
     pub clock_skew_s: u32,
     /// The excluded work that is kept outside the replica's blocks.
     pub set_aside: SetAside,
+    /// The signatures that it has found good since it started.
+    pub signatures: SignatureCache,
 }
 
 /// All that outlasts a process.
@@ -74,7 +76,13 @@ impl Laptop {
             replica.bring_back(&home.set_aside.packs, now);
         }
         replica.recall_notices(&home.notices, now);
-        Self { replica, signer, clock_skew_s: 0, set_aside: home.set_aside }
+        Self {
+            replica,
+            signer,
+            clock_skew_s: 0,
+            set_aside: home.set_aside,
+            signatures: SignatureCache::default(),
+        }
     }
 
     /// Whose it is.

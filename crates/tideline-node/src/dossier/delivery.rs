@@ -56,9 +56,10 @@ impl Relay {
     /// Returns `None` if the stream is to end.
     pub async fn pass(&mut self, frame: Vec<u8>) -> Option<()> {
         let (dossier, is_heavy) = (self.dossier, frame.len() >= limits::HEAVY_FRAME_BYTES);
+        let signatures = self.worker.signatures.clone();
         let check = move || {
             let start = ThreadTime::now();
-            (Incoming::check(dossier, &frame), start.elapsed())
+            (Incoming::check_with(&signatures, dossier, &frame), start.elapsed())
         };
         let (frame, spent) =
             if is_heavy { tokio::task::spawn_blocking(check).await.ok()? } else { check() };

@@ -8,6 +8,7 @@ use std::{
 };
 
 use tideline_core::OpId;
+use tideline_sync::SignatureCache;
 use tokio::{runtime::Handle, sync::watch};
 
 use super::lease::Lease;
@@ -77,6 +78,8 @@ pub(crate) struct Worker {
     /// Its sender is dropped when the thread has closed the log.
     running: watch::Receiver<()>,
     runtime: Handle,
+    /// Shared by the dossier's streams, which check their frames before the thread sees them.
+    pub signatures: SignatureCache,
 }
 
 impl Worker {
@@ -89,7 +92,8 @@ impl Worker {
         lease: Option<Lease>,
     ) -> Self {
         let (is_running, running) = watch::channel(());
-        let worker = Self { queue: Arc::default(), running, runtime: Handle::current() };
+        let (runtime, signatures) = (Handle::current(), SignatureCache::default());
+        let worker = Self { queue: Arc::default(), running, runtime, signatures };
         worker.queue().lease = lease;
         let own = worker.clone();
         std::thread::spawn(move || {

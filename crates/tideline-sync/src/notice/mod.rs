@@ -6,7 +6,9 @@
 mod inbox;
 mod outbox;
 mod pacer;
+mod signature_cache;
 
 pub(crate) use inbox::NoticeInbox;
 pub(crate) use outbox::NoticeOutbox;
 pub(crate) use pacer::NoticePacer;
+pub use signature_cache::SignatureCache;

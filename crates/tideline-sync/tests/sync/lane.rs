@@ -1,10 +1,10 @@
 //! Revocations that go ahead of their content, and who can cut whom off with one.
 
 use anyhow::{Context, Result};
-use tideline_core::{Deed, Dossier, Role};
+use tideline_core::{Deed, Dossier, OpId, Role};
 use tideline_core_tests::signer_named;
 use tideline_sim::{Link, disk::Health, fleet::Fleet, laptop::Home};
-use tideline_sync::{Access, Incoming, Message, Notice, Opening};
+use tideline_sync::{Access, Incoming, Message, Notice, Opening, SignatureCache};
 
 use crate::office::{Office, ROUND_TRIP, key};
 
@@ -62,6 +62,26 @@ fn around_dee() -> Result<Office> {
     office.connect("eve", "fay")?;
     office.fleet.run(1000)?;
     Ok(office)
+}
+
+#[test]
+fn a_remembered_signature_vouches_for_nothing_else() -> Result<()> {
+    let office = Office::of_editors(&["bob", "mal"])?;
+    let deeds = [revocation("bob"), revocation("mal")].concat();
+    let genuine = sign_notices("ann", office.copy("ann"), &deeds)?;
+    let (id, cache) = (office.peer("ann").dossier().id(), SignatureCache::default());
+    let passes = |dossier, notices: &[Notice]| {
+        Incoming::check_with(&cache, dossier, &Message::Notices(notices.into()).encode()).is_ok()
+    };
+    assert!(passes(id, &genuine) && passes(id, &genuine));
+
+    // The operation and the signature have both been seen, but not together.
+    let forged = [Notice { proof: genuine[1].proof, ..genuine[0].clone() }];
+    assert!(!passes(id, &forged));
+    assert!(!passes(id, &forged), "a bad signature was remembered");
+    assert!(!passes(id, &[vec![genuine[0].clone(); 1000], forged.into()].concat()));
+    assert!(!passes(OpId([7; 32]), &genuine));
+    Ok(())
 }
 
 #[test]
