@@ -73,8 +73,32 @@ A peer with no partner sweeps the roster with short dials. When 300 came online 
 lasted long enough to end. A duel had not spread in 30 s. Waits for dials now grow with the lateness of timers. The lab's emulated network was starved too, as one thread among thousands, and now
 runs at a higher priority. [Measured apart](audit.md#the-fourth-round), the longer waits alone do not pass. [Scale](../docs/SCALE.md#three-hundred-at-once) has the results.
 
-The 1,500 revocations are still too slow. Their notices cross every link, half a megabyte each time, and each copy's signatures are checked. Sending a long past along the tree alone would
-end that, at the price of letting a hostile admin delay a revocation by padding it. It has not been tried.
+### The 1,500 revocations
+
+They are still too slow. Their 3,000 notices cross every link, and we blamed the checking of each copy's signatures. **That was only a seventh of it.** In 20 s of a profile of all eight cores:
+
+| Work | Share |
+|---|---|
+| Choosing and copying notices for each partner's lane | 15% |
+| Checking their signatures | 14% |
+| Driving QUIC's connections | 14% |
+| Sorting and holding notices | 8% |
+| Saving and checking addresses | 6% |
+| Taking packs, which is what the check waits for | 3% |
+
+A dossier's streams now share a cache of good signatures. We did not skip held notices by id instead: only the dossier's thread knows what is held, and a flooder's signatures must not be checked there.
+With 60 of the 300 online, in alternate runs, they agreed after 11.1, 10.7 and 10.4 s with the cache, and 12.6, 13.9 and 14.0 s without. **With all 300 it changed nothing that we could see**:
+about 275 were still behind after 30 s. Comparing ids as two numbers, to save calls to `memcmp`, was slower as we built it, and was dropped.
+
+The copies themselves are the cost. Each of the 60 received 9 MB, with or without the cache. A peer already leaves out what a partner has sent it or is known to have applied, but the whole
+lot goes in one frame, before any partner can say that it has it. Two remedies have not been tried. A long past could go along the tree alone, which lets a hostile admin delay a revocation
+by padding it. Or it could go in short frames, newest first, and stop when the partner names the newest as held, which need delay nothing.
+
+### A different fork for each
+
+A second run took 29 s, with 26 rounds and 740 kB for each peer. Its profile has no one culprit. System calls are 31% of it, and they overlap the rest: QUIC's connections 13%, choosing what
+to send 6%, saving the quotas 6%, appending to the log 5%, saving addresses 5%, finding the operations that partners name 4%, and checking frames 2%. Our guess, untested, is that
+299 branches spread from 299 places in many small packs, and that each pays for its own packets, commit and file of quotas. Saving the quotas and addresses less often would win a tenth at most.
 
 ## The model
 
