@@ -459,8 +459,9 @@ The reader attacked short witnesses, packs chosen from a window, background tran
 
 - A parent who relays some edits and drops others is kept. Those that he drops travel by paced offers, which took 5 to 8 s among 40 peers and may pass 10 s among 300. Leaving a parent after a few repairs would cure it,
   but that was not measured under overload, where honest parents are late too.
-- A first copy on a wide line can still come from two or three partners. The last check of `scripts/full/faults.jsonl` took 32 s and 36 MB, after 39 s and 52 MB.
-- Five minutes of the cost fuzzer's search flagged two growths, neither followed up. Serving a member a removed admin's chain of puppets had an exponent of 1.6, at 14 ms.
-  Listing excluded work after many grants and revocations had 1.4, at 164 ms.
+- The last check of `scripts/full/faults.jsonl` took 32 s and 36 MB, after 39 s and 52 MB. A traced run of its last steps took 23 s and showed exactly two copies. The lab has the wiped laptop join twice at once,
+  with two tickets, and a sync that the user asks for never waits for another. A wide line can also get a second sender from a ping.
+- The cost fuzzer tried only about a hundred programs, in three searches of a few minutes. Its steepest growths, of 1.6 to 1.8, are [the known product](cost-fuzzer.md) of many branches and many packs.
+  Serving a removed peer after many revocations and endorsements had an exponent of 1.5, and listing excluded work after many grants and revocations 1.4, at 164 ms. Neither was followed up.
 - The siege's clock now stops when every peer has applied the removal. That is fair, since all that counts is in its past and the digests must agree at the first look.
   The mixture's two timed laptops now have cores to themselves, as real ones do. That is fair too, but part of its gain over `2ba3e0e` is the driver's. It never checks that its bystanders' transfers began.
