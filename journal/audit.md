@@ -160,6 +160,13 @@ The new check can fail on real peers too. With `--lying-disks`, two runs of two 
 in which someone removed asked for a file caught it. A first version ended each inventory after three failed fetches, for fear of slow ones. They are
 quick, and the files that had died with their only disk were hiding most of the rest, so the limit went.
 
+There were 68 runs: 18 at `00b20ad`, 18 at `07c1461`, and 32 after the last fix, at `95f388b`. None was run twice, and none missed a deadline. The second 18 ran six
+at a time on eight cores, which nearly halved the edits that were signed, so the last 32 were given more room.
+
+| It reported | The cause | What changed |
+|---|---|---|
+| Seed 421: edits count beside a concurrent revocation | A waiver, as with seed 217. All 268 failing readings come from one revocation, and each of the 17 edits follows the grant that waives it. Every peer agreed with the model. | Nothing |
+
 ### Changes that others had made to tests
 
 | Change | Verdict |
