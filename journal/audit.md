@@ -172,7 +172,7 @@ at a time on eight cores, which nearly halved the edits that were signed, so the
 | Change | Verdict |
 |---|---|
 | The fleet's driver posts each keystroke on a thread of its own, and cycles its laptops | No lighter. A seed gives the same plan, since the usual minute of turnover never used up the closed laptops. Keystrokes no longer wait for a slow peer, and delays still count from when each was due. |
-| The emulated network's threads run at the highest priority. This followed a failure of the duel among 300. | **Easier, and the pass depends on it.** With one build, on eight quiet cores and turn about, the duel took 4.2, 7.5 and 6.2 s with the priority. Without, 90, 25 and 92 peers were behind after 30 s, and 390 to 530 MB had been sent, against 41 to 106. The reason is fair, since a starved emulator is not the link that the script names. But the priority needs root, and nothing says when it was refused. |
+| The emulated network's threads run at the highest priority. This followed a failure of the duel among 300. | **Easier, and the pass depends on it.** With one build, on eight quiet cores and turn about, the duel took 4.2, 7.5 and 6.2 s with the priority. Without, 90, 25 and 92 peers were behind after 30 s, and 390 to 530 MB had been sent, against 41 to 106. The reason is fair, since a starved emulator is not the link that the script names. But the priority needs root, and nothing says when it was refused. It has been taken out again. |
 | `get-online` lowers the colleagues' priority and lets them settle. This followed a timeout with 270 online. | **Easier**, so the figures before and after are of different tests. The first fixes alone still timed out. The case is reported as missed even so. |
 | A siege's clock stops when all have applied the removal, and not when their digests agree | Shorter by the time that digests take. They must now agree at the first try. |
 | The simulator charges for `Junk` | As strict: those frames were `NoNews`, and charged alike, as a real peer does. The simulator does not narrow a flooder's window, which is the harder case. |

@@ -20,7 +20,6 @@ use crate::{
 
 /// The peers need most of the machine.
 const CORES_PER_LANE: usize = 4;
-const HIGHEST_PRIORITY: i32 = -20;
 /// Reads waiting for the forwarder. Beyond this, the kernel's buffers fill and then drop.
 const BACKLOG: usize = 1024;
 
@@ -174,22 +173,10 @@ impl Lane {
         };
         let forward = move || forwarder::run(&forwarded, &arrivals);
         let threads = vec![
-            thread::Builder::new().name("net-listener".into()).spawn(urgently(listen))?,
-            thread::Builder::new().name("net-forwarder".into()).spawn(urgently(forward))?,
+            thread::Builder::new().name("net-listener".into()).spawn(listen)?,
+            thread::Builder::new().name("net-forwarder".into()).spawn(forward)?,
         ];
         Ok(Self { registry, stop, threads })
-    }
-}
-
-/// Has a thread run ahead of others, where that is permitted. A real network does not slow down when
-/// its hosts are busy, but among 300 busy peers this one would get a 300th of the processors.
-fn urgently(work: impl FnOnce() + Send) -> impl FnOnce() + Send {
-    || {
-        // On Linux a priority belongs to the calling thread, and elsewhere to its whole process.
-        if cfg!(target_os = "linux") {
-            _ = rustix::process::setpriority_process(None, HIGHEST_PRIORITY);
-        }
-        work();
     }
 }
 
