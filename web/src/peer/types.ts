@@ -3195,7 +3195,7 @@ export interface components {
         Wording: {
             /** @description Who. There are several if they left it the same. */
             authors: components["schemas"]["Person"][];
-            /** @description The text, which is empty if they deleted the sentence. */
+            /** @description The text, which is blank if they deleted the sentence. */
             text: string;
         };
         /** @description Some of one person's edits. */
