@@ -108,6 +108,9 @@ With 15 s, and every remedy, three took 3.2, 1.0 and 1.2 s, at a load of about 3
 Later runs were worse: 4.6, 5.6, 1.6, 3.0, 0.8 and 1.8 s at the default settings, and one of six took **18.9 s** with 20 s of rest, while no core was idle.
 So the last row was the machine's fault, and the others ours. A hub that is really that slow would still make its clients reconnect.
 
+**But the machine is not the whole cause.** On 32 cores, which were mostly 66 to 80% idle after the start, one trial took 6.0 s, and the first form of the benchmark timed out at 30 s.
+Four more runs were stopped after about two minutes with no result, so we do not know where they had got to. One saturated process has not been ruled out.
+
 **A wrong turn.** We first only moved X25519 to the head of the list. The server picks the strongest group that is offered at all, so it asked every caller to begin again.
 That cost a round trip to the hub and one through it, which exactly hid the 250 ms that we had just gained. The restart, which should not have changed, gave it away.
 
