@@ -1,9 +1,12 @@
-//! The version of a home's format, and the refusal of any other.
+//! The version of a home's format, the upgrade of the one before, and the refusal of any other.
 //!
 //! The version is the name of an empty file, `format-N`, so no damage to a file's contents can make
 //! a home pass for another version. Homes of version 1 have no such file.
 
-use std::{cmp::Ordering, fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use crate::{
     error::{At, Error},
@@ -11,16 +14,19 @@ use crate::{
 };
 
 /// The version of everything in a home: its layout, its logs, and the operations in them.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
+/// The earliest version that is still read. Each later one only adds to it, so an upgrade rewrites
+/// nothing, and no crash can leave it half done.
+const OLDEST_READABLE_VERSION: u32 = 3;
 
 const MARKER_PREFIX: &str = "format-";
 
-/// Fails unless `version`, which the home or log at `path` declares, is this program's.
-pub(crate) fn require_current(path: &Path, version: u32) -> Result<(), Error> {
-    match version.cmp(&FORMAT_VERSION) {
-        Ordering::Less => Err(Error::OlderFormat { path: path.to_owned(), version }),
-        Ordering::Equal => Ok(()),
-        Ordering::Greater => Err(Error::NewerFormat { path: path.to_owned(), version }),
+/// Fails unless this program reads `version`, which the home or log at `path` declares.
+pub(crate) fn require_readable(path: &Path, version: u32) -> Result<(), Error> {
+    match version {
+        OLDEST_READABLE_VERSION..=FORMAT_VERSION => Ok(()),
+        ..OLDEST_READABLE_VERSION => Err(Error::OlderFormat { path: path.to_owned(), version }),
+        _ => Err(Error::NewerFormat { path: path.to_owned(), version }),
     }
 }
 
@@ -37,6 +43,22 @@ pub(crate) fn declared(home: &Path) -> Result<Option<u32>, Error> {
 
 /// Durably marks the folder `home` as being of this program's version.
 pub(crate) fn declare(home: &Path) -> Result<(), Error> {
-    let marker = home.join(format!("{MARKER_PREFIX}{FORMAT_VERSION}"));
+    let marker = marker(home, FORMAT_VERSION);
     files::private_file().open(&marker).and_then(|_| files::sync_parent(&marker)).at(home)
+}
+
+/// Raises the version of a readable home, so that the program which made it refuses it from now on.
+/// The caller must hold the home's lock, or that program might still be running.
+pub(crate) fn upgrade(home: &Path) -> Result<(), Error> {
+    let Some(version) = declared(home)?.filter(|&version| version != FORMAT_VERSION) else {
+        return Ok(());
+    };
+    // A newer program may have upgraded it while this one waited for the lock.
+    require_readable(home, version)?;
+    let current = marker(home, FORMAT_VERSION);
+    fs::rename(marker(home, version), &current).and_then(|()| files::sync_parent(&current)).at(home)
+}
+
+fn marker(home: &Path, version: u32) -> PathBuf {
+    home.join(format!("{MARKER_PREFIX}{version}"))
 }

@@ -38,14 +38,14 @@ pub struct Home {
 
 impl Home {
     /// Opens the home at `path`. On first use it is made, and made private to this user. A
-    /// home in another format is refused, and nothing in it is changed.
+    /// home in a format that is not read is refused, and nothing in it is changed.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = std::path::absolute(&path).at(path.as_ref())?;
         // A new home declares its version before it has this folder. Looking in the other order
         // could therefore take a home that another process is making for an old one.
         let has_dossiers = path.join(DOSSIERS).is_dir();
         if let Some(version) = format::declared(&path)?.or(has_dossiers.then_some(1)) {
-            format::require_current(&path, version)?;
+            format::require_readable(&path, version)?;
         } else {
             files::make_private_directory(&path).at(&path)?;
             fs::set_permissions(&path, Permissions::from_mode(0o700)).at(&path)?;
@@ -152,7 +152,8 @@ impl Home {
         self.path.join(DOSSIERS).join(format!("{}-set-aside.db", hex::encode(dossier)))
     }
 
-    /// Takes the home for this process, waiting up to `patience` before [`Error::InUse`].
+    /// Takes the home for this process, waiting up to `patience` before [`Error::InUse`]. A home
+    /// in the previous format is upgraded.
     pub fn lock(&self, patience: Duration) -> Result<LockedHome, Error> {
         let path = self.path.join("lock");
         let lock = files::private_file().open(&path).at(&path)?;
@@ -164,6 +165,7 @@ impl Home {
                 TryLockError::WouldBlock => thread::sleep(LOCK_RETRY),
             }
         }
+        format::upgrade(&self.path)?;
         for name in [RECORDS, DOSSIERS] {
             files::sweep_drafts(&self.path.join(name)).at(&self.path)?;
         }

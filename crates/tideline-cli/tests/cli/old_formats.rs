@@ -1,4 +1,5 @@
-//! Homes and bundles of an earlier format are refused clearly, and left as they are.
+//! A home of the previous format is upgraded with nothing lost. Earlier homes and bundles are refused
+//! clearly, and left as they are.
 
 use std::{
     collections::BTreeMap,
@@ -14,6 +15,7 @@ use tideline_harness::{Laptop, Sandbox};
 use crate::refusal;
 
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
+const FORMAT_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-3");
 
 /// Every file and folder under `root`, with when it was last changed and what it holds.
 fn contents(root: &Path) -> Result<BTreeMap<PathBuf, (SystemTime, Vec<u8>)>> {
@@ -64,4 +66,43 @@ fn a_bundle_in_the_old_format_is_refused() -> Result<()> {
         assert!(refusal(&ann, &format!("{command} {FORMAT_1}/bundle"))?.contains("older version"));
     }
     Ok(())
+}
+
+/// A laptop with one of the homes in format 3.
+fn with_old_home<'a>(sandbox: &'a Sandbox, name: &str) -> Result<Laptop<'a>> {
+    let laptop = Laptop::new(sandbox, name)?;
+    copy_home(&Path::new(FORMAT_3).join(name), laptop.home())?;
+    Ok(laptop)
+}
+
+/// Checks that an old home is sound, takes new work, and is no longer the old program's to open.
+fn assert_upgraded(laptop: &Laptop) -> Result<()> {
+    laptop.run("verify d")?;
+    laptop.run("edit d story --at 0 --insert 'New. '")?;
+    assert!(laptop.run("cat d story")?.starts_with("New. "));
+    assert!(laptop.home().join("format-4").exists() && !laptop.home().join("format-3").exists());
+    Ok(())
+}
+
+#[test]
+fn a_home_in_the_previous_format_is_upgraded_with_nothing_lost() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let bob = with_old_home(&sandbox, "closed")?;
+    assert_eq!(bob.run("cat d story")?, "Bob's line. start");
+    assert!(bob.run("excluded d")?.contains("Eve's line."));
+    assert!(bob.run("requests d")?.contains("Dee"));
+    bob.run("fetch d deed.txt deed")?;
+    assert_eq!(fs::read(sandbox.path().join("deed"))?, b"The deed of the pier.\n");
+    assert_upgraded(&bob)?;
+    let members = bob.json("members d")?["members"].as_object().map(|members| members.len());
+    assert_eq!(members, Some(2), "Mal's removal, which is only a notice, was forgotten");
+    Ok(())
+}
+
+#[test]
+fn a_home_in_the_previous_format_keeps_what_a_crash_left_in_its_write_ahead_log() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let cy = with_old_home(&sandbox, "killed")?;
+    assert_eq!(cy.run("cat d story")?, "Saved, and only in the write-ahead log. start");
+    assert_upgraded(&cy)
 }

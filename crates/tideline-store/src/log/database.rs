@@ -97,7 +97,7 @@ impl Database {
             self.value::<u32>("PRAGMA application_id")?.wrapping_sub(APPLICATION_ID_BASE)
                 == version;
         if is_confirmed {
-            format::require_current(&self.path, version)?;
+            format::require_readable(&self.path, version)?;
         }
         let is_ours = is_confirmed
             && self.value::<String>("SELECT group_concat(sql, ';') FROM sqlite_schema")? == SCHEMA
