@@ -15,6 +15,21 @@ lint: web/node_modules
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 
+# Plays the stories of the open bugs, each of which must fail for its own reason.
+.PHONY: known-bugs known-bug-crowd
+known-bugs: build
+	testing/known-bugs/run
+
+known-bug-crowd: build
+	! testing/known-bugs/run stops/crowd_jams_its_hubs_line
+
+# The tests and stories that depend on a race, time or memory. They need a quiet machine.
+.PHONY: test-alone
+test-alone: build
+	testing/known-bugs/tolerate-luck cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab \
+		--test protocol --test hub_abuse -- --test-threads 1
+	testing/known-bugs/run --alone
+
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.
 .PHONY: test-damage
 test-damage:
