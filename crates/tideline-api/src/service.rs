@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
 
 use crate::{
-    Problem, content::surveys::Surveys, entry::EntryCodes, lookup, metrics::Metrics,
+    Damage, Problem, content::surveys::Surveys, entry::EntryCodes, lookup, metrics::Metrics,
     network::Activity, permissions::quotas,
 };
 
@@ -203,6 +203,15 @@ impl Desk<'_> {
 
     pub fn require_complete(&self) -> Result<(), Problem> {
         if self.open.is_complete() { Ok(()) } else { Err(Error::Incomplete.into()) }
+    }
+
+    /// Fails unless this copy is whole and sound, and says what it lacks and what to do. Whatever
+    /// would be wrong for want of that must ask here, in the job that takes its copy or signs.
+    pub fn require_sound(&self) -> Result<(), Problem> {
+        match self.open.flaw() {
+            None => Ok(()),
+            Some(_) => Err(Damage::of(self.open).map_or(Error::Incomplete.into(), Problem::from)),
+        }
     }
 
     /// Fails unless what this person signs with that role would count.

@@ -108,5 +108,5 @@ pub use peer::{Peer, unix_seconds};
 pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{
-    Access, Damage, Decline, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,
+    Access, Damage, Decline, Flaw, LeftBehind, Obstacle, Outcome, Progress, QuotaUse,
 };

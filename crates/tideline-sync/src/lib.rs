@@ -41,6 +41,7 @@ mod replica;
 mod session;
 mod sessionless;
 pub mod set_aside;
+mod soundness;
 mod sources;
 mod tree;
 
@@ -60,6 +61,7 @@ pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
 pub use session::Opening;
 pub use sessionless::{Owed, Rejection};
+pub use soundness::Flaw;
 pub use tideline_core::Notice;
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.

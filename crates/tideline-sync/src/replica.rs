@@ -265,7 +265,7 @@ impl<D: Disk> Replica<D> {
         claimed_at_s: u32,
         now: Millis,
     ) -> Result<(), SaveError<D::Error>> {
-        let is_whole = self.is_complete && !self.is_damaged();
+        let is_whole = self.flaw().is_none();
         match is_whole
             .then(|| self.dossier.now().plan_second_endorsement(self.signer.key()))
             .flatten()

@@ -12,7 +12,7 @@ use tideline_core::{Dossier, Key, Notice, Pack, Refusal, graph::Cut};
 use utoipa::ToSchema;
 
 use super::bundle::{self, Bundle, Extent};
-use crate::{Answer, Damage, Kind, Person, Problem, Service, Standing, service::Desk};
+use crate::{Answer, Kind, Person, Problem, Service, Standing, service::Desk};
 
 const REVOCATIONS_LISTED: usize = 100;
 
@@ -89,8 +89,7 @@ pub(crate) async fn verify_dossier(
 ) -> Answer<Verified> {
     let copy = service.whole_copy(&dossier).await?;
     let read = |desk: &mut Desk| {
-        Damage::of(desk.open).map_or(Ok(()), Err)?;
-        desk.require_complete()?;
+        desk.require_sound()?;
         Ok(Extent::of(desk.open))
     };
     let extent = service.with(&dossier, read).await?;

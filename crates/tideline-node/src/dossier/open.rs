@@ -9,7 +9,7 @@ use std::{
 
 use tideline_core::{Author, Dossier, Key, Notice, OpId, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Records};
-use tideline_sync::{Damage, Loader, Progress, QuotaUse, Replica};
+use tideline_sync::{Damage, Flaw, Loader, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
 
 use super::{
@@ -197,6 +197,11 @@ impl OpenDossier {
     /// Whether the first copy is complete.
     pub fn is_complete(&self) -> bool {
         self.replica.is_complete()
+    }
+
+    /// What keeps this copy from being whole and sound, if anything does.
+    pub fn flaw(&self) -> Option<Flaw> {
+        self.replica.flaw()
     }
 
     /// What the disk has lost, until it is back or the loss is accepted.

@@ -131,7 +131,7 @@ impl<D: Disk> Replica<D> {
     /// The work of dividing the dossier afresh, if that may be worth doing. A damaged log is left as
     /// it is, since what it lacks could change what is needed.
     pub fn begin_division(&mut self) -> Option<Division> {
-        if !self.is_complete || self.is_damaged() || self.needs_set_aside_work() {
+        if self.flaw().is_some() || self.needs_set_aside_work() {
             return None;
         }
         let SetAside { manifest, is_rewrite_due, examined, unstored, .. } = &mut self.set_aside;
