@@ -94,6 +94,7 @@ export const STANDINGS: Record<Standing, string> = {
   reader: "Reader",
   final: "Removed, final",
   contestable: "Removed, not yet final",
+  announced: "Removal announced, not yet arrived",
 };
 
 export function shorten(text: string, length: number): string {

@@ -184,8 +184,23 @@ impl Service {
                 Err(leads_nowhere(ticket))
             }
             Err(Error::Dial(DialError::NoAnswer)) => Err(nobody_answered(ticket)),
-            joined => Ok(Created { dossier: joined?.to_string() }),
+            joined => self.confirm_joining(joined?).await,
         }
+    }
+
+    /// A former member is answered too, but their copy stops at their removal, so they have not joined.
+    async fn confirm_joining(&self, id: OpId) -> Result<Created, Problem> {
+        if self.is_member_of(id).await? {
+            return Ok(Created { dossier: id.to_string() });
+        }
+        let cause = "you have been removed from this dossier, so you are sent nothing new";
+        Err(Kind::Forbidden.because(cause, "an admin must invite you again"))
+    }
+
+    async fn is_member_of(&self, id: OpId) -> Result<bool, Problem> {
+        let me = self.peer.key();
+        let role = move |open: &mut OpenDossier| open.dossier().permissions().roster.role(me);
+        Ok(self.peer.with(id, role).await?.is_some())
     }
 
     /// Asks to join by a link, and fetches a first copy if that has been approved.
@@ -217,14 +232,7 @@ impl Service {
             Err(Error::Dial(_) | Error::NotShared | Error::NoCopyYet | Error::Interrupted) => {
                 Err(pending("you are approved, and your copy has yet to come"))
             }
-            joined => {
-                let (id, me) = (joined?, self.peer.key());
-                let role =
-                    move |open: &mut OpenDossier| open.dossier().permissions().roster.role(me);
-                let role = self.peer.with(id, role).await?;
-                role.map(|_| Created { dossier: id.to_string() })
-                    .ok_or_else(|| refused("you have been removed since this link was used"))
-            }
+            joined => self.confirm_joining(joined?).await,
         }
     }
 
@@ -308,6 +316,10 @@ fn leads_nowhere(ticket: &Ticket) -> Problem {
     Kind::Unreachable.because("the ticket has no address, as its maker had never been online", hint)
 }
 
+/// What a sync tells someone who is no member. It cannot promise them all of their readable past.
+const NOTHING_NEW: &str = "You have been removed from this dossier, so you are sent nothing new, \
+    and your copy may lack some of what came before.";
+
 /// Syncs with one peer, or with the mailboxes of the hubs, and answers once that is done. Given a peer
 /// and the whole id of a dossier that is not here, it fetches a first copy.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/sync",
@@ -330,6 +342,11 @@ pub(crate) async fn sync(
             (progress.rounds, quotas::left_behind(progress.left_behind))
         }
         None => (0, Some(service.sync_with_hubs(id).await?)),
+    };
+    let caveat = match (service.is_member_of(id).await?, caveat) {
+        (true, caveat) => caveat,
+        (false, None) => Some(NOTHING_NEW.into()),
+        (false, Some(caveat)) => Some(format!("{NOTHING_NEW} {caveat}")),
     };
     let damage = service.peer.with(id, |open| Damage::of(open)).await?;
     let mut digest = None;

@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
     content::{dismissed::Dismissed, excluded, surveys::Surveys},
-    permissions::{alerts::Alerts, quotas},
+    permissions::{alerts::Alerts, quotas, waivers},
     reachability::Reachability,
     service::Desk,
 };
@@ -173,6 +173,7 @@ fn survey(
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
     alerts.extend(describe.of_notices());
+    alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
     alerts.extend(quotas::alerts(dossier, me, &report));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     Status {

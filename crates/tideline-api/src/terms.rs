@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Key, View,
+    Key, Permissions, View,
     appearance::{self, SHOWN_KEY_DIGITS},
     rule,
 };
@@ -48,6 +48,8 @@ pub enum Removal {
     Final,
     /// They can, until a senior or the trustees confirm it.
     Contestable,
+    /// Only word of it has come. They are sent nothing new, but can still change the text.
+    Announced,
 }
 
 impl From<rule::Removal> for Removal {
@@ -69,6 +71,28 @@ pub enum Standing {
     Removed(Removal),
 }
 
+impl Standing {
+    /// Where someone stands by both rosters. The access roster says who is in, but the applied one
+    /// decides the text, so a removal is final only if it is so in both.
+    pub(crate) fn by(access: &rule::Roster, applied: &rule::Roster, who: Key) -> Option<Self> {
+        Some(match (access.standing(who)?.into(), applied.standing(who).map(Self::from)) {
+            (Self::Removed(Removal::Final), Some(Self::Member(_))) => {
+                Self::Removed(Removal::Announced)
+            }
+            (Self::Removed(Removal::Final), Some(applied)) => applied,
+            (access, _) => access,
+        })
+    }
+
+    /// The same, as a peer with these permissions tells its user, who is `me`. What makes the user's
+    /// own removal final may follow text that they may not read, and so stay a notice here for ever.
+    pub(crate) fn of(permissions: Permissions, me: Key, who: Key) -> Option<Self> {
+        let Permissions { roster, applied_roster, .. } = permissions;
+        let is_own_removal = who == me && applied_roster.role(me).is_none();
+        Self::by(roster, if is_own_removal { roster } else { applied_roster }, who)
+    }
+}
+
 impl From<rule::Standing> for Standing {
     fn from(standing: rule::Standing) -> Self {
         match standing {
@@ -84,6 +108,7 @@ impl fmt::Display for Standing {
             Self::Member(role) => role.fmt(formatter),
             Self::Removed(Removal::Final) => formatter.pad("removed (final)"),
             Self::Removed(Removal::Contestable) => formatter.pad("removed (contestable)"),
+            Self::Removed(Removal::Announced) => formatter.pad("removed (announced)"),
         }
     }
 }

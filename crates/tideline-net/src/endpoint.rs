@@ -33,8 +33,9 @@ use crate::{
     question::Asked,
 };
 
-/// Names the protocol, and the version of its framing, in the handshake.
-const PROTOCOL: &[u8] = b"tideline/4";
+/// Names the protocol in the handshake. Its version covers the framing and the rule, since peers
+/// under different rules would show different text for the same operations.
+const PROTOCOL: &[u8] = b"tideline/5";
 
 /// How to start an [`Endpoint`].
 #[derive(Clone)]

@@ -135,6 +135,7 @@ impl Armoury {
         self.links = NextLinks {
             last_edit: Some(op),
             after: Vec::new(),
+            waived: Vec::new(),
             claims: Vec::new(),
             ..self.links.clone()
         };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tideline_model::scenario::{Operation, Removal, Role};
 
 /// The name of the document in which everyone types.
@@ -301,7 +301,25 @@ pub struct Roster {
     /// The holders of open seats.
     pub members: BTreeMap<Key, Role>,
     /// Everyone else who has had one.
+    #[serde(deserialize_with = "removals")]
     pub removed: BTreeMap<Key, Removal>,
+}
+
+/// A removal of which only word has come is listed as announced. To the checks it is one more that is not final.
+fn removals<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<Key, Removal>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "lowercase")]
+    enum Listed {
+        Final,
+        Contestable,
+        Announced,
+    }
+    let removal = |listed| match listed {
+        Listed::Final => Removal::Final,
+        Listed::Contestable | Listed::Announced => Removal::Contestable,
+    };
+    let listed = BTreeMap::<Key, Listed>::deserialize(from)?;
+    Ok(listed.into_iter().map(|(who, it)| (who, removal(it))).collect())
 }
 
 /// Reads the records of one run, which may come from several machines, in order of ending.

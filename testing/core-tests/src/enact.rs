@@ -137,9 +137,15 @@ impl Enactment {
         let prev = operation.prev.as_ref().map(|prev| self.logs_of(prev, author));
         let mut logs = prev.transpose()?.unwrap_or_default();
         let linked = operation.links().map(|label| self.find(label)).collect::<Result<Vec<_>>>()?;
-        let links = Vec::from_iter(BTreeSet::from_iter(linked.iter().map(|link| link.op)));
+        let mut links = BTreeSet::from_iter(linked.iter().map(|link| link.op));
         let mut basis = heads(self.dossier.graph(), linked.iter().flat_map(|link| &link.basis));
         let deed = self.deed(&operation.act)?;
+        // An edit must itself name the permission operations by which it has seen its author revoked.
+        let graph = self.dossier.graph();
+        let revocations = graph.ledger().revocations_of(author).iter().map(|&it| graph.op_of(it));
+        let follows_one = |&&head: &&Op| revocations.clone().any(|it| reaches(graph, head, it));
+        links.extend(basis.iter().filter(|_| deed.is_none()).filter(follows_one));
+        let links = Vec::from_iter(links);
 
         let mut draft = self.dossier.draft();
         let mut after = bundle(&mut draft, &links)?;

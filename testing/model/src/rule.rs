@@ -64,13 +64,13 @@ impl<'a> Decision<'a> {
             Act::Create(_) | Act::Grant { .. } => self.standing_grants.contains(&x),
             Act::Revoke { .. } | Act::Endorse { .. } => self.passed(x),
             Act::Charter(_) => self.line.charters().contains(&x),
-            Act::Edit => self.is_covered(x, Role::Editor),
+            Act::Edit => self.is_covered(x, Role::Editor) && !self.is_beside_revocation(x),
         }
     }
 
     /// Whether an admin seat covers an edit, as it must for the edit to name a person.
     pub fn is_by_admin(&self, x: Index) -> bool {
-        self.is_covered(x, Role::Admin)
+        self.is_covered(x, Role::Admin) && !self.is_beside_revocation(x)
     }
 
     /// What is refused or excluded, who is a member, who is removed and which charter is in force.
@@ -147,6 +147,17 @@ impl<'a> Decision<'a> {
                 self.standing_grants.insert(seat.grant);
             }
         }
+    }
+
+    /// Whether a standing revocation of the author of an edit is concurrent with it.
+    fn is_beside_revocation(&self, edit: Index) -> bool {
+        let graph = self.graph;
+        let author = &graph.operation(edit).by;
+        self.passed.keys().any(|&x| {
+            matches!(&graph.operation(x).act, Act::Revoke { who, .. } if who == author)
+                && !graph.past(edit).contains(&x)
+                && !graph.past(x).contains(&edit)
+        })
     }
 
     fn is_covered(&self, x: Index, least: Role) -> bool {

@@ -17,7 +17,7 @@ fn history_ending_with(operation: &str) -> History {
 #[test]
 fn every_vector_has_its_expected_outcome() {
     let lines: Vec<_> = include_str!("../../../vectors/rule.jsonl").lines().collect();
-    assert_eq!(lines.len(), 356);
+    assert_eq!(lines.len(), 360);
     for line in lines {
         let Vector { history, expect } = serde_json::from_str(line).unwrap();
         assert_eq!(decide(&Graph::new(&history).unwrap()).outcome(), expect, "{}", history.name);

@@ -144,10 +144,27 @@ impl<'a> Decision<'a> {
                         self.is_held_and_kept(seat, x),
                     ])
                 }));
+            let is_covered = circuit.all([is_covered, !self.is_edit_beside_revocation(x)]);
             let is_standing_revocation = circuit.all([operation.is_revocation, self.passed()[x]]);
             self.takes_effect[x] =
                 circuit.any([self.line.is_carried[x], is_covered, is_standing_revocation]);
         }
+    }
+
+    /// Whether `x` is an edit, and a standing revocation of its author is concurrent with it.
+    fn is_edit_beside_revocation(&self, x: Index) -> Bit {
+        let World { circuit, history, .. } = self.world;
+        let edit = &history.operations[x];
+        circuit.any(history.operations.iter().enumerate().map(|(r, revocation)| {
+            circuit.all([
+                edit.is_edit,
+                revocation.is_revocation,
+                self.passed()[r],
+                circuit.overlap(&revocation.subject, &edit.author),
+                !edit.past[r],
+                !revocation.past[x],
+            ])
+        }))
     }
 
     /// Whether the author of `x` held a seat, and every revocation that has passed so far and

@@ -1715,7 +1715,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
@@ -2748,7 +2748,7 @@ export interface components {
          * @description Whether a removed person can undo their removal.
          * @enum {string}
          */
-        Removal: "final" | "contestable";
+        Removal: "final" | "contestable" | "announced";
         /** @description Votes for the charter that would repair the line of charters, writing it if nobody has. */
         Repair: {
             /** @description The grants and revocations that a charter is to let go, by id. A plain yes drops none. */

@@ -123,7 +123,8 @@ function needsChecking({ person }: IdentityCheck, foreseen: Foreseen): boolean {
   const changes = [...foreseen.people, ...(foreseen.after_votes?.people ?? [])];
   const isOut = changes.some(
     (change) =>
-      change.person.key === person.key && ["final", "contestable"].includes(change.after ?? ""),
+      change.person.key === person.key &&
+      ["final", "contestable", "announced"].includes(change.after ?? ""),
   );
   return !isOut || !!person.warning;
 }

@@ -14,6 +14,7 @@ const OUTCOMES: Record<Standing, string> = {
   reader: "will be a reader",
   final: "will be removed for good",
   contestable: "will be locked out, though not yet for good",
+  announced: "will be sent nothing new, but can change the text until the whole removal has come",
 };
 
 interface Props {

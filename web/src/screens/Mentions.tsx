@@ -1,6 +1,7 @@
 // An "@" before the first word of someone's name. The peer tells them of it under "What changed".
 
 import { Name } from "../parts/Name";
+import { isOut } from "../trustees/sentences";
 import { contains } from "../words";
 import type { Within } from "./Shell";
 
@@ -27,7 +28,7 @@ export function MentionChoices({
   if (!begun) return null;
   const fitting = dossier.people.value.people.filter(
     ({ person: { name }, standing, is_you }) =>
-      name && !is_you && !["final", "contestable"].includes(standing) && contains(name, begun[1]),
+      name && !is_you && !isOut(standing) && contains(name, begun[1]),
   );
   return (
     <div class="buttons start" role="group" aria-label="Mention">

@@ -38,7 +38,9 @@ function Move({ dossier }: Within) {
     [JSON.stringify(request), everyone],
   );
   const plan = preview.value;
-  const unsettled = everyone.filter((it) => it.standing === "contestable").map((it) => it.person);
+  const unsettled = everyone
+    .filter((it) => isOut(it.standing) && it.standing !== "final")
+    .map((it) => it.person);
   async function submit() {
     const created = await dossier.post("move", request, { shown: plan!.outline });
     closeDialog();

@@ -7,6 +7,7 @@ import { Fingerprint, HowToCompare } from "../parts/Fingerprint";
 import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Profile, Role } from "../peer/types";
+import { isOut } from "../trustees/sentences";
 import { contains, nameOf, STANDINGS } from "../words";
 import { Attention } from "./Attention";
 import { ChangeRole, Invite, showInvitation } from "./Invite";
@@ -82,7 +83,7 @@ export function People({ dossier }: Within) {
 /** The admins come first, from senior to junior. */
 function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: number }) {
   const { person, fingerprint, standing, is_trustee, is_you } = profile;
-  const isMember = standing !== "final" && standing !== "contestable";
+  const isMember = !isOut(standing);
   const [isAdmin, name] = [dossier.isAdmin.value, nameOf(person)];
   const governs = isAdmin && !is_you;
   // Removing a trustee or a senior takes the trustees' votes, so a trustee casts theirs at once.

@@ -129,14 +129,18 @@ export class Voice {
     if (!profile) return `${this.is(person)} not in this dossier`;
     const { standing, is_trustee } = profile;
     if (standing === "final") return `${this.is(person)} removed for good`;
+    if (standing === "announced")
+      return `${this.is(person)} sent nothing new, but only word of the removal has come`;
     if (standing === "contestable")
       return `${this.is(person)} locked out, but could still get back in`;
     return `${this.is(person)} ${asNoun(standing)}${is_trustee ? " and a trustee" : ""}`;
   }
 }
 
-export function isOut(standing?: Standing | null): standing is "final" | "contestable" {
-  return standing === "final" || standing === "contestable";
+export function isOut(
+  standing?: Standing | null,
+): standing is "final" | "contestable" | "announced" {
+  return standing === "final" || standing === "contestable" || standing === "announced";
 }
 
 export function asNoun(role: "admin" | "editor" | "reader"): string {

@@ -105,6 +105,14 @@ fn ground(view: &View, op: Op, reason: Reason) -> Ground {
             format!("{} revoked {author}, and had not seen or did not keep it.", by(revocation)),
             Some(revocation),
         ),
+        Reason::BesideWaived { revocation } => (
+            format!(
+                "{} revoked {author}, who was let back in and wrote it before the whole of that \
+                 revocation had reached them.",
+                by(revocation)
+            ),
+            Some(revocation),
+        ),
         Reason::GrantFell { grant } => (
             format!("{author} had a seat from {}, but that grant is excluded.", by(grant)),
             Some(grant),

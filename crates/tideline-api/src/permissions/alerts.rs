@@ -50,6 +50,10 @@ pub enum Concern {
     Suspended,
     /// Someone is let in or promoted by a notice, likewise.
     ServedOnNotice,
+    /// This person was let back in by a grant that waives a revocation, which may yet arrive.
+    Waived,
+    /// It has arrived, and excludes work of theirs that is waiting to be restored.
+    ExcludedUnderWaiver,
     /// A charter is adopted only by notices, likewise.
     LostCharter,
     /// A removed person can still overturn their removal.

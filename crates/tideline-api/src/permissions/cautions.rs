@@ -14,6 +14,7 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
         lapsing_motions(plan, outcome),
         outsiders_charter(plan),
         unfinished_repair(plan),
+        super::waivers::caution(plan),
     ];
     cautions.into_iter().flatten().collect()
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tideline_core::{
-    Key, Log, Preview, Survey, View,
+    Key, Log, Permissions, Preview, Survey, View,
     graph::{BranchId, Effect, Graph, Piece},
 };
 use utoipa::ToSchema;
@@ -161,13 +161,18 @@ impl Consequences {
 impl Effects {
     fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
         let (before, after) = (view.permissions().roster, &preview.roster);
+        let was = |who| Standing::of(view.permissions(), me, who);
+        let will_be = |who| {
+            let (roster, applied_roster) = (after, &preview.applied_roster);
+            Standing::of(Permissions { roster, applied_roster, ..view.permissions() }, me, who)
+        };
         let everyone = before.people().chain(after.people()).map(|(who, _)| who);
-        let changed = everyone.filter(|&who| before.standing(who) != after.standing(who));
+        let changed = everyone.filter(|&who| was(who) != will_be(who));
         let change = |who| Change {
             person: Person::of(view, who),
             is_you: who == me,
-            before: before.standing(who).map(Standing::from),
-            after: after.standing(who).map(Standing::from),
+            before: was(who),
+            after: will_be(who),
         };
         let people = BTreeSet::from_iter(changed.chain(subjects.iter().copied()));
         Self {

@@ -1,20 +1,21 @@
 //! Saying why a removal is not final, and whose step is missing.
 
 use tideline_core::{
-    Ballot, Dispute, Key, Obstacle, Op, Proposal, Role, View,
-    rule::{Rank, Seat, Standing},
+    Ballot, Dispute, Key, Obstacle, Op, Permissions, Proposal, Role, View,
+    rule::{Rank, Seat},
 };
 
 use super::{remedies::Remedies, replacement::replacement_in};
-use crate::{Person, Removal, count, list};
+use crate::{Person, Removal, Standing, count, list};
 
 /// How many proposals are examined for one that replaces a key. A hostile trustee can write any number.
 const MOST_EXAMINED: usize = 10;
 
 /// Whether `who` can undo their removal. Someone who has never had a seat that passed cannot.
 pub(crate) fn removal(view: &View, who: Key) -> Option<Removal> {
-    match view.permissions().roster.standing(who) {
-        Some(Standing::Removed(removal)) => Some(removal.into()),
+    let Permissions { roster, applied_roster, .. } = view.permissions();
+    match Standing::by(roster, applied_roster, who) {
+        Some(Standing::Removed(removal)) => Some(removal),
         Some(Standing::Member(_)) => None,
         None => Some(Removal::Final),
     }

@@ -22,3 +22,4 @@ pub(crate) mod quotas;
 pub(crate) mod remedies;
 pub(crate) mod replacement;
 pub(crate) mod unsettled;
+pub(crate) mod waivers;

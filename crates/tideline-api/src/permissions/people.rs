@@ -8,7 +8,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Permissions, View};
+use tideline_core::{Dossier, Key, Permissions, View};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Person, Problem, Removal, Role, Service, Standing, fingerprint::fingerprint};
@@ -62,12 +62,20 @@ pub(crate) async fn members(
     Path(dossier): Path<String>,
     Query(which): Query<WhichRoster>,
 ) -> Result<Response, Problem> {
+    let me = service.peer.key();
     let list = move |dossier: &Dossier| {
-        let Permissions { roster, applied_roster, .. } = dossier.permissions();
-        let roster = if which.applied == Some(true) { applied_roster } else { roster };
+        let mut permissions = dossier.permissions();
+        if which.applied == Some(true) {
+            permissions.roster = permissions.applied_roster;
+        }
+        let roster = permissions.roster;
+        let removal = |(who, _): (Key, _)| match Standing::of(permissions, me, who)? {
+            Standing::Removed(removal) => Some((who.to_string(), removal)),
+            Standing::Member(_) => None,
+        };
         Ok(Json(Members {
             members: roster.members().map(|(key, role)| (key.to_string(), role.into())).collect(),
-            removed: roster.removed().map(|(key, how)| (key.to_string(), how.into())).collect(),
+            removed: roster.removed().filter_map(removal).collect(),
         }))
     };
     service.view(&dossier, list).await
@@ -84,7 +92,7 @@ pub(crate) async fn people(
     service.view(&dossier, move |dossier| Ok(Json(profiles(&dossier.now(), me)))).await
 }
 
-fn profiles(view: &View, me: tideline_core::Key) -> People {
+fn profiles(view: &View, me: Key) -> People {
     let Permissions { ledger, roster, .. } = view.permissions();
     let mut everyone = Vec::from_iter(roster.people());
     everyone.sort_by_cached_key(|&(who, _)| {
@@ -96,7 +104,7 @@ fn profiles(view: &View, me: tideline_core::Key) -> People {
     let describe = |(who, standing): (_, tideline_core::rule::Standing)| Profile {
         person: Person::of(view, who),
         fingerprint: fingerprint(who),
-        standing: standing.into(),
+        standing: Standing::of(view.permissions(), me, who).unwrap_or(standing.into()),
         is_trustee: roster.trustees().contains(&who),
         is_you: who == me,
     };

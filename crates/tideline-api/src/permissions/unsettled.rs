@@ -53,8 +53,9 @@ impl Alerts<'_> {
             }
             None => format!("{it} is sent nothing new: only word of their removal has come."),
         };
-        let hint = "That ends when the rest of it arrives. If this lasts, an admin can do the same \
-                    afresh, or undo it by giving them their role again, or remove whoever signed it.";
+        let hint = "Until the rest of it arrives, their changes still count. If this lasts, an admin \
+                    can do the same afresh, or remove whoever signed it. To undo it, wait for the \
+                    rest if you can, and then give them their role again.";
         Alert {
             remedy: self.lower(who, role),
             ..self.alert(Concern::Suspended, who, message, hint)

@@ -33,6 +33,9 @@ fn present_state(
         Some(match (*before)? {
             Standing::Member(role) => format!("{who} a member, as {role}."),
             Standing::Removed(Removal::Final) => format!("{who} removed for good."),
+            Standing::Removed(Removal::Announced) => {
+                format!("{who} sent nothing new, but only word of the removal has come.")
+            }
             Standing::Removed(Removal::Contestable) => {
                 format!("{who} removed, but not yet for good.")
             }
@@ -108,6 +111,9 @@ fn change(Change { person, is_you, before, after }: &Change) -> String {
         Some(Standing::Removed(Removal::Contestable)) => {
             format!("{who} will {verb} removed, but can contest that.")
         }
+        Some(Standing::Removed(Removal::Announced)) => format!(
+            "{who} will be sent nothing new, but can change the text until the whole removal has come."
+        ),
         None => format!("{who} will have no seat."),
     }
 }

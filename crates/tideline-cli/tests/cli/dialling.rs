@@ -52,7 +52,7 @@ fn a_peer_or_a_ticket_of_an_earlier_version_is_named_as_such() -> Result<()> {
     let (sandbox, runtime) = (Sandbox::new()?, tokio::runtime::Runtime::new()?);
     let ann = founder(&sandbox)?;
     let old = iroh::Endpoint::builder(presets::Minimal)
-        .alpns(vec![b"tideline/1".into()])
+        .alpns(vec![b"tideline/4".into()])
         .relay_mode(RelayMode::Disabled)
         .clear_ip_transports()
         .bind_addr("127.0.0.1:0")?;

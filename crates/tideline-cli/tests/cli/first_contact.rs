@@ -97,3 +97,19 @@ fn a_reader_on_a_server_joins_an_admin_who_is_at_home() -> Result<()> {
     join((&ann, &anns), (&reader, &rack), "an always-on reader")?;
     passes_an_edit((&ann, &anns), (&reader, &rack))
 }
+
+#[test]
+fn someone_who_has_been_removed_is_not_told_that_they_have_joined_or_are_done() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = crate::colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.up()?;
+    let ticket = ann.field("ticket d", "ticket")?;
+    ann.run(&format!("revoke d {} --yes", dee.key))?;
+
+    let complaint = crate::refusal(&dee, &format!("join {ticket}"))?;
+    assert!(complaint.contains("you have been removed"), "{complaint}");
+    let said = dee.run(&format!("sync d --with {}", ann.address()?))?;
+    assert!(said.contains("You have been removed") && !said.contains("Both are done"), "{said}");
+    Ok(())
+}

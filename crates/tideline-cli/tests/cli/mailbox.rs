@@ -364,7 +364,7 @@ fn a_bundle_brings_word_of_the_removals_that_its_text_was_written_on() -> Result
     mailboxes.execute("DELETE FROM parcels WHERE row > ? + 1", [last])?;
     visit(&[&ben])?;
     mailboxes.execute("DELETE FROM parcels WHERE row > ?", [last])?;
-    assert_eq!(ben.json("members d")?["removed"][&cy.key], "final");
+    assert_eq!(ben.json("members d")?["removed"][&cy.key], "announced");
 
     write(&ben, "Secret. ")?;
     dee.receive("d", &ben)?;

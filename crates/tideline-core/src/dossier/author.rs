@@ -46,7 +46,8 @@ impl Dossier {
         claimed_at_s: u32,
     ) -> Author<'a> {
         let lapsed = self.unclaimed_lapsed(signer.key(), links.last_edit);
-        let linked = Vec::from_iter(links.after.iter().copied().chain(links.last_edit));
+        let linked =
+            Vec::from_iter(links.after.iter().chain(&links.waived).copied().chain(links.last_edit));
         let recorder = Recorder::new(links.last_edit, links.seen.clone());
         let draft = self.draft();
         let mut author = Author {
@@ -106,6 +107,7 @@ impl<'a> Author<'a> {
             // What an edit refers to has a past of its own, which the permission heads need not reach.
             self.claim_lapsed(self.graph().references(edit));
         }
+        self.name_waived();
         let NextLinks { last_edit: prev, after, claims, .. } = &self.links;
         let mut links =
             Links { author: self.signer.key(), prev: *prev, after: After::unsalted(after), claims };
@@ -196,6 +198,14 @@ impl<'a> Author<'a> {
         let mut batch = self.draft.seal_as(self.signer, self.claimed_at_s)?;
         batch.signed = self.signed.map(|signed| (self.signer.key(), signed));
         Ok(batch)
+    }
+
+    /// Puts the waived revocations in the next edit's `after`, at the expense of other links if need be.
+    fn name_waived(&mut self) {
+        let waived = BTreeSet::from_iter(std::mem::take(&mut self.links.waived));
+        self.links.after.retain(|link| !waived.contains(link));
+        self.links.after.truncate(limits::LINKS.saturating_sub(waived.len()));
+        self.links.after.extend(waived);
     }
 
     /// Has the next edit claim the lapsed grants that it will reach through these operations.

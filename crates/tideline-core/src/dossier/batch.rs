@@ -55,6 +55,8 @@ impl Update {
 pub struct Preview {
     /// The new access roster.
     pub roster: Roster,
+    /// The new applied roster.
+    pub applied_roster: Roster,
     /// The seqs of the edits that would no longer count.
     pub excluded: Vec<(BranchId, Range<u32>)>,
     /// The seqs of those that would count again.
@@ -139,8 +141,8 @@ impl<'a> Batch<'a> {
     fn preview_under(&self, roster: &Roster, access_roster: Roster) -> Preview {
         let (dossier, graph) = (&*self.draft.dossier, self.graph());
         let (mut excluded, mut restored) = (Vec::new(), Vec::new());
-        let mut pasts = dossier.verdicts.pasts.clone();
-        let mut coverage = Coverage::new(graph, roster, &mut pasts);
+        let mut walks = dossier.verdicts.walks.clone();
+        let mut coverage = Coverage::new(graph, roster, &mut walks);
         let affected = roster.differences(graph.ledger(), &dossier.roster);
         for &branch in affected.into_iter().flat_map(|who| graph.branches_of(who, Log::Edits)) {
             let old = dossier.verdicts.windows.get(branch.index()).cloned().unwrap_or_default();
@@ -150,7 +152,7 @@ impl<'a> Batch<'a> {
                 changed.push((branch, seqs));
             }
         }
-        Preview { roster: access_roster, excluded, restored }
+        Preview { roster: access_roster, applied_roster: roster.clone(), excluded, restored }
     }
 
     /// Decides and shows the operations.

@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use imbl::OrdMap;
 
+use super::waivers::Acknowledgements;
 use crate::{
     Op, Role,
     graph::{BranchId, Cut, Effect, Graph},
@@ -82,10 +83,17 @@ pub(super) struct News {
     pub revocations: Vec<Entry>,
     /// The grants that its new edits claim.
     pub claims: Vec<Op>,
+    /// Whether a new edit has an `after`, which may reach a waived revocation.
+    pub has_new_links: bool,
 }
 
-/// The past of each grant that has been asked for. It takes a walk and never changes, so it is kept.
-pub(super) type Pasts = OrdMap<Entry, Arc<Cut>>;
+/// What took a walk through the graph to find. No verdict changes it, so it is kept.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Walks {
+    /// The past of each grant that has been asked for.
+    pasts: OrdMap<Entry, Arc<Cut>>,
+    pub acknowledgements: Acknowledgements,
+}
 
 /// Works out [`Windows`] under one roster.
 pub(super) struct Coverage<'a> {
@@ -93,15 +101,16 @@ pub(super) struct Coverage<'a> {
     roster: &'a Roster,
     /// For a revocation, the edits that its `keep` reaches.
     keeps: BTreeMap<Entry, Cut>,
-    pasts: &'a mut Pasts,
+    walks: &'a mut Walks,
 }
 
 impl<'a> Coverage<'a> {
-    pub fn new(graph: &'a Graph, roster: &'a Roster, pasts: &'a mut Pasts) -> Self {
-        Self { graph, roster, keeps: BTreeMap::new(), pasts }
+    pub fn new(graph: &'a Graph, roster: &'a Roster, walks: &'a mut Walks) -> Self {
+        Self { graph, roster, keeps: BTreeMap::new(), walks }
     }
 
-    /// "An edit counts if an editor or admin seat covers it."
+    /// "An edit counts if an editor or admin seat covers it, and no standing revocation of its author
+    /// is concurrent with it."
     pub fn windows(&mut self, branch: BranchId) -> Windows {
         self.covered_by(Role::Editor, branch)
     }
@@ -128,7 +137,10 @@ impl<'a> Coverage<'a> {
             news.revocations.iter().map(|&revocation| self.kept_end(revocation, branch)).min();
         let claimed =
             news.claims.iter().filter_map(|&it| graph.ledger().seat(author, graph.entry_of(it)?));
-        old.before(end.unwrap_or(u32::MAX)).with(self.covered(claimed, least, branch).into_iter())
+        let seats = if news.has_new_links { graph.ledger().seats_of(author) } else { &[] };
+        let waiving = seats.iter().filter(|it| !graph.ledger().get(it.grant).waived().is_empty());
+        let gained = self.covered(claimed.chain(waiving), least, branch);
+        old.before(end.unwrap_or(u32::MAX)).with(gained.into_iter())
     }
 
     fn covered_by(&mut self, least: Role, branch: BranchId) -> Windows {
@@ -147,7 +159,7 @@ impl<'a> Coverage<'a> {
         let (ledger, roster) = (self.graph.ledger(), self.roster);
         let standing = seats.filter(|seat| seat.role >= least && roster.stands(seat.grant));
         let held =
-            Vec::from_iter(standing.filter_map(|it| Some((it, self.held_from(it, branch)?))));
+            Vec::from_iter(standing.filter_map(|it| Some((it, self.covers_from(it, branch)?))));
         let Some(&(first, _)) = held.first() else { return Vec::new() };
 
         // Of the revocations that close a seat, only the one that keeps least matters.
@@ -159,6 +171,20 @@ impl<'a> Coverage<'a> {
         ends.sort_unstable();
         let end_for = |seat| ends.iter().find(|(_, Reverse(it))| ledger.closes(*it, seat));
         held.iter().map(|&(seat, from)| from..end_for(seat).map_or(u32::MAX, |it| it.0)).collect()
+    }
+
+    /// The first seq on a branch whose author held `seat`, and had seen each standing revocation that
+    /// its grant waives.
+    fn covers_from(&mut self, seat: &Seat, branch: BranchId) -> Option<u32> {
+        let (ledger, roster) = (self.graph.ledger(), self.roster);
+        let held = self.held_from(seat, branch)?;
+        let mut waived = ledger.waived_by(seat).filter(|&revocation| roster.stands(revocation));
+        waived.try_fold(held, |from, it| Some(from.max(self.seen_from(it, branch)?)))
+    }
+
+    /// The first seq, on a branch or on the way to it, whose author had seen a waived revocation.
+    pub fn seen_from(&mut self, revocation: Entry, branch: BranchId) -> Option<u32> {
+        self.walks.acknowledgements.first(self.graph, revocation, branch)
     }
 
     /// The first seq on a branch whose author held `seat`.
@@ -186,6 +212,7 @@ impl<'a> Coverage<'a> {
         match self.roster.appointment(revocation) {
             Some(grant) if end < graph.branch(id).end_before(graph.op_of(grant)) => {
                 let past = self
+                    .walks
                     .pasts
                     .entry(grant)
                     .or_insert_with(|| graph.past(graph.op_of(grant)).into());

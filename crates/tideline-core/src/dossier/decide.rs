@@ -8,7 +8,7 @@ use std::{
 
 use super::{
     Dossier, Update,
-    coverage::{Coverage, News, Pasts, Windows},
+    coverage::{Coverage, News, Walks, Windows},
     names::NameWarnings,
     reindex::Revised,
 };
@@ -43,11 +43,11 @@ pub(super) struct Verdicts {
     /// Worked out when first asked for, and forgotten when a permission operation arrives.
     pub essential_entries: OnceLock<Vec<Entry>>,
     loads: Vec<Load>,
-    pub pasts: Pasts,
+    pub walks: Walks,
 }
 
 store_fields!(Load { total, counted });
-store_fields!(Verdicts { windows, loads; admin_windows, name_warnings, essential_entries, pasts });
+store_fields!(Verdicts { windows, loads; admin_windows, name_warnings, essential_entries, walks });
 
 impl Verdicts {
     /// Whether an edit counts.
@@ -146,7 +146,7 @@ impl Dossier {
         }
     }
 
-    /// Does what no verdict affects, and returns the branches of edits that are new or claim grants.
+    /// Does what no verdict affects, and returns the branches of edits that are new or have new links.
     fn take_in(&mut self, since: Mark, update: &mut Update) -> BTreeMap<BranchId, News> {
         let Self { graph, verdicts, catalogue, collision_index, notable, pinned, .. } = self;
         verdicts.windows.resize_with(graph.branches().len(), Windows::default);
@@ -164,6 +164,13 @@ impl Dossier {
             if !piece.claims().is_empty() {
                 news.entry(piece.branch()).or_default().claims.extend(piece.claims());
             }
+            let author = || graph.branch(piece.branch()).author;
+            if !piece.after().is_empty()
+                && !matches!(effect, Effect::Permission { .. })
+                && !graph.ledger().revocations_of(author()).is_empty()
+            {
+                news.entry(piece.branch()).or_default().has_new_links = true;
+            }
         }
         news
     }
@@ -171,7 +178,7 @@ impl Dossier {
     /// Revises the windows of these branches, and flips the earlier edits whose verdict changed.
     fn revise(&mut self, news: BTreeMap<BranchId, News>, update: &mut Update) -> Revised {
         let Self { graph, roster, verdicts, text, .. } = self;
-        let mut coverage = Coverage::new(graph, roster, &mut verdicts.pasts);
+        let mut coverage = Coverage::new(graph, roster, &mut verdicts.walks);
         let mut revised = Revised::new();
         for (branch, news) in news {
             let old = &mut verdicts.windows[branch.index()];

@@ -1,11 +1,11 @@
 //! One hash of all that a version shows, by which two replicas can be seen to agree.
 
 use super::View;
-use crate::{Digest, codec::Put, rule::Standing};
+use crate::{Digest, Edit, Setting, codec::Put, graph::Effect, rule::Standing};
 
 impl View<'_> {
     /// One digest of every document's bytes and formatting, the comments, the exhibits, the names,
-    /// who stands where, and the charter in force.
+    /// the other settings, who stands where, and the charter in force.
     pub fn digest(&self) -> Digest {
         let graph = self.graph();
         let mut state = graph.ledger().dossier().0.to_vec();
@@ -54,6 +54,31 @@ impl View<'_> {
                 out.put_byte(exhibit.is_deleted.into());
             });
         }
+        let others = self.settings().all_in_force().filter(|&op| {
+            matches!(graph.piece(op).effect(), Effect::Edit(Edit::Set { setting, .. }) if adds_to_state(setting))
+        });
+        let others = Vec::from_iter(others.map(|op| graph.id(op)));
+        if !others.is_empty() {
+            state.put_byte(b's');
+            state.put(&Digest::of_set(others).0);
+        }
         Digest(blake3::derive_key("tideline 1: the state of a dossier", &state))
+    }
+}
+
+/// Whether a setting that is in force shows something which no other part of the digest covers. Every
+/// kind is listed, so that a new one cannot be forgotten.
+fn adds_to_state(setting: &Setting) -> bool {
+    match setting {
+        Setting::Hub(_, is_set) | Setting::Version(_, is_set) => *is_set,
+        Setting::MovedTo(dossier) => dossier.is_some(),
+        Setting::Unfinished(_, document) => document.is_some(),
+        Setting::Title(_)
+        | Setting::PersonName(..)
+        | Setting::DocumentName(..)
+        | Setting::DocumentDeleted(..)
+        | Setting::Resolved(..)
+        | Setting::Remark(..)
+        | Setting::Exhibit { .. } => false,
     }
 }

@@ -30,6 +30,7 @@ mod settings;
 mod snapshot;
 mod typing;
 mod view;
+mod waivers;
 
 use std::sync::Arc;
 

@@ -10,6 +10,9 @@ pub struct NextLinks {
     pub last_edit: Option<Op>,
     /// The `after` of an edit: the `basis`, but for what `last_edit` is known to reach.
     pub after: Vec<Op>,
+    /// The waived revocations of them that `last_edit` does not reach. An edit names these in its
+    /// `after` ahead of anything else, or it would not count while one of them stands.
+    pub waived: Vec<Op>,
     /// The grants to them that `last_edit` and the edits before it have not named.
     pub claims: Vec<Op>,
     /// The `prev` of a permission operation.
@@ -57,6 +60,7 @@ impl View<'_> {
         NextLinks {
             last_edit,
             after,
+            waived: self.unacknowledged(who, last_edit),
             claims: self.unclaimed(who, last_edit),
             last_permission: own.permission.or_else(|| self.longest_tip(who, Log::Permissions)),
             basis,

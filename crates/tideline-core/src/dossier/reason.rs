@@ -21,6 +21,12 @@ pub enum Reason {
         /// The grant, or the create for a founder.
         grant: Op,
     },
+    /// Excluded: the grant of its author's seat waives this revocation, which stands and is not in
+    /// the edit's past.
+    BesideWaived {
+        /// The revocation.
+        revocation: Op,
+    },
     /// Excluded: this revocation closed its author's seat, and does not keep it.
     NotKept {
         /// The revocation.
@@ -68,7 +74,8 @@ impl View<'_> {
         let mut best = (Reason::NoSeat, None);
         let seats = self.seats_in_order(graph.author(op));
         for &(has_passed, ref seat) in seats.iter().filter(|(_, it)| self.came_before(it, op)) {
-            if !has_passed && matches!(best.0, Reason::NotKept { .. }) {
+            if !has_passed && matches!(best.0, Reason::BesideWaived { .. } | Reason::NotKept { .. })
+            {
                 break;
             }
             let reason = reason_by(seat);
@@ -79,7 +86,9 @@ impl View<'_> {
             }
             match reason {
                 Reason::Seat { .. } => break,
-                Reason::NotKept { .. } if self.is_excluded(op) => break,
+                Reason::BesideWaived { .. } | Reason::NotKept { .. } if self.is_excluded(op) => {
+                    break;
+                }
                 Reason::GrantFell { .. } if !has_passed => break,
                 _ => {}
             }
@@ -109,18 +118,26 @@ impl View<'_> {
         let (graph, roster) = (self.graph(), self.roster());
         let (branch, seq) = graph.position(op);
         let grant = graph.op_of(seat.grant);
-        let mut pasts = self.pasts.borrow_mut();
-        let mut coverage = Coverage::new(graph, roster, &mut pasts);
+        let mut walks = self.walks.borrow_mut();
+        let mut coverage = Coverage::new(graph, roster, &mut walks);
         if coverage.held_from(seat, branch).is_none_or(|from| seq < from) {
             Reason::NoSeat
         } else if !roster.stands(seat.grant) {
             Reason::GrantFell { grant }
         } else {
             let closers = roster.closers(self.ledger(), seat);
-            self.unless_dropped(
-                grant,
-                closers.filter(|&closer| seq >= coverage.kept_end(closer, branch)),
-            )
+            let droppers = closers.filter(|&closer| seq >= coverage.kept_end(closer, branch));
+            let reason = self.unless_dropped(grant, droppers);
+            let is_concurrent = |&waived: &Entry| {
+                roster.stands(waived)
+                    && coverage.seen_from(waived, branch).is_none_or(|from| seq < from)
+            };
+            match (reason, self.ledger().waived_by(seat).find(is_concurrent)) {
+                (Reason::Seat { .. }, Some(waived)) => {
+                    Reason::BesideWaived { revocation: graph.op_of(waived) }
+                }
+                _ => reason,
+            }
         }
     }
 

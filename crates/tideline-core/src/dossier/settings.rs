@@ -36,6 +36,12 @@ impl Settings {
         (found == subject).then_some(op)
     }
 
+    /// The setting in force for each subject.
+    pub fn all_in_force(&self) -> impl Iterator<Item = Op> {
+        let last = self.0.get_max().map(|&(subject, _)| subject);
+        last.into_iter().flat_map(|last| self.down_from(last)).map(|(_, op)| op)
+    }
+
     /// The setting in force for each hub that has ever been listed.
     pub fn of_hubs(&self) -> impl Iterator<Item = Op> {
         self.down_from(Subject::Hub([u8::MAX; 32]))

@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     Dossier,
-    coverage::{Coverage, Pasts, Windows},
+    coverage::{Coverage, Walks, Windows},
     formatting::Formats,
     names::NameWarnings,
     reason::SeatsInOrder,
@@ -32,7 +32,7 @@ pub struct View<'a> {
     roster: Cow<'a, Roster>,
     windows: Cow<'a, [Windows]>,
     admin_windows: Cow<'a, BTreeMap<BranchId, Windows>>,
-    pub(super) pasts: RefCell<Pasts>,
+    pub(super) walks: RefCell<Walks>,
     pub(super) seats_in_order: RefCell<BTreeMap<Key, SeatsInOrder>>,
     shown_in_past: OnceCell<Bits>,
     settings_in_past: OnceCell<Settings>,
@@ -50,7 +50,7 @@ impl<'a> View<'a> {
             roster,
             windows,
             admin_windows: Cow::Borrowed(&dossier.verdicts.admin_windows),
-            pasts: dossier.verdicts.pasts.clone().into(),
+            walks: dossier.verdicts.walks.clone().into(),
             seats_in_order: RefCell::default(),
             shown_in_past: OnceCell::new(),
             settings_in_past: OnceCell::new(),
@@ -64,8 +64,8 @@ impl<'a> View<'a> {
         let roster = Roster::decide_among(graph.ledger(), &|entry| {
             version.contains(graph, graph.op_of(entry))
         });
-        let mut pasts = dossier.verdicts.pasts.clone();
-        let mut coverage = Coverage::new(graph, &roster, &mut pasts);
+        let mut walks = dossier.verdicts.walks.clone();
+        let mut coverage = Coverage::new(graph, &roster, &mut walks);
         let windows = graph.branches().map(|(branch, _)| coverage.windows(branch)).collect();
         let of_admins = |(branch, _)| Some((branch, coverage.admin_windows(branch)?));
         let admin_windows = Cow::Owned(graph.branches().filter_map(of_admins).collect());
@@ -75,7 +75,7 @@ impl<'a> View<'a> {
             roster: Cow::Owned(roster),
             windows,
             admin_windows,
-            pasts: pasts.into(),
+            walks: walks.into(),
             seats_in_order: RefCell::default(),
             shown_in_past: OnceCell::new(),
             settings_in_past: OnceCell::new(),

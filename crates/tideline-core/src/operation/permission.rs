@@ -209,9 +209,17 @@ impl Permission {
         self.prev.iter().chain(&self.basis).chain(single).chain(lists.into_iter().flatten())
     }
 
+    /// The ids of the revocations that it waives, if it is a grant, in ascending order.
+    pub fn waived(&self) -> &[OpId] {
+        match &self.action {
+            Action::Grant { waives, .. } => waives,
+            _ => &[],
+        }
+    }
+
     /// Whether it is a grant that waives the revocation with this id.
     pub fn waives(&self, revocation: OpId) -> bool {
-        matches!(&self.action, Action::Grant { waives, .. } if waives.binary_search(&revocation).is_ok())
+        self.waived().binary_search(&revocation).is_ok()
     }
 
     /// The rules of well-formedness that need no ancestor.

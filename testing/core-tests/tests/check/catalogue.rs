@@ -81,3 +81,21 @@ fn a_clone_shows_what_it_did_however_the_original_changes() -> Result<()> {
     assert!(clone.now().counts(Op(before.2.0 - 1)));
     Ok(())
 }
+
+#[test]
+fn the_digest_covers_hubs_versions_moves_and_unfinished_changes() -> Result<()> {
+    let [mut ann, mut bob] = Writer::pair([0; 32])?;
+    let root = ann.dossier.now().documents()[0].root;
+    for setting in [
+        Setting::Hub("hub.example".into(), true),
+        Setting::Version("As filed".into(), true),
+        Setting::MovedTo(Some(tideline_core::OpId([1; 32]))),
+        Setting::Unfinished(ann.signer.key(), Some(ann.dossier.graph().origin(root).0)),
+    ] {
+        ann.sign(&Edit::Set { setting, replaces: None })?;
+        assert_ne!(ann.dossier.now().digest(), bob.dossier.now().digest());
+        bob.hear(&ann)?;
+        assert_eq!(ann.dossier.now().digest(), bob.dossier.now().digest());
+    }
+    Ok(())
+}

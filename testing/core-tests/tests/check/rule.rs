@@ -249,6 +249,10 @@ fn every_reason_agrees_with_its_verdict_and_names_what_is_responsible() -> Resul
                 Reason::NotKept { revocation } => {
                     !counts && is_theirs(revocation) && view.counts(revocation)
                 }
+                Reason::BesideWaived { revocation } => {
+                    let is_beside = !graph.past(op).contains(graph, revocation);
+                    !counts && is_theirs(revocation) && view.counts(revocation) && is_beside
+                }
                 Reason::GrantFell { grant } => !counts && held(grant) && !view.counts(grant),
                 Reason::NoSeat => false,
             };

@@ -86,7 +86,8 @@ pub(crate) fn act(draft: &mut Draft, view: &View, friends: &[&str], foes: &[&str
     }
 }
 
-/// An admin who lacks the latest revocation lets its subject back in by waiving it, and they work.
+/// An admin who lacks the latest revocation lets its subject back in by waiving it, and they work:
+/// perhaps also once they have seen it.
 fn waive(draft: &mut Draft) {
     let revocation =
         draft.operations.iter().enumerate().rev().find_map(|(place, x)| match &x.act {
@@ -97,9 +98,12 @@ fn waive(draft: &mut Draft) {
     let view = draft.view_from(draft.operations[..place].iter().map(|x| x.id.clone()));
     let author = draft.pick(&draft.named(&view, Role::Admin));
     let role = draft.pick(&[Role::Editor, Role::Admin]);
-    let grant = Act::Grant { who: who.clone(), role, waives: vec![revocation] };
+    let grant = Act::Grant { who: who.clone(), role, waives: vec![revocation.clone()] };
     let grant = draft.force(&author, &view, grant);
-    draft.sign(&who, &draft.view_from([grant]), Act::Edit);
+    draft.sign(&who, &draft.view_from([grant.clone()]), Act::Edit);
+    if draft.dice.random_bool(0.5) {
+        draft.sign(&who, &draft.view_from([grant, revocation]), Act::Edit);
+    }
 }
 
 /// Some admins each remove the next, all on one view. A ring of two is a duel.

@@ -33,12 +33,64 @@ fn an_admin_who_is_let_back_in_after_a_lost_removal_can_remove_others() -> Resul
 
     ann.run(&format!("grant d {} --role admin --yes", bob.key))?;
     ann.sync("d", &bob)?;
-    assert!(concerns(&ann)?.is_empty() && concerns(&bob)?.is_empty());
+    assert!(concerns(&ann)?.is_empty() && concerns(&bob)? == ["waived"]);
     bob.run(&format!("revoke d {} --yes", dee.key))?;
     bob.down()?;
     bob.up()?;
     assert_eq!(standing(&bob, &dee)?, "final");
     assert!(!reads_news_at(&dee, &bob)?);
+    Ok(())
+}
+
+#[test]
+fn a_waived_revocation_that_arrives_excludes_what_was_written_beside_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let cy = colleague(&sandbox, &ann, "Cy", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    cy.receive("d", &ann)?;
+    let known = Intruder::on(&sandbox, &cy)?.dossier.graph().ledger().len();
+    cy.run(&format!("revoke d {} --yes", dee.key))?;
+    let cys = Intruder::on(&sandbox, &cy)?;
+    ann.up()?;
+    cys.client(&ann)?.tell(&Message::Notices(cys.notices_since(known)))?;
+    let said = ann.run(&format!("grant d {} --role editor --yes", dee.key))?;
+    assert!(said.contains("will be excluded, and must be restored"), "{said}");
+    dee.receive("d", &ann)?;
+    assert_eq!(concerns(&dee)?, ["waived"]);
+    dee.run("edit d notes --at 0 --insert 'Beside. '")?;
+    ann.receive("d", &dee)?;
+    assert_eq!(ann.run("cat d notes")?, "Beside. The tide");
+
+    ann.receive("d", &cy)?;
+    dee.receive("d", &ann)?;
+    assert_eq!(concerns(&dee)?, ["excluded_under_waiver"]);
+    dee.run("edit d notes --at 8 --insert ' turns'")?;
+    ann.receive("d", &dee)?;
+    assert_eq!(ann.run("cat d notes")?, "The tide turns");
+
+    dee.run(&format!("restore d --by {}", dee.key))?;
+    ann.receive("d", &dee)?;
+    assert_eq!(ann.run("cat d notes")?, "Beside. The tide turns");
+    assert!(concerns(&dee)?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_removal_is_not_called_final_while_only_word_of_it_has_come() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "admin")?;
+    ann.up()?;
+    Intruder::on(&sandbox, &cy)?.send_word([revocation_of(&mal)?], &ann)?;
+    assert_eq!(standing(&ann, &mal)?, "announced");
+    let list = ann.run("members d")?;
+    assert!(list.contains("removed (announced)") && !list.contains("final"), "{list}");
+
+    let said = ann.run(&format!("revoke d {} --yes", mal.key))?;
+    assert!(said.contains("only word of the removal has come"), "{said}");
+    assert_eq!(standing(&ann, &mal)?, "final");
     Ok(())
 }
 
@@ -55,7 +107,7 @@ fn repeating_a_lost_removal_does_not_send_its_subject_what_was_written_meanwhile
     take_step(&ann)?;
     _ = mal.sync("d", &ann);
     assert_eq!(mal.run("cat d notes")?, "The tide");
-    assert_eq!(standing(&mal, &mal)?, "final");
+    assert_eq!(standing(&mal, &mal)?, "announced");
     Ok(())
 }
 
@@ -75,7 +127,7 @@ fn a_founder_whose_lost_notice_removes_everyone_gets_a_new_copy_and_lets_them_ba
     assert_eq!(concerns(&ann)?, ["suspended"]);
     ann.run(&format!("grant d {} --role admin --yes", bob.key))?;
     ann.sync("d", &bob)?;
-    assert!(concerns(&bob)?.is_empty());
+    assert_eq!(concerns(&bob)?, ["waived"]);
     assert_eq!(ann.run("cat d evidence")?.len(), 6_000_000);
     Ok(())
 }
@@ -131,7 +183,7 @@ fn a_seniors_planted_notice_is_shown_and_ends_when_his_removal_is_confirmed() ->
     ann.up()?;
     // It claims not to have seen Bob's grant.
     Intruder::on(&sandbox, &mal)?.send_word([revocation_of(&bob)?], &bob)?;
-    assert_eq!([standing(&bob, &mal)?, standing(&bob, &bob)?], ["admin", "final"]);
+    assert_eq!([standing(&bob, &mal)?, standing(&bob, &bob)?], ["admin", "announced"]);
     assert!(concerns(&bob)?.contains(&"removal_expected".into()));
 
     _ = bob.sync("d", &ann);
@@ -159,7 +211,7 @@ fn an_admin_whom_a_notice_removes_changes_the_text_until_he_is_removed_afresh() 
     mal.run(&format!("revoke d {} --yes", eve.key))?;
     _ = mal.sync("d", &ann);
     assert!(ann.run("cat d notes")?.contains("VANDAL"));
-    assert_eq!([standing(&ann, &mal)?, standing(&ann, &eve)?], ["final", "editor"]);
+    assert_eq!([standing(&ann, &mal)?, standing(&ann, &eve)?], ["announced", "editor"]);
     assert!(concerns(&ann)?.contains(&"suspended".into()));
 
     ann.run(&format!("revoke d {} --since {since} --yes", mal.key))?;
@@ -233,7 +285,7 @@ fn superseding_a_lost_charter_keeps_the_removal_that_it_upheld() -> Result<()> {
     ann.receive("d", &junior)?;
     ann.up()?;
     lose_a_charter(&sandbox, &[&ann], Some(&removal), [&bob, &ann])?;
-    assert_eq!(standing(&ann, &senior)?, "final");
+    assert_eq!(standing(&ann, &senior)?, "contestable");
 
     ann.run("repair d --yes")?;
     assert!(!concerns(&ann)?.contains(&"lost_charter".into()));

@@ -84,13 +84,13 @@ impl View<'_> {
     /// Whether two rosters have the same members, and count the same edits.
     fn shows_the_same(&self, one: &Roster, other: &Roster) -> bool {
         let graph = self.graph();
-        let mut pasts = self.dossier.verdicts.pasts.clone();
+        let mut walks = self.dossier.verdicts.walks.clone();
         let affected = one.differences(self.ledger(), other).into_iter();
         let mut branches = affected.flat_map(|who| graph.branches_of(who, Log::Edits));
         one.members().eq(other.members())
             && branches.all(|&branch| {
                 let [old, new] =
-                    [one, other].map(|it| Coverage::new(graph, it, &mut pasts).windows(branch));
+                    [one, other].map(|it| Coverage::new(graph, it, &mut walks).windows(branch));
                 Windows::changes(&old, &new, self.seqs(branch).end).is_empty()
             })
     }

@@ -273,6 +273,16 @@ impl Ledger {
         !self.in_past(revocation, seat.grant) && !self.get(seat.grant).waives(self.id(revocation))
     }
 
+    /// The revocations that would close `seat` if its grant did not waive them.
+    pub fn waived_by(&self, seat: &Seat) -> impl Iterator<Item = Entry> {
+        let found = self.get(seat.grant).waived().iter().filter_map(|&id| self.find(id));
+        found.filter(|&entry| {
+            self.is_revocation(entry)
+                && self.get(entry).who() == Some(seat.holder)
+                && !self.in_past(entry, seat.grant)
+        })
+    }
+
     /// Whether the `keep` of a revocation that names the author of `entry` reaches it.
     pub fn keep_reaches(&self, revocation: Entry, entry: Entry) -> bool {
         self.sets.contains(self.record(revocation).kept, self.record(entry).ordinal)
