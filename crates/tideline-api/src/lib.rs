@@ -52,6 +52,7 @@ pub use dossiers::{Created, Identity, NewDossier, Summary};
 pub use entry::{Destination, Entry};
 pub use exhibits::{
     attaching::Attached,
+    backup::{ExhibitsRead, check_bundled_exhibits},
     changes::ExhibitChange,
     contents::Fetched,
     listing::{Exhibit, Exhibits},
@@ -60,7 +61,7 @@ pub use guard::Access;
 pub use history::{
     bundle,
     transfer::BundleRead,
-    verify::{Contribution, LackedRevocation, Omissions, Verified},
+    verify::{Contribution, LackedRevocation, ListedExhibit, Omissions, Verified},
     why::{Explanation, Ground},
 };
 pub use hubs::{ChangeHubs, Hubs, parse_hub};

@@ -25,7 +25,7 @@ use crate::{
     Access, Kind, Problem, Service,
     content::{changes, collisions, decoding, documents, excluded, unfinished},
     damage, dossiers, editor, entry,
-    exhibits::{self, attaching},
+    exhibits::{self, attaching, backup},
     guard,
     history::{log, transfer, verify, why},
     hubs, metrics, moving, network,
@@ -237,9 +237,13 @@ impl Server {
 
 /// A connection is closed without warning if its answer is ready before its request's body has come,
 /// and the client's next request then fails. So every body is read, even where a route needs none.
-/// A file that is being attached does not fit in memory, and its route reads it.
+/// Exhibits do not fit in memory, and the routes that take them read them.
 async fn read_body(request: Request) -> Result<Request, Problem> {
-    if request.extensions().get::<MatchedPath>().is_some_and(|it| it.as_str() == attaching::PATH) {
+    if request
+        .extensions()
+        .get::<MatchedPath>()
+        .is_some_and(|it| [attaching::PATH, backup::PATH].contains(&it.as_str()))
+    {
         return Ok(request);
     }
     let (head, body) = request.into_parts();

@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
     content::{dismissed::Dismissed, excluded, surveys::Surveys},
+    exhibits,
     permissions::{alerts::Alerts, quotas, waivers},
     reachability::Reachability,
     service::Desk,
@@ -175,6 +176,7 @@ fn survey(
     alerts.extend(describe.of_notices());
     alerts.extend(waivers::alerts(dossier, me, || Dismissed::load(&records)));
     alerts.extend(quotas::alerts(dossier, me, &report));
+    alerts.extend(exhibits::damage::alert(&view, dossier.id(), &peer, me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),

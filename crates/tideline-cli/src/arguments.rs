@@ -507,8 +507,14 @@ pub struct Passages {
 
 #[derive(Subcommand)]
 pub enum Bundle {
-    /// Write a dossier's whole history to a new file, which anyone who holds it can read
-    Write { dossier: String, file: PathBuf },
+    /// Write a dossier's whole history and its exhibits to a new file, which anyone who holds it can read
+    Write {
+        dossier: String,
+        file: PathBuf,
+        /// Write only the history
+        #[arg(long)]
+        no_exhibits: bool,
+    },
     /// Take in a bundle, checking it as if it came from a peer
     Read { file: PathBuf },
 }
@@ -528,7 +534,10 @@ pub struct Exhibits {
     /// Put a deleted exhibit back
     #[arg(long, value_name = "NAME", group = "change")]
     pub undelete: Option<String>,
-    /// Delete this laptop's copy of an exhibit, if a connected colleague has it
+    /// Delete this laptop's copy of an exhibit, if a connected colleague proves that they have it
     #[arg(long, value_name = "NAME", group = "change")]
     pub free: Option<String>,
+    /// Delete this laptop's copy of an exhibit even if it is the last, which nothing can undo
+    #[arg(long, value_name = "NAME", group = "change")]
+    pub destroy_for_ever: Option<String>,
 }

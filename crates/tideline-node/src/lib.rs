@@ -95,7 +95,7 @@ pub use dossier::{
     summary::Summary,
 };
 pub use error::Error;
-pub use exhibits::{Availability, ExhibitReader};
+pub use exhibits::{Availability, ExhibitReader, Intake, Segments, blob_id};
 pub use invitation::{Decision, Invitation, Link};
 pub use limits::HUBS;
 pub use mail::{LastVisit, MailError};

@@ -211,6 +211,8 @@ pub const EXHIBIT_ACCESS_REVIEW: Duration = Duration::from_millis(50);
 pub const EXHIBIT_ROUND: Duration = Duration::from_secs(10);
 /// The most blobs that a peer is asked about at once.
 pub const BLOBS_PER_QUESTION: usize = 1024;
+/// The most runs of segments that a holder is asked for at once. The rest are asked for afterwards.
+pub const RUNS_PER_REQUEST: usize = 1024;
 /// How long a member who has been reached has to say which of them they hold.
 pub const HOLDER_PATIENCE: Duration = Duration::from_secs(8);
 /// How long a list of exhibits waits for the connected members to say so.

@@ -167,6 +167,20 @@ impl Peer {
         self.state().summary(id).is_some_and(|summary| summary.complete)
     }
 
+    /// The dossiers here from which `id` was moved, by one move or several. This loads nothing.
+    pub(crate) fn predecessors(&self, id: OpId) -> Vec<OpId> {
+        let state = self.state();
+        let summaries = || state.dossiers.values().filter_map(|slot| slot.summary.as_ref());
+        let (mut found, mut unexplored) = (Vec::new(), vec![id]);
+        while let Some(new) = unexplored.pop() {
+            for old in summaries().filter(|old| old.moved_to == Some(new) && old.id != id) {
+                found.push(old.id);
+                unexplored.push(old.id);
+            }
+        }
+        found
+    }
+
     /// The ids of those that are in memory.
     pub fn open_dossiers(&self) -> Vec<OpId> {
         self.state()

@@ -69,6 +69,7 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/dossiers/{dossier}/refresh", "is the other end of serving"),
     ("/api/dossiers/{dossier}/exhibits/{exhibit}/fetch", "is the other end of serving"),
     ("/api/dossiers/{dossier}/bundle", "is how the history is taken in"),
+    ("/api/dossiers/{dossier}/bundled-exhibits", "is how the files are taken in"),
     ("/api/dossiers/{dossier}/follow", "is the other end of serving"),
     ("/api/dossiers/{dossier}/move", "would take the dossier's name from the requests after it"),
     ("/api/verify", "does part of what verifying a dossier does"),

@@ -112,7 +112,7 @@ impl<'a> Laptop<'a> {
     pub fn receive(&self, dossier: &str, source: &Self) -> Result<()> {
         let stick = tempfile::tempdir_in(self.sandbox.path())?;
         let file = stick.path().join("bundle");
-        source.run(&format!("bundle write {dossier} '{}'", file.display()))?;
+        source.run(&format!("bundle write --no-exhibits {dossier} '{}'", file.display()))?;
         self.run(&format!("bundle read '{}'", file.display())).map(drop)
     }
 }

@@ -145,6 +145,27 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/bundled-exhibits": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every sound segment that is here, of every file that any edit names. It follows a bundle's history. */
+        get: operations["write_bundled_exhibits"];
+        put?: never;
+        /**
+         * Takes in the exhibits of a bundle whose history has been read. Only files that the history names
+         *     are kept, and a damaged segment costs none of the others.
+         */
+        post: operations["read_bundled_exhibits"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/call-off-move": {
         parameters: {
             query?: never;
@@ -1206,7 +1227,7 @@ export interface paths {
         put?: never;
         /**
          * Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. A
-         *     damaged copy fails.
+         *     damaged copy fails, and so does one with a damaged exhibit.
          */
         post: operations["verify_dossier"];
         delete?: never;
@@ -1715,7 +1736,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "damaged_exhibit";
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
@@ -1958,11 +1979,15 @@ export interface components {
             at_risk: boolean;
             /** @description Who attached it. */
             attached_by: components["schemas"]["Person"];
+            /** @description The hash and size of its ciphertext, by which a bundle carries it. */
+            blob: string;
             /**
              * Format: int64
              * @description Its size.
              */
             bytes: number;
+            /** @description Whether it was, and the disk has damaged a part. Fetching it mends that. */
+            damaged: boolean;
             /** @description Whether it has been taken off the list. */
             deleted: boolean;
             /**
@@ -1995,8 +2020,14 @@ export interface components {
             /** @description Puts a deleted one back. */
             undelete: string;
         } | {
-            /** @description Deletes this laptop's copy. Unless the exhibit is deleted, a connected member must hold it. */
+            /**
+             * @description Deletes this laptop's copy. A connected member must prove that they hold all of it, even if
+             *     the exhibit is deleted, since a deletion can be undone or excluded.
+             */
             free: string;
+        } | {
+            /** @description Deletes this laptop's copy even if there is no other, in which case it is gone for ever. */
+            destroy: string;
         } | {
             /** @description Says whether this peer fetches every exhibit by itself. */
             keep_all: boolean;
@@ -2007,6 +2038,11 @@ export interface components {
             exhibits: components["schemas"]["Exhibit"][];
             /** @description Whether this peer fetches every one by itself, for use offline. */
             keeps_all: boolean;
+        };
+        /** @description What came of reading a bundle's exhibits. */
+        ExhibitsRead: {
+            /** @description How many files were missing or damaged here, and are now whole. */
+            restored: number;
         };
         /** @description An operation and its verdict. */
         Explanation: {
@@ -2300,6 +2336,13 @@ export interface components {
             last_edit_at_s?: number | null;
             /** @description Who. */
             person: components["schemas"]["Person"];
+        };
+        /** @description An exhibit that a history lists. */
+        ListedExhibit: {
+            /** @description The hash and size of its ciphertext, by which a bundle carries it. */
+            blob: string;
+            /** @description Its name. */
+            name: string;
         };
         LogContent: {
             admins: string[];
@@ -3127,6 +3170,8 @@ export interface components {
             dossier: string;
             /** @description How many of them are excluded. */
             excluded: number;
+            /** @description The exhibits that it lists, deleted or not. */
+            exhibits: components["schemas"]["ListedExhibit"][];
             /** @description How much of the history it says that it is. */
             extent: components["schemas"]["Extent"];
             omissions?: components["schemas"]["Omissions"] | null;
@@ -3267,6 +3312,7 @@ export type Excluded = components['schemas']['Excluded'];
 export type Exhibit = components['schemas']['Exhibit'];
 export type ExhibitChange = components['schemas']['ExhibitChange'];
 export type Exhibits = components['schemas']['Exhibits'];
+export type ExhibitsRead = components['schemas']['ExhibitsRead'];
 export type Explanation = components['schemas']['Explanation'];
 export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
@@ -3297,6 +3343,7 @@ export type JoinRequests = components['schemas']['JoinRequests'];
 export type Kind = components['schemas']['Kind'];
 export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
+export type ListedExhibit = components['schemas']['ListedExhibit'];
 export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];
 export type MarkRead = components['schemas']['MarkRead'];
@@ -3686,6 +3733,70 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["BundleRead"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    write_bundled_exhibits: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": unknown;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    read_bundled_exhibits: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: {
+            content: {
+                "application/octet-stream": unknown;
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ExhibitsRead"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -84,7 +84,7 @@ function Rows({ dossier, exhibits, label }: Within & { exhibits: Exhibit[]; labe
 }
 
 function Particulars({ exhibit }: { exhibit: Exhibit }) {
-  const { bytes, attached_by, here, holders, at_risk, deleted, fetched_bytes } = exhibit;
+  const { bytes, attached_by, here, holders, at_risk, deleted, damaged, fetched_bytes } = exhibit;
   const places = [...(here ? ["this laptop"] : []), ...holders.map((it) => `${nameOf(it)}’s`)];
   const whereabouts = places.length
     ? `On ${listOf(places)}${here ? "" : places.length > 1 ? " laptops" : " laptop"}.`
@@ -93,6 +93,7 @@ function Particulars({ exhibit }: { exhibit: Exhibit }) {
     <>
       <small>
         {sizeOf(bytes)}, from <Name person={attached_by} />. {whereabouts}{" "}
+        {damaged && <span class="badge warning">Damaged on this laptop</span>}
         {at_risk && !deleted && places.length > 0 && (
           <span class="badge warning">No other copy is known</span>
         )}

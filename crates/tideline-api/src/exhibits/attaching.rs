@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::lookup::require_free;
 use crate::{Answer, Problem, Service, Signed, service::Desk};
 
-/// The one route whose body is read as it comes.
+/// A route whose body is read as it comes.
 pub(crate) const PATH: &str = "/api/dossiers/{dossier}/attach";
 
 #[derive(Deserialize, IntoParams)]
@@ -60,7 +60,7 @@ pub(super) async fn attach(
     // The bytes are durable first, so that no crash can leave a name without them.
     let signed = service.list_attachment(id, attachment, name).await;
     if signed.is_err() {
-        _ = service.peer.remove_attachment(id, &attachment).await;
+        _ = service.peer.destroy_attachment(id, &attachment).await;
     }
     Ok(Json(Attached { signed: signed?, exhibit: attachment.id().to_string() }))
 }

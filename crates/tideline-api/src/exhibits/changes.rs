@@ -29,8 +29,11 @@ pub enum ExhibitChange {
     Delete(String),
     /// Puts a deleted one back.
     Undelete(String),
-    /// Deletes this laptop's copy. Unless the exhibit is deleted, a connected member must hold it.
+    /// Deletes this laptop's copy. A connected member must prove that they hold all of it, even if
+    /// the exhibit is deleted, since a deletion can be undone or excluded.
     Free(String),
+    /// Deletes this laptop's copy even if there is no other, in which case it is gone for ever.
+    Destroy(String),
     /// Says whether this peer fetches every exhibit by itself.
     KeepAll(bool),
 }
@@ -50,6 +53,11 @@ pub(super) async fn change_exhibit(
         ExhibitChange::Free(exhibit) => {
             return service.free(&dossier, exhibit).await.map(|()| Json(None));
         }
+        ExhibitChange::Destroy(exhibit) => {
+            let (id, exhibit) = service.find_exhibit(&dossier, exhibit).await?;
+            service.peer.destroy_attachment(id, &exhibit.attachment).await?;
+            return Ok(Json(None));
+        }
         ExhibitChange::KeepAll(keeps) => {
             service.peer.set_keeps_exhibits(service.find(&dossier).await?, keeps).await?;
             return Ok(Json(None));
@@ -66,22 +74,15 @@ pub(super) async fn change_exhibit(
 
 impl Service {
     async fn free(&self, dossier: &str, typed: String) -> Result<(), Problem> {
-        let copy = self.copy(dossier).await?;
-        let look_up = move || {
-            let attachment = find(&copy, &typed)?.attachment;
-            // Any editor can name a colleague's bytes again under a wrong key, and delete that.
-            let needs_it = |it: &Exhibit| !it.is_deleted && it.attachment.hash == attachment.hash;
-            Ok::<_, Problem>((copy.id(), attachment, copy.now().exhibits().iter().any(needs_it)))
-        };
-        let (id, attachment, is_needed) = self.aside(look_up).await??;
-        if !is_needed {
-            self.peer.remove_attachment(id, &attachment).await?;
-        } else if !self.peer.free_attachment(id, &attachment).await? {
-            return Err(Kind::Conflict.because(
-                "no connected colleague has that file, so this may be its only copy",
-                "have one of them fetch it first, or delete the exhibit",
-            ));
+        let (id, exhibit) = self.find_exhibit(dossier, typed).await?;
+        if self.peer.free_attachment(id, &exhibit.attachment).await? {
+            return Ok(());
         }
-        Ok(())
+        Err(Kind::Conflict.because(
+            "no connected colleague has proved that they hold all of that file, so this may be its \
+             only copy",
+            "have one of them fetch it first; or, to lose it for ever, run `tideline exhibits` with \
+             --destroy-for-ever",
+        ))
     }
 }

@@ -13,6 +13,7 @@ use tideline_core::{Exhibit, OpId};
 use tideline_node::{Error, ExhibitReader};
 use utoipa::ToSchema;
 
+use super::damage;
 use crate::{Answer, Problem, Service};
 
 /// An exhibit that is here whole, and verified.
@@ -35,7 +36,12 @@ pub(super) async fn fetch_exhibit(
     match service.verify_exhibit(id, &exhibit).await {
         Err(Error::NoHolder | Error::Store(tideline_store::Error::BlobDamaged)) => {
             service.reach_for(&[]).await?;
-            service.peer.fetch_exhibit(id, &exhibit).await?;
+            match service.peer.fetch_exhibit(id, &exhibit).await {
+                Err(Error::NoHolder) if service.is_damaged(id, &exhibit).await? => {
+                    return Err(damage::unmended(&[exhibit.name]));
+                }
+                fetched => fetched?,
+            }
             // Its hash has been checked, but not yet that its key opens it.
             service.verify_exhibit(id, &exhibit).await?;
         }

@@ -5,7 +5,8 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_node::Availability;
+use tideline_node::{Availability, blob_id};
+use tideline_store::blobs::Condition;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Answer, Person, Service, sharing::Limit};
@@ -26,6 +27,8 @@ pub struct Exhibit {
     pub id: String,
     /// Its name.
     pub name: String,
+    /// The hash and size of its ciphertext, by which a bundle carries it.
+    pub blob: String,
     /// Its size.
     pub bytes: u64,
     /// Who attached it.
@@ -34,6 +37,8 @@ pub struct Exhibit {
     pub deleted: bool,
     /// Whether all of it is on this laptop.
     pub here: bool,
+    /// Whether it was, and the disk has damaged a part. Fetching it mends that.
+    pub damaged: bool,
     /// How much has come, while it is being fetched.
     pub fetched_bytes: Option<u64>,
     /// Some other members who held it when they were last asked.
@@ -70,14 +75,17 @@ pub(super) async fn exhibits(
     let describe = move || {
         let view = copy.now();
         let exhibits = listed.into_iter().zip(found).map(|(exhibit, found)| {
-            let Availability { is_here, fetched_bytes, holders } = found;
+            let is_here = found.is_here();
+            let Availability { condition, fetched_bytes, holders } = found;
             Exhibit {
                 id: exhibit.id.to_string(),
                 name: exhibit.name,
+                blob: blob_id(&exhibit.attachment).to_string(),
                 bytes: exhibit.attachment.size_bytes,
                 attached_by: Person::of(&view, copy.graph().author(exhibit.attached)),
                 deleted: exhibit.is_deleted,
                 here: is_here,
+                damaged: condition == Condition::Damaged,
                 fetched_bytes,
                 at_risk: holders.len() + usize::from(is_here) < 2,
                 holders: holders.into_iter().map(|key| Person::of(&view, key)).collect(),

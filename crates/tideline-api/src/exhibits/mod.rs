@@ -4,8 +4,10 @@
 //! Wherever a request names an exhibit, that is its id or its exact name.
 
 pub(crate) mod attaching;
+pub(crate) mod backup;
 pub(crate) mod changes;
 pub(crate) mod contents;
+pub(crate) mod damage;
 pub(crate) mod listing;
 mod lookup;
 
@@ -19,4 +21,5 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(attaching::attach))
         .routes(routes!(contents::fetch_exhibit))
         .routes(routes!(contents::exhibit_content))
+        .routes(routes!(backup::write_bundled_exhibits, backup::read_bundled_exhibits))
 }

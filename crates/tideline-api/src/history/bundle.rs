@@ -13,7 +13,11 @@ use crate::{Kind, Problem};
 
 /// A bundle's first line is this, and then its version.
 const MAGIC: &[u8] = b"tideline bundle ";
-const VERSION: &[u8] = b"3\n";
+const VERSION: &[u8] = b"4\n";
+/// This version has no exhibits, and so does not say where its history ends.
+const VERSION_WITHOUT_EXHIBITS: &[u8] = b"3\n";
+/// How many bytes come before the packs: the first line, the id, the extent and the length.
+pub const HEAD_BYTES: usize = MAGIC.len() + VERSION.len() + 32 + 1 + 8;
 
 /// How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -75,26 +79,38 @@ pub struct Bundle<'a> {
 }
 
 impl<'a> Bundle<'a> {
-    /// Reads the framing.
+    /// Where the exhibits begin in a bundle that starts with these [`HEAD_BYTES`], if it can have any.
+    pub fn end_of_history(head: &[u8]) -> Option<u64> {
+        head.strip_prefix(MAGIC)?.strip_prefix(VERSION)?;
+        let length = u64::from_le_bytes(*head.get(..HEAD_BYTES)?.last_chunk()?);
+        Some(length.saturating_add(HEAD_BYTES as u64))
+    }
+
+    /// Reads the framing of the history. Any exhibits that follow it are left unread.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Problem> {
         let versioned = bytes.strip_prefix(MAGIC).ok_or_else(|| {
             Kind::Invalid.because("that is not a bundle", "`tideline bundle write` makes one")
         })?;
-        let body = versioned.strip_prefix(VERSION).ok_or_else(|| {
+        let (latest, earlier) = (versioned.strip_prefix(VERSION), VERSION_WITHOUT_EXHIBITS);
+        let body = latest.or(versioned.strip_prefix(earlier)).ok_or_else(|| {
             let is_older = matches!(versioned, [b'1'..=b'2', b'\n', ..]);
             let age = if is_older { "an older" } else { "another" };
             let cause = format!("that bundle is in the format of {age} version of tideline");
             Kind::Invalid.because(cause, "read or verify it with the version that wrote it")
         })?;
-        Self::decode_body(Reader::new(body)).map_err(|error| {
+        Self::decode_body(Reader::new(body), latest.is_some()).map_err(|error| {
             Kind::Invalid.because(format!("the bundle is damaged: {error}"), "copy it again")
         })
     }
 
-    fn decode_body(mut from: Reader<'a>) -> Result<Self, Malformed> {
+    fn decode_body(mut from: Reader<'a>, has_length: bool) -> Result<Self, Malformed> {
         let dossier = OpId::decode(&mut from)?;
         let extent = Extent::ALL.get(usize::from(from.byte()?));
         let extent = *extent.ok_or(Malformed::Unknown("extent"))?;
+        if has_length {
+            let length = usize::try_from(u64::from_le_bytes(from.array()?)).unwrap_or(usize::MAX);
+            from = Reader::new(from.take(length)?);
+        }
         let packs = from.list(usize::MAX, "the packs", |from| from.bytes(usize::MAX, "a pack"))?;
         let notices = match from.rest().is_empty() {
             true => Vec::new(),
@@ -104,13 +120,15 @@ impl<'a> Bundle<'a> {
         Ok(Self { dossier, extent, packs, notices })
     }
 
-    /// The bytes of the file.
+    /// The bytes of the file, to which exhibits can be appended.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [MAGIC, VERSION, &self.dossier.0, &[self.extent as u8]].concat();
+        let mut bytes = [MAGIC, VERSION, &self.dossier.0, &[self.extent as u8], &[0; 8]].concat();
         bytes.put_list(&self.packs, |pack, bytes| bytes.put_bytes(pack));
         if !self.notices.is_empty() {
             bytes.put_list(&self.notices, Notice::encode);
         }
+        let length = (bytes.len() - HEAD_BYTES) as u64;
+        bytes[HEAD_BYTES - 8..HEAD_BYTES].copy_from_slice(&length.to_le_bytes());
         bytes
     }
 }

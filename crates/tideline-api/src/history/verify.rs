@@ -8,7 +8,8 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Dossier, Key, Notice, Pack, Refusal, graph::Cut};
+use tideline_core::{Dossier, Exhibit, Key, Notice, Pack, Refusal, graph::Cut};
+use tideline_node::blob_id;
 use utoipa::ToSchema;
 
 use super::bundle::{self, Bundle, Extent};
@@ -36,12 +37,23 @@ pub struct Verified {
     pub excluded: usize,
     /// Who signed them.
     pub authors: Vec<Contribution>,
+    /// The exhibits that it lists, deleted or not.
+    pub exhibits: Vec<ListedExhibit>,
     /// How much of the history it says that it is.
     pub extent: Extent,
     /// What the check cannot prove, each to follow the words "This does not prove".
     pub unproven: Vec<String>,
     /// For a file whose dossier is here too, what it lacks.
     pub omissions: Option<Omissions>,
+}
+
+/// An exhibit that a history lists.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ListedExhibit {
+    /// Its name.
+    pub name: String,
+    /// The hash and size of its ciphertext, by which a bundle carries it.
+    pub blob: String,
 }
 
 /// One author's part in a history.
@@ -80,7 +92,7 @@ pub struct LackedRevocation {
 }
 
 /// Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. A
-/// damaged copy fails.
+/// damaged copy fails, and so does one with a damaged exhibit.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/verify",
     responses((status = OK, body = Verified)))]
 pub(crate) async fn verify_dossier(
@@ -93,6 +105,7 @@ pub(crate) async fn verify_dossier(
         Ok(Extent::of(desk.open))
     };
     let extent = service.with(&dossier, read).await?;
+    service.require_sound_exhibits(&dossier).await?;
     let check = move || {
         let bytes = bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent)?;
         let verified = describe(&rebuild(&Bundle::decode(&bytes)?)?, extent);
@@ -180,7 +193,10 @@ fn describe(dossier: &Dossier, extent: Extent) -> Verified {
         standing: view.roster().standing(author).map(Standing::from),
         operations,
     };
+    let listed =
+        |it: Exhibit| ListedExhibit { blob: blob_id(&it.attachment).to_string(), name: it.name };
     Verified {
+        exhibits: view.exhibits().into_iter().map(listed).collect(),
         dossier: dossier.id().to_string(),
         digest: view.digest().to_string(),
         operations: dossier.graph().end().0,

@@ -135,7 +135,7 @@ pub(crate) async fn move_dossier(
     // Each step leaves alone what an interrupted attempt has done. The pointer comes last, so that
     // nobody hears of a dossier that is unfinished.
     service.peer.create(founding, Vec::new()).await?;
-    service.peer.share_attachments(old_id, new, contents.attachments()).await?;
+    let attachments = contents.attachments();
     let fill = move |desk: &mut Desk| {
         if desk.dossier().graph().end() > Op(1) {
             return Ok(());
@@ -148,6 +148,7 @@ pub(crate) async fn move_dossier(
         service.with(&id.to_string(), point).await?;
     }
     service.with(&old_id.to_string(), move |desk| pointer.sign(desk, new)).await?;
+    service.peer.availability(new, attachments).await?;
     service.aside(move || attempts::finish(&records)).await??;
     Ok(Json(Created { dossier: new.to_string() }))
 }
@@ -172,7 +173,7 @@ pub(crate) async fn follow(
     // Only the files that the new dossier lists go along, since its members may be other people.
     let copy = service.copy(&to).await?;
     let listed = move || copy.now().exhibits().into_iter().map(|it| it.attachment).collect();
-    service.peer.share_attachments(old.id(), new, service.aside(listed).await?).await?;
+    service.peer.availability(new, service.aside(listed).await?).await?;
     Ok(Json(Created { dossier: to }))
 }
 

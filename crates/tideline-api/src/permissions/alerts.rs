@@ -76,6 +76,8 @@ pub enum Concern {
     HeavyWriter,
     /// Some of this person's own work is beyond their daily quota, and is only on this computer.
     WorkWaiting,
+    /// The disk has damaged part of an exhibit.
+    DamagedExhibit,
 }
 
 /// Works out the alerts for one reader.

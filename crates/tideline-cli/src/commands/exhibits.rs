@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How much of a file is read at a time.
-const READ_BYTES: usize = 256 << 10;
+pub const READ_BYTES: usize = 256 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(300);
 
 impl Context {
@@ -98,13 +98,22 @@ impl Context {
     }
 
     pub async fn exhibits(&self, request: arguments::Exhibits) -> Outcome {
-        let arguments::Exhibits { dossier, keep_all, rename, delete, undelete, free } = request;
+        let arguments::Exhibits {
+            dossier,
+            keep_all,
+            rename,
+            delete,
+            undelete,
+            free,
+            destroy_for_ever,
+        } = request;
         let rename = <[String; 2]>::try_from(rename).ok();
         let change = (rename.map(|[exhibit, name]| ExhibitChange::Rename { exhibit, name }))
             .or(keep_all.map(ExhibitChange::KeepAll))
             .or(delete.map(ExhibitChange::Delete))
             .or(undelete.map(ExhibitChange::Undelete))
-            .or(free.map(ExhibitChange::Free));
+            .or(free.map(ExhibitChange::Free))
+            .or(destroy_for_ever.map(ExhibitChange::Destroy));
         if let Some(change) = change {
             self.client.post::<Value>(&within(&dossier, "exhibits"), &change).await?;
         }
@@ -119,7 +128,8 @@ impl Context {
 }
 
 fn row(exhibit: &Exhibit) -> [String; 4] {
-    let Exhibit { name, bytes, attached_by, deleted, here, holders, at_risk, .. } = exhibit;
+    let Exhibit { name, bytes, attached_by, deleted, damaged, here, holders, at_risk, .. } =
+        exhibit;
     let places = here.then(|| "you".into()).into_iter().chain(holders.iter().map(|it| it.plain()));
     let places = Vec::<String>::from_iter(places);
     let whereabouts = match (places.is_empty(), at_risk) {
@@ -128,6 +138,7 @@ fn row(exhibit: &Exhibit) -> [String; 4] {
         (false, false) => format!("held by {}", list(&places, "and")),
     };
     let state = if *deleted { "deleted; " } else { "" };
+    let damage = if *damaged { "damaged on this laptop; " } else { "" };
     let origin = format!("from {}", attached_by.plain());
-    [name.clone(), BinaryBytes(*bytes).to_string(), origin, format!("{state}{whereabouts}")]
+    [name.clone(), BinaryBytes(*bytes).to_string(), origin, format!("{state}{damage}{whereabouts}")]
 }

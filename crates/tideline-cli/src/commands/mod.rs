@@ -2,6 +2,7 @@
 
 mod acts;
 mod browser;
+mod bundles;
 mod collisions;
 mod consequences;
 mod damage;
@@ -189,8 +190,8 @@ impl Context {
             Request::Sync { dossier, with, force } => {
                 self.sync(&dossier, SyncWith { with, force }).await
             }
-            Request::Bundle(Bundle::Write { dossier, file }) => {
-                self.write_bundle(&dossier, &file).await
+            Request::Bundle(Bundle::Write { dossier, file, no_exhibits }) => {
+                self.write_bundle(&dossier, &file, no_exhibits).await
             }
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,
             Request::Status { dossier, review } => self.status(&dossier, review).await,

@@ -7,9 +7,20 @@ use tideline_api::{
     count,
 };
 
-use super::{Context, Outcome};
-use crate::files::file_problem;
+use super::{
+    Context, Outcome,
+    bundles::{self, Carried},
+};
 use crate::{arguments::Verify, client::within, console::table};
+
+/// What is said of a bundle under `--json`.
+#[derive(serde::Serialize)]
+struct VerifiedFile<'a> {
+    #[serde(flatten)]
+    verified: &'a Verified,
+    /// The names of the exhibits that it lists and does not carry whole.
+    left_out: &'a [String],
+}
 
 impl Context {
     pub async fn verify(&self, Verify { subject, file, dossier }: Verify) -> Outcome {
@@ -39,20 +50,24 @@ impl Context {
     }
 
     async fn verify_file(&self, file: &Path) -> Outcome {
-        let bytes = fs::read(file).map_err(|error| file_problem(file, &error))?;
-        let request = self.client.post_bytes("/api/verify", bytes);
-        let verified = self.client.with_progress("Verifying", request).await?;
-        self.console.report(&verified, |it| verdict(&format!("the file {}", file.display()), it))
+        let (history, rest) = bundles::open(file)?;
+        let request = self.client.post_bytes("/api/verify", history);
+        let verified: Verified = self.client.with_progress("Verifying", request).await?;
+        let listed = verified.exhibits.iter().map(|it| (it.name.clone(), it.blob.clone()));
+        let carried = Carried::find(rest, listed).await?;
+        let subject = format!("the file {}", file.display());
+        let reply = VerifiedFile { verified: &verified, left_out: &carried.left_out };
+        self.console.report(&reply, |_| verdict(&subject, &verified, Some(&carried)))
     }
 
     async fn verify_dossier(&self, dossier: &str) -> Outcome {
         let path = within(dossier, "verify");
         let verified = self.client.with_progress("Verifying", self.client.post(&path, &())).await?;
-        self.console.report(&verified, |it| verdict("your own copy", it))
+        self.console.report(&verified, |it| verdict("your own copy", it, None))
     }
 }
 
-fn verdict(subject: &str, verified: &Verified) -> Vec<String> {
+fn verdict(subject: &str, verified: &Verified, carried: Option<&Carried>) -> Vec<String> {
     let Verified { dossier, digest, operations, excluded, authors, extent, .. } = verified;
     let row = |Contribution { person, standing, operations }: &Contribution| {
         let standing = standing.map_or("never a member".into(), |standing| standing.to_string());
@@ -69,6 +84,7 @@ fn verdict(subject: &str, verified: &Verified) -> Vec<String> {
     if *extent != Extent::Whole {
         lines.push(format!("It holds {}.", extent.contents()));
     }
+    lines.extend(carried.iter().flat_map(|it| it.describe()));
     lines.extend(verified.omissions.iter().flat_map(differences));
     lines.push("This does not prove".into());
     lines.extend(verified.unproven.iter().map(|claim| format!("  - {claim}")));

@@ -332,3 +332,145 @@ fn exhibits_go_along_when_the_work_moves() -> Result<()> {
     assert!(fetch(&sandbox, &ben, "anns")? == anns && fetch(&sandbox, &ann, "bens")? == bens);
     Ok(())
 }
+
+/// Flips one bit in `laptop`'s only blob.
+fn rot(laptop: &Laptop, at: usize) -> Result<()> {
+    let path = &blobs(laptop)?[0];
+    let mut bytes = fs::read(path)?;
+    bytes[at] ^= 1;
+    Ok(fs::write(path, bytes)?)
+}
+
+/// Ann and Ben, who are connected and both hold `deed`, and its bytes.
+fn two_holders(sandbox: &Sandbox) -> Result<(Laptop<'_>, Laptop<'_>, Vec<u8>)> {
+    let (mut ann, deed) = (founder(sandbox)?, write(sandbox, "deed", 2_000_000)?);
+    ann.run("attach d deed")?;
+    let mut ben = colleague(sandbox, &ann, "Ben", "reader")?;
+    connect(&mut ben, &mut ann)?;
+    fetch(sandbox, &ben, "deed")?;
+    Ok((ann, ben, deed))
+}
+
+#[test]
+fn a_copy_is_not_freed_on_the_word_of_a_holder_whose_own_has_rotted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, ben, deed) = two_holders(&sandbox)?;
+    rot(&ben, 1_999_000)?;
+    assert!(refusal(&ann, "exhibits d --free deed")?.contains("only copy"));
+    assert_eq!(listed(&ben)?[0]["damaged"], true);
+    assert!(refusal(&ann, "exhibits d --free deed")?.contains("only copy"));
+
+    assert!(fetch(&sandbox, &ben, "deed")? == deed);
+    ann.run("exhibits d --free deed")?;
+    assert!(blobs(&ann)?.is_empty() && fetch(&sandbox, &ann, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn the_last_copy_of_a_deleted_exhibit_goes_only_by_its_own_override() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    ann.run("attach d deed")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    ben.run("revoke d Mal --yes")?;
+    mal.run("exhibits d --delete deed")?;
+    ann.receive("d", &mal)?;
+    assert!(refusal(&ann, "exhibits d --free deed")?.contains("for ever"));
+    assert!(ann.json("exhibits d --free deed").is_err());
+    ann.receive("d", &ben)?;
+    assert!(names(&ann)? == ["deed"] && fetch(&sandbox, &ann, "deed")? == deed);
+
+    ann.run("exhibits d --destroy-for-ever deed")?;
+    assert!(blobs(&ann)?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn two_damaged_copies_mend_each_other_and_a_damaged_hash_tree_mends_itself() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, mut ben, deed) = two_holders(&sandbox)?;
+    ann.down()?;
+    ben.down()?;
+    let last = fs::read(&blobs(&ann)?[0])?.len() - 1;
+    rot(&ann, last)?;
+    assert!(fetch(&sandbox, &ann, "deed")? == deed);
+
+    // The last pair of hashes proves the last two segments, so she can check neither of them.
+    rot(&ann, last)?;
+    rot(&ann, 300_000)?;
+    rot(&ben, 1_600_000)?;
+    for laptop in [&ann, &ben] {
+        assert!(refusal(laptop, "fetch d deed copy")?.contains("damaged"));
+    }
+    connect(&mut ben, &mut ann)?;
+    assert!(fetch(&sandbox, &ann, "deed")? == deed && fetch(&sandbox, &ben, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn verify_finds_a_rotten_exhibit_which_is_reported_until_a_backup_mends_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 700_000)?);
+    ann.run("attach d deed")?;
+    ann.run("bundle write d nightly")?;
+    rot(&ann, 600_000)?;
+    for _ in 0..2 {
+        assert!(refusal(&ann, "verify d")?.contains("damaged part of the exhibit \"deed\""));
+        assert!(
+            ann.run("status d")?.contains("damaged") && ann.run("exhibits d")?.contains("damaged")
+        );
+    }
+    assert_eq!(ann.json("bundle write d later")?["left_out"], json!(["deed"]));
+
+    ann.run("bundle read nightly")?;
+    ann.run("verify d")?;
+    assert!(!ann.run("status d")?.contains("damaged") && fetch(&sandbox, &ann, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn a_bundle_brings_back_the_exhibits_and_names_those_that_it_leaves_out() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 700_000)?);
+    let mut shelf = colleague(&sandbox, &ann, "Shelf", "reader")?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let (draft, _) = (write(&sandbox, "draft", 100)?, write(&sandbox, "bens", 200)?);
+    ben.run("attach d bens")?;
+    ann.receive("d", &ben)?;
+    for line in ["attach d deed", "attach d draft", "exhibits d --delete draft"] {
+        ann.run(line)?;
+    }
+    for line in ["bundle write d nightly", "verify nightly"] {
+        let said = ann.run(line)?;
+        assert!(said.contains("2 exhibits whole") && said.contains("out 1 exhibit: \"bens\""));
+    }
+
+    let mut bytes = fs::read(sandbox.path().join("nightly"))?;
+    fs::write(sandbox.path().join("short"), &bytes[..bytes.len() - 1])?;
+    bytes[400_000] ^= 1;
+    fs::write(sandbox.path().join("rotten"), bytes)?;
+    shelf.up()?;
+    for line in ["verify short", "verify rotten", "bundle read rotten"] {
+        assert!(refusal(&shelf, line)?.contains("the bundle is damaged"));
+    }
+    assert!(fetch(&sandbox, &shelf, "draft")? == draft, "damage costs only its own segment");
+    shelf.run("bundle read nightly")?;
+    assert!(fetch(&sandbox, &shelf, "deed")? == deed);
+    Ok(())
+}
+
+#[test]
+fn an_exhibit_follows_a_move_though_its_holder_comes_by_a_ticket() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, deed) = (founder(&sandbox)?, write(&sandbox, "deed", 100)?);
+    let mut ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ben.run("attach d deed")?;
+    connect(&mut ben, &mut ann)?;
+    let old = ann.field("status d", "dossier")?;
+    let new = ann.field("move d --yes", "dossier")?;
+    ben.sync(&old, &ann)?;
+    ben.run(&format!("join {}", ann.field(&format!("ticket {new}"), "ticket")?))?;
+    assert!(fetch(&sandbox, &ann, "deed")? == deed && fetch(&sandbox, &ben, "deed")? == deed);
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! The files that a version lists beside its documents.
 
 use super::{View, catalogue::Subject, directory::number_namesakes};
-use crate::{Attachment, Digest, Edit, Op, Setting};
+use crate::{Attachment, Digest, Dossier, Edit, Op, Setting, graph::Effect};
 
 /// An attached file that counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +44,18 @@ impl View<'_> {
             name: name.clone(),
             is_deleted: *is_deleted,
             attached: self.settings().earliest(subject)?,
+        })
+    }
+}
+
+impl Dossier {
+    /// Every file that any edit names, whether or not that edit counts, since it may come to.
+    pub fn attachments(&self) -> impl Iterator<Item = Attachment> {
+        self.catalogue.settings.iter().filter_map(|&op| match self.graph.piece(op).effect() {
+            Effect::Edit(Edit::Set { setting: Setting::Exhibit { attachment, .. }, .. }) => {
+                Some(**attachment)
+            }
+            _ => None,
         })
     }
 }

@@ -23,6 +23,54 @@ impl ExhibitReader {
     }
 }
 
+/// The segments of a blob, still encrypted, each with the hashes that prove it.
+#[derive(Clone)]
+pub struct Segments(Arc<Blob>);
+
+impl Segments {
+    pub(super) async fn open(
+        peer: &Peer,
+        dossier: OpId,
+        id: BlobId,
+    ) -> Result<Option<Self>, Error> {
+        let peer = peer.clone();
+        let blob = on_disk(move || peer.inheriting(dossier, id).open_any(id)).await?;
+        Ok(blob.map(Self::of))
+    }
+
+    pub(super) fn of(blob: Blob) -> Self {
+        Self(Arc::new(blob))
+    }
+
+    /// One of them, unless it is missing or damaged.
+    pub async fn get(&self, segment: u32) -> Result<Option<Vec<u8>>, Error> {
+        self.read(segment, |proven| proven).await
+    }
+
+    /// What only a holder of this segment can answer to a challenge.
+    pub(super) async fn respond(
+        &self,
+        segment: u32,
+        challenge: [u8; 32],
+    ) -> Result<Option<Vec<u8>>, Error> {
+        self.read(segment, move |proven| blake3::keyed_hash(&challenge, &proven).as_bytes().into())
+            .await
+    }
+
+    async fn read(
+        &self,
+        segment: u32,
+        then: impl FnOnce(Vec<u8>) -> Vec<u8> + Send + 'static,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let blob = self.0.clone();
+        on_disk(move || match blob.prove(segment) {
+            Err(tideline_store::Error::BlobDamaged) => Ok(None),
+            proven => proven.map(then).map(Some),
+        })
+        .await
+    }
+}
+
 impl Peer {
     /// Encrypts a file and keeps it durably. It becomes an exhibit once a
     /// [setting](tideline_core::Setting::Exhibit) that names the result is signed.
@@ -42,46 +90,34 @@ impl Peer {
         dossier: OpId,
         attachment: &Attachment,
     ) -> Result<ExhibitReader, Error> {
-        let (blobs, id) = (self.blobs(dossier), blob_id(attachment));
-        let blob = on_disk(move || blobs.open(id)).await?.ok_or(Error::NoHolder)?;
+        let (peer, id) = (self.clone(), blob_id(attachment));
+        let blob =
+            on_disk(move || peer.inheriting(dossier, id).open(id)).await?.ok_or(Error::NoHolder)?;
         Ok(ExhibitReader { blob: Arc::new(blob), key: attachment.key, unread: 0..id.segments() })
     }
 
-    /// Deletes this peer's copy of an attachment.
-    pub async fn remove_attachment(
+    /// Opens whatever is here of an attachment, be it whole, damaged or half fetched.
+    pub async fn read_segments(
         &self,
         dossier: OpId,
         attachment: &Attachment,
-    ) -> Result<(), Error> {
-        let (blobs, id) = (self.blobs(dossier), blob_id(attachment));
-        let fetch = self.0.transfers.join_fetch(dossier, id);
-        let _turn = fetch.turn.lock().await;
-        on_disk(move || blobs.remove(id)).await
+    ) -> Result<Option<Segments>, Error> {
+        Segments::open(self, dossier, blob_id(attachment)).await
     }
 
-    /// Deletes it only if a connected member holds it too, and says whether one does. Meanwhile this
-    /// peer does not say that it holds it, or two who did this at once would rely on each other.
-    pub async fn free_attachment(
-        &self,
-        dossier: OpId,
-        attachment: &Attachment,
-    ) -> Result<bool, Error> {
-        let _unoffered = self.0.transfers.join_fetch(dossier, blob_id(attachment));
-        if self.survey_holders(dossier, &[*attachment]).await.is_empty() {
-            return Ok(false);
+    /// The folder of a dossier's blobs, once it shares whatever is here of `id` for a dossier from
+    /// which it was moved. Only a blob that it lists may be asked for, since the members of the two
+    /// may be other people.
+    pub(super) fn inheriting(&self, dossier: OpId, id: BlobId) -> Blobs {
+        let blobs = self.blobs(dossier);
+        if !blobs.contains(id) {
+            for old in self.predecessors(dossier) {
+                if let Err(error) = blobs.share(id, &self.blobs(old)) {
+                    tracing::warn!(%error, "an exhibit could not follow a move");
+                }
+            }
         }
-        self.remove_attachment(dossier, attachment).await.map(|()| true)
-    }
-
-    /// Gives the dossier `new` those of these attachments that are here for `old`, without copying them.
-    pub async fn share_attachments(
-        &self,
-        old: OpId,
-        new: OpId,
-        attachments: Vec<Attachment>,
-    ) -> Result<(), Error> {
-        let (old, new) = (self.blobs(old), self.blobs(new));
-        on_disk(move || attachments.iter().try_for_each(|it| new.share(blob_id(it), &old))).await
+        blobs
     }
 
     pub(super) fn blobs(&self, dossier: OpId) -> Blobs {
@@ -89,7 +125,8 @@ impl Peer {
     }
 }
 
-pub(super) fn blob_id(attachment: &Attachment) -> BlobId {
+/// The name of an attachment's ciphertext.
+pub fn blob_id(attachment: &Attachment) -> BlobId {
     BlobId { hash: attachment.hash.0, size_bytes: attachment.size_bytes }
 }
 

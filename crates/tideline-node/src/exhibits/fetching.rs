@@ -1,16 +1,17 @@
-//! Fetching an exhibit. A holder who lies, stalls or leaves costs only time: the next one goes on from
-//! the last segment that was verified.
+//! Fetching an exhibit. A holder who lies, stalls, leaves or has only a part costs only time: the next
+//! one is asked for the segments that are still missing.
 
-use std::{collections::VecDeque, future::pending, sync::atomic::Ordering};
+use std::{collections::VecDeque, future::pending};
 
 use tideline_core::{Exhibit, Key, OpId};
-use tideline_store::blobs::{Download, PROVEN_SEGMENT_BYTES};
+use tideline_store::blobs::PROVEN_SEGMENT_BYTES;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    blob::{blob_id, on_disk},
+    blob::blob_id,
+    intake::Intake,
     search::{Asked, Search},
-    wire::{Request, STORED},
+    wire::{LACKING, Request, STORED},
 };
 use crate::{Error, OpenDossier, Peer, limits};
 
@@ -22,22 +23,16 @@ pub(super) enum Effort {
     Everyone,
 }
 
-/// The holders of one exhibit, and the one from whom it is coming.
+/// The holders of one exhibit.
 struct Sources<'a> {
     peer: &'a Peer,
     dossier: OpId,
     exhibit: &'a Exhibit,
     search: Search,
-    /// Those who have sent something and then been slow or cut off. They are tried after the rest.
+    /// A holder who was found while another was being slow.
+    replacement: Option<Key>,
+    /// Those who have been slow, or have sent only a part. They are tried after the rest.
     fallbacks: VecDeque<Key>,
-    current: Option<Source>,
-}
-
-struct Source {
-    holder: Key,
-    stream: Asked,
-    /// Whether a segment has come on this stream.
-    has_sent: bool,
 }
 
 impl Peer {
@@ -53,40 +48,24 @@ impl Peer {
         dossier: OpId,
         exhibit: &Exhibit,
     ) -> Result<(), Error> {
-        let (blobs, id) = (self.blobs(dossier), blob_id(&exhibit.attachment));
-        let fetch = self.0.transfers.join_fetch(dossier, id);
-        let _turn = fetch.turn.lock().await;
-        if blobs.contains(id) {
+        let Some(mut intake) = self.begin_intake(dossier, &exhibit.attachment).await? else {
             return Ok(());
-        }
+        };
         let _place = self.0.transfers.downloads.acquire().await;
         let mut sources = Sources::seek(self, effort, dossier, exhibit).await?;
-        let mut download = on_disk(move || blobs.download(id)).await?;
-        while let Some(segment) = download.next_segment() {
-            fetch.received_bytes.store(download.received_bytes(), Ordering::Relaxed);
-            let proven = sources.receive(segment).await.ok_or(Error::NoHolder)?;
-            let is_true;
-            (download, is_true) = write(download, proven).await?;
-            if !is_true {
-                sources.current = None;
-            }
+        let mut last_stream = None;
+        while !intake.wanted().is_empty() {
+            drop(last_stream);
+            let holder = sources.next_holder().await.ok_or(Error::NoHolder)?;
+            (intake, last_stream) = sources.take_from(holder, intake).await?;
         }
-        on_disk(move || download.finish()).await?;
-        if let Some(Source { stream: Asked { mut sender, .. }, .. }) = sources.current {
+        intake.finish().await?;
+        if let Some(Asked { mut sender, .. }) = last_stream {
             let telling = async { sender.send(STORED).await.and(sender.finish().await) };
             _ = timeout(limits::HOLDER_SURVEY, telling).await;
         }
         Ok(())
     }
-}
-
-/// Writes a segment, and says whether it was the true one.
-async fn write(mut download: Download, proven: Vec<u8>) -> Result<(Download, bool), Error> {
-    on_disk(move || match download.receive(&proven) {
-        Err(tideline_store::Error::FalseSegment) => Ok((download, false)),
-        written => written.map(|()| (download, true)),
-    })
-    .await
 }
 
 impl<'a> Sources<'a> {
@@ -108,54 +87,63 @@ impl<'a> Sources<'a> {
         }
         let search = Search::among_likely(peer, dossier, blob_id(&exhibit.attachment), &likely);
         let search = if effort == Effort::Nearby { search.and_no_others() } else { search };
-        Ok(Self { peer, dossier, exhibit, search, fallbacks: VecDeque::new(), current: None })
+        Ok(Self { peer, dossier, exhibit, search, replacement: None, fallbacks: VecDeque::new() })
     }
 
-    /// What some holder says is this segment, unless there is nobody left to ask.
-    async fn receive(&mut self, segment: u32) -> Option<Vec<u8>> {
-        loop {
-            let Some(source) = &mut self.current else {
-                let holder = self.next_holder().await?;
-                self.turn_to(holder, segment).await;
-                continue;
-            };
-            let frame = source.stream.receiver.receive(PROVEN_SEGMENT_BYTES);
-            let another = async {
-                sleep(limits::SLOW_SEGMENT).await;
-                let Some(another) = self.search.next().await else { return pending().await };
-                another
-            };
-            tokio::select! {
-                frame = timeout(limits::EXHIBIT_STALL, frame) => match frame {
-                    Ok(Ok(Some(frame))) if !frame.is_empty() => {
-                        source.has_sent = true;
-                        return Some(frame);
-                    }
-                    _ => {
-                        self.fallbacks.extend(source.has_sent.then_some(source.holder));
-                        self.current = None;
-                    }
-                },
-                another = another => {
-                    self.fallbacks.push_back(source.holder);
-                    self.turn_to(another, segment).await;
-                }
+    /// Takes all that one holder will send of what is missing. Also gives the stream, if there was one.
+    async fn take_from(
+        &mut self,
+        holder: Key,
+        mut intake: Intake,
+    ) -> Result<(Intake, Option<Asked>), Error> {
+        let mut wanted = intake.wanted();
+        wanted.truncate(limits::RUNS_PER_REQUEST);
+        let request = Request::Send { exhibit: self.exhibit.id, segments: wanted.clone() };
+        let Some(mut stream) = self.peer.ask_about_exhibits(self.dossier, holder, request).await
+        else {
+            return Ok((intake, None));
+        };
+        let (mut has_sent, mut is_true) = (false, true);
+        for segment in wanted.into_iter().flatten() {
+            let Some(frame) = self.next_frame(&mut stream).await else { break };
+            if frame != LACKING {
+                (intake, is_true) = intake.write(segment, frame).await?;
+                has_sent |= is_true;
+            }
+            if !is_true {
+                break;
+            }
+        }
+        if is_true && (has_sent || self.replacement.is_some()) {
+            self.fallbacks.push_back(holder);
+        }
+        Ok((if has_sent { intake.review().await? } else { intake }, Some(stream)))
+    }
+
+    /// A holder's next frame, unless the stream ends, or is so slow that another holder is found.
+    async fn next_frame(&mut self, stream: &mut Asked) -> Option<Vec<u8>> {
+        let frame = timeout(limits::EXHIBIT_STALL, stream.receiver.receive(PROVEN_SEGMENT_BYTES));
+        let another = async {
+            sleep(limits::SLOW_SEGMENT).await;
+            let Some(another) = self.search.next().await else { return pending().await };
+            another
+        };
+        tokio::select! {
+            frame = frame => frame.ok()?.ok()?,
+            another = another => {
+                self.replacement = Some(another);
+                None
             }
         }
     }
 
     async fn next_holder(&mut self) -> Option<Key> {
-        if self.fallbacks.is_empty() {
+        if self.replacement.is_some() {
+            return self.replacement.take();
+        } else if self.fallbacks.is_empty() {
             return self.search.next().await;
         }
         let found = timeout(limits::HOLDER_BATCH_PAUSE, self.search.next()).await;
         found.ok().flatten().or_else(|| self.fallbacks.pop_front())
-    }
-
-    async fn turn_to(&mut self, holder: Key, first_segment: u32) {
-        self.current = None;
-        let request = Request::Send { exhibit: self.exhibit.id, first_segment };
-        let stream = self.peer.ask_about_exhibits(self.dossier, holder, request).await;
-        self.current = stream.map(|stream| Source { holder, stream, has_sent: false });
     }
 }

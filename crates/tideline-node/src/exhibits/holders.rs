@@ -6,7 +6,10 @@ use tideline_core::{
     Attachment, Key, Malformed, OpId,
     codec::{Put, Reader},
 };
-use tideline_store::{Durability, Records, blobs::BlobId};
+use tideline_store::{
+    Durability, Records,
+    blobs::{BlobId, Condition},
+};
 
 use super::{
     blob::{blob_id, on_disk},
@@ -19,12 +22,19 @@ const RECORD: &str = "holders";
 /// Where an exhibit's bytes are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Availability {
-    /// Whether all of it is on this peer.
-    pub is_here: bool,
+    /// How much of it is on this peer.
+    pub condition: Condition,
     /// How much has come, while it is being fetched.
     pub fetched_bytes: Option<u64>,
     /// Some other members who held it when they were last asked.
     pub holders: Vec<Key>,
+}
+
+impl Availability {
+    /// Whether all of it is on this peer.
+    pub fn is_here(&self) -> bool {
+        self.condition == Condition::Whole
+    }
 }
 
 /// For each blob, those who said most lately that they held it. The latest is last.
@@ -40,10 +50,10 @@ impl Peer {
     ) -> Result<Vec<Availability>, Error> {
         let (peer, summary) = (self.clone(), self.state().summary(dossier));
         on_disk(move || {
-            let (blobs, holders) = (peer.blobs(dossier), Holders::read(&peer.records(dossier)));
+            let holders = Holders::read(&peer.records(dossier));
             let is_member = |&key: &Key| summary.as_ref().is_some_and(|it| it.is_member(key));
             let describe = |id| Availability {
-                is_here: blobs.contains(id),
+                condition: peer.inheriting(dossier, id).condition(id),
                 fetched_bytes: (peer.0.transfers.fetch(dossier, id))
                     .map(|fetch| fetch.received_bytes.load(Ordering::Relaxed)),
                 holders: holders

@@ -65,14 +65,14 @@ async fn fetch_missing(
     }
     let exhibits = &listings[&dossier].exhibits;
     let attachments = Vec::from_iter(exhibits.iter().map(|exhibit| exhibit.attachment));
-    if peer.availability(dossier, attachments.clone()).await?.iter().all(|it| it.is_here) {
+    if peer.availability(dossier, attachments.clone()).await?.iter().all(|it| it.is_here()) {
         return Ok(());
     }
     peer.survey_holders(dossier, &attachments).await;
     let connected = peer.connected();
     for (exhibit, found) in exhibits.iter().zip(peer.availability(dossier, attachments).await?) {
         let is_at_hand = found.holders.iter().any(|holder| connected.contains(holder));
-        if !found.is_here && is_at_hand && peer.keeps_exhibits(dossier) {
+        if !found.is_here() && is_at_hand && peer.keeps_exhibits(dossier) {
             match peer.fetch_with(Effort::Nearby, dossier, exhibit).await {
                 Ok(()) | Err(Error::NoHolder) => {}
                 Err(error) => return Err(error),

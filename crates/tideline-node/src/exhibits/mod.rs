@@ -3,15 +3,18 @@
 
 mod blob;
 mod fetching;
+mod freeing;
 mod holders;
+mod intake;
 mod keeping;
 mod search;
 mod serving;
 mod state;
 mod wire;
 
-pub use blob::ExhibitReader;
+pub use blob::{ExhibitReader, Segments, blob_id};
 pub use holders::Availability;
+pub use intake::Intake;
 pub(crate) use keeping::keep_exhibits;
 pub(crate) use serving::Upload;
 pub(crate) use state::Transfers;

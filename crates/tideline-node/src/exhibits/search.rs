@@ -1,6 +1,6 @@
 //! Asking members which exhibits they hold.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use rand::seq::SliceRandom;
 use tideline_core::{Attachment, Key, OpId};
@@ -13,7 +13,7 @@ use tokio::{
 
 use super::{
     blob::blob_id,
-    wire::{self, Request},
+    wire::{self, Holding, Request},
 };
 use crate::{Peer, limits};
 
@@ -58,7 +58,7 @@ impl Search {
         self
     }
 
-    /// The next member who says that they hold it, unless all have been asked. Cancel-safe.
+    /// The next member who says that they hold some of it, unless all have been asked. Cancel-safe.
     pub async fn next(&mut self) -> Option<Key> {
         loop {
             tokio::select! {
@@ -81,7 +81,7 @@ impl Search {
     fn ask(&mut self, key: Key) {
         let (peer, dossier, blob) = (self.peer.clone(), self.dossier, self.blob);
         self.questions.spawn(async move {
-            peer.ask_holdings(dossier, key, &[blob]).await?.contains(&blob).then_some(key)
+            (peer.ask_holdings(dossier, key, &[blob]).await? != [Holding::Nothing]).then_some(key)
         });
     }
 }
@@ -98,7 +98,7 @@ impl Peer {
                 let mut holds_all = true;
                 for some in blobs.chunks(limits::BLOBS_PER_QUESTION) {
                     let held = peer.ask_holdings(dossier, key, some).await?;
-                    holds_all &= some.iter().all(|blob| held.contains(blob));
+                    holds_all &= held.iter().all(|&it| it == Holding::Whole);
                 }
                 holds_all.then_some(key)
             }));
@@ -114,19 +114,20 @@ impl Peer {
         others.partition(|key| connected.contains(key) || likely.contains(key))
     }
 
-    /// Those of `blobs` that a member says they hold, if they answer.
+    /// How much of each of `blobs` a member says they hold, if they answer.
     async fn ask_holdings(
         &self,
         dossier: OpId,
         key: Key,
         blobs: &[BlobId],
-    ) -> Option<BTreeSet<BlobId>> {
+    ) -> Option<Vec<Holding>> {
         let mut asked = self.ask_about_exhibits(dossier, key, Request::Holds(blobs.into())).await?;
         let answer = timeout(limits::HOLDER_PATIENCE, asked.receiver.receive(blobs.len())).await;
         let answer = answer.ok()?.ok()?.filter(|answer| answer.len() == blobs.len())?;
-        let held = Vec::from_iter(blobs.iter().zip(answer).map(|(&blob, byte)| (blob, byte == 1)));
-        self.note_holdings(dossier, key, held.clone()).await;
-        Some(held.into_iter().filter_map(|(blob, is_held)| is_held.then_some(blob)).collect())
+        let holdings = Vec::from_iter(answer.into_iter().map(Holding::decode));
+        let held = blobs.iter().zip(&holdings).map(|(&blob, &it)| (blob, it == Holding::Whole));
+        self.note_holdings(dossier, key, held.collect()).await;
+        Some(holdings)
     }
 
     /// Sends a request to a member, who is dialled if need be.

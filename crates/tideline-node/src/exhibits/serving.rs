@@ -1,15 +1,15 @@
 //! Answering a member's requests about exhibits. Nobody else is told or sent anything.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tideline_core::{Digest, Key, OpId};
 use tideline_net::{FrameReceiver, FrameSender};
-use tideline_store::blobs::{Blob, BlobId};
+use tideline_store::blobs::{BlobId, Condition};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    blob::{blob_id, on_disk},
-    wire::{self, REQUEST_BYTES, Request, STORED},
+    blob::{Segments, blob_id, on_disk},
+    wire::{self, Holding, LACKING, REQUEST_BYTES, Request, STORED},
 };
 use crate::{OpenDossier, Peer, limits};
 
@@ -42,20 +42,37 @@ impl Upload {
         let frame = timeout(limits::HELLO_PATIENCE, receiver.receive(REQUEST_BYTES)).await;
         match Request::decode(&frame.ok()?.ok()??).ok()? {
             Request::Holds(asked) => {
-                let (peer, dossier, blobs) =
-                    (self.peer.clone(), self.dossier, self.peer.blobs(self.dossier));
-                // In the other order, a blob could be freed between the two looks.
-                let holds =
-                    move |id| peer.0.transfers.fetch(dossier, id).is_none() && blobs.contains(id);
-                let look = move || Ok(asked.into_iter().map(|id| holds(id).into()).collect());
+                let (peer, dossier) = (self.peer.clone(), self.dossier);
+                if !peer.predecessors(dossier).is_empty() {
+                    self.inherit_listed(&asked).await?;
+                }
+                let look =
+                    move || Ok(asked.iter().map(|&id| holding(&peer, dossier, id) as u8).collect());
                 sender.send(on_disk::<Vec<u8>>(look).await.ok()?).await.ok()
             }
-            Request::Send { exhibit, first_segment } => {
+            Request::Prove { blob, challenge } => {
+                let (peer, dossier) = (self.peer.clone(), self.dossier);
+                let open = move || match holding(&peer, dossier, blob) {
+                    Holding::Whole => peer.blobs(dossier).open(blob),
+                    Holding::Nothing | Holding::Part => Ok(None),
+                };
+                let segments = Segments::of(on_disk(open).await.ok()??);
+                for segment in 0..blob.segments() {
+                    self.send(segments.respond(segment, challenge).await.ok()??, &mut sender)
+                        .await?;
+                }
+                Some(())
+            }
+            Request::Send { exhibit, segments: wanted } => {
                 sender.set_priority(PRIORITY);
-                let (id, blob) = self.open(exhibit).await?;
+                let (id, segments) = self.open(exhibit).await?;
+                wanted.iter().all(|run| run.end <= id.segments()).then_some(())?;
                 let sending = async {
-                    for segment in first_segment..id.segments() {
-                        self.send(&blob, segment, &mut sender).await?;
+                    for segment in wanted.into_iter().flatten() {
+                        let proven = segments.get(segment).await;
+                        let proven = proven
+                            .inspect_err(|error| tracing::warn!(%error, "an exhibit was not sent"));
+                        self.send(proven.ok()?.unwrap_or(LACKING.into()), &mut sender).await?;
                     }
                     let last = timeout(limits::EXHIBIT_LAST_WORD, receiver.receive(STORED.len()));
                     (last.await.ok()?.ok()?? == STORED).then_some(())
@@ -76,21 +93,30 @@ impl Upload {
         }
     }
 
-    /// The blob of an exhibit, if an edit that counts names it and it is here.
-    async fn open(&self, exhibit: Digest) -> Option<(BlobId, Arc<Blob>)> {
+    /// What is here of an exhibit, if an edit that counts names it.
+    async fn open(&self, exhibit: Digest) -> Option<(BlobId, Segments)> {
         self.peer.await_mail(self.dossier).await;
         let look_up = move |open: &mut OpenDossier| open.dossier().now().exhibit(exhibit);
         let id = blob_id(&self.peer.with(self.dossier, look_up).await.ok()??.attachment);
-        let blobs = self.peer.blobs(self.dossier);
-        Some((id, Arc::new(on_disk(move || blobs.open(id)).await.ok()??)))
+        Some((id, Segments::open(&self.peer, self.dossier, id).await.ok()??))
     }
 
-    async fn send(&self, blob: &Arc<Blob>, segment: u32, sender: &mut FrameSender) -> Option<()> {
-        let blob = blob.clone();
-        let proven = on_disk(move || blob.prove(segment)).await;
-        let proven = proven.inspect_err(|error| tracing::warn!(%error, "an exhibit was not sent"));
+    /// Has a dossier that was made by a move share the old one's files of those blobs that it lists.
+    async fn inherit_listed(&self, asked: &[BlobId]) -> Option<()> {
+        let (peer, dossier) = (self.peer.clone(), self.dossier);
+        let copy = peer.with(dossier, |open| open.dossier().clone()).await.ok()?;
+        let asked = BTreeSet::from_iter(asked.iter().copied());
+        let inherit = move || {
+            let listed = copy.now().exhibits().into_iter().map(|it| blob_id(&it.attachment));
+            listed.filter(|id| asked.contains(id)).for_each(|id| _ = peer.inheriting(dossier, id));
+            Ok(())
+        };
+        on_disk(inherit).await.ok()
+    }
+
+    async fn send(&self, frame: Vec<u8>, sender: &mut FrameSender) -> Option<()> {
         self.is_for_member().then_some(())?;
-        timeout(limits::EXHIBIT_STALL, sender.send(proven.ok()?)).await.ok()?.ok()
+        timeout(limits::EXHIBIT_STALL, sender.send(frame)).await.ok()?.ok()
     }
 
     /// Resolves soon after the asker has ceased to be a member.
@@ -102,6 +128,16 @@ impl Upload {
 
     fn is_for_member(&self) -> bool {
         is_served(&self.peer, self.dossier, self.remote)
+    }
+}
+
+fn holding(peer: &Peer, dossier: OpId, id: BlobId) -> Holding {
+    // In the other order, a blob could be freed between the two looks.
+    let is_in_use = peer.0.transfers.fetch(dossier, id).is_some();
+    match peer.blobs(dossier).condition(id) {
+        Condition::Absent => Holding::Nothing,
+        Condition::Whole if !is_in_use => Holding::Whole,
+        _ => Holding::Part,
     }
 }
 

@@ -21,11 +21,11 @@ pub(crate) struct Transfers {
     pub(crate) keeping_changed: Notify,
 }
 
-/// One blob that is being fetched or freed, however many callers want it. It is offered to nobody.
+/// One blob that is being fetched or freed, however many callers want it. Nobody may rely on it.
 #[derive(Default)]
 pub(super) struct Fetch {
     /// Held by the one caller that writes to the blob.
-    pub turn: tokio::sync::Mutex<()>,
+    pub turn: Arc<tokio::sync::Mutex<()>>,
     pub received_bytes: AtomicU64,
 }
 

@@ -1,6 +1,8 @@
 //! The frames of a stream about exhibits. The asker sends a header that names the dossier, and then
 //! one [`Request`].
 
+use std::ops::Range;
+
 use tideline_core::{
     Digest, Malformed, OpId,
     codec::{Put, Reader},
@@ -15,6 +17,23 @@ const TAG: u8 = 0x84;
 pub(super) const REQUEST_BYTES: usize = 8 + 40 * limits::BLOBS_PER_QUESTION;
 /// What the asker sends once a whole blob is durable on its disk.
 pub(super) const STORED: &[u8] = b"stored";
+/// What a holder sends in place of a segment that is missing or damaged there.
+pub(super) const LACKING: &[u8] = b"lacking";
+
+/// How much of a blob a member says that they hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Holding {
+    Nothing = 0,
+    Whole = 1,
+    /// Some segments, or a copy on which nobody may rely because it is being freed.
+    Part = 2,
+}
+
+impl Holding {
+    pub fn decode(byte: u8) -> Self {
+        [Self::Whole, Self::Part].into_iter().find(|&it| it as u8 == byte).unwrap_or(Self::Nothing)
+    }
+}
 
 pub(super) fn header(dossier: OpId) -> Vec<u8> {
     [&[TAG][..], &dossier.0].concat()
@@ -26,10 +45,13 @@ pub(super) fn decode_header(frame: &[u8]) -> Option<OpId> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Request {
-    /// Which of these do you hold? The answer is one frame, with a byte of 0 or 1 for each.
+    /// Which of these do you hold? The answer is one frame, with a [`Holding`] for each.
     Holds(Vec<BlobId>),
-    /// Send this exhibit from this segment on. The answer is a frame for each segment.
-    Send { exhibit: Digest, first_segment: u32 },
+    /// Send these runs of an exhibit's segments. The answer is a frame for each segment.
+    Send { exhibit: Digest, segments: Vec<Range<u32>> },
+    /// Read all of this blob now. The answer is a frame for each segment, with its hash under the
+    /// challenge, and it breaks off at the first that is not sound.
+    Prove { blob: BlobId, challenge: [u8; 32] },
 }
 
 impl Request {
@@ -40,10 +62,18 @@ impl Request {
                 out.put_byte(0);
                 out.put_list(blobs, encode_blob);
             }
-            Self::Send { exhibit, first_segment } => {
+            Self::Send { exhibit, segments } => {
                 out.put_byte(1);
                 out.put(&exhibit.0);
-                out.put_number(*first_segment);
+                out.put_list(segments, |run, out| {
+                    out.put_number(run.start);
+                    out.put_number(run.end);
+                });
+            }
+            Self::Prove { blob, challenge } => {
+                out.put_byte(2);
+                encode_blob(blob, &mut out);
+                out.put(challenge);
             }
         }
         out
@@ -53,7 +83,13 @@ impl Request {
         let mut from = Reader::new(frame);
         let request = match from.byte()? {
             0 => Self::Holds(from.list(limits::BLOBS_PER_QUESTION, "a question", decode_blob)?),
-            1 => Self::Send { exhibit: Digest::decode(&mut from)?, first_segment: from.number()? },
+            1 => Self::Send {
+                exhibit: Digest::decode(&mut from)?,
+                segments: from.list(limits::RUNS_PER_REQUEST, "a request", |from| {
+                    Ok::<_, Malformed>(from.number()?..from.number()?)
+                })?,
+            },
+            2 => Self::Prove { blob: decode_blob(&mut from)?, challenge: from.array()? },
             _ => return Err(Malformed::Unknown("request about exhibits")),
         };
         from.finish().map(|()| request)

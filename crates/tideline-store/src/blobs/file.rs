@@ -2,19 +2,31 @@
 
 use std::{
     fs::{self, File},
-    io::ErrorKind,
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
-use bao_tree::io::{EncodeError, outboard::PreOrderOutboard, sync::encode_ranges_validated};
-use positioned_io::Slice;
+use bao_tree::io::{
+    EncodeError,
+    outboard::PreOrderOutboard,
+    sync::{encode_ranges_validated, outboard},
+};
+use positioned_io::{Cursor, Slice};
 use ring::aead::Aad;
 
-use super::id::{self, BlobId, BlobKey, PROVEN_SEGMENT_BYTES};
-use crate::error::{At, Error};
+use super::id::{self, BlobId, BlobKey, PROVEN_SEGMENT_BYTES, TAG_BYTES};
+use crate::{
+    error::{At, Error},
+    files,
+};
 
 /// No blob is written into the last of the disk's space, which is left for edits.
 const RESERVED_BYTES: u64 = 256 << 20;
+pub(super) const DAMAGED_EXTENSION: &str = "damaged";
+/// The number of the error that a read of a bad sector gives.
+const EIO: i32 = 5;
 
 /// A blob that is open for reading.
 #[derive(Debug)]
@@ -23,23 +35,39 @@ pub struct Blob {
     pub(super) file: File,
     /// Where it is once it is whole.
     pub(super) path: PathBuf,
+    /// Whether it was whole when it was opened, and no damage has been met since.
+    seems_whole: AtomicBool,
 }
 
 impl Blob {
-    pub(super) fn new(id: BlobId, file: File, path: PathBuf) -> Self {
-        Self { id, file, path }
+    pub(super) fn whole(id: BlobId, file: File, path: PathBuf) -> Self {
+        Self { id, file, path, seems_whole: AtomicBool::new(true) }
+    }
+
+    pub(super) fn unfinished(id: BlobId, file: File, path: PathBuf) -> Self {
+        Self { id, file, path, seems_whole: AtomicBool::new(false) }
     }
 
     /// A segment with the hashes that prove it, for [`Download::receive`](super::Download::receive).
     ///
-    /// If the segment is damaged, the blob becomes a partial download, so that it is offered to
-    /// nobody until it has been mended.
+    /// Damage to the hash tree is put right. If the segment itself is damaged, the blob no longer
+    /// counts as whole until it has been mended, though its other segments can still be read.
     pub fn prove(&self, segment: u32) -> Result<Vec<u8>, Error> {
-        self.read(segment)?.ok_or_else(|| {
+        if let Some(proven) = self.read(segment)? {
+            return Ok(proven);
+        }
+        if self.seems_whole.swap(false, Ordering::Relaxed) {
+            if self.rebuild_tree(&self.path).is_ok_and(|is_rebuilt| is_rebuilt)
+                && let Some(proven) = self.read(segment)?
+            {
+                self.seems_whole.store(true, Ordering::Relaxed);
+                return Ok(proven);
+            }
             // This fails if another reader has met the damage first.
-            _ = fs::rename(&self.path, partial_path(&self.path));
-            Error::BlobDamaged
-        })
+            _ = fs::rename(&self.path, damaged_path(&self.path))
+                .and_then(|()| files::sync_parent(&self.path));
+        }
+        Err(Error::BlobDamaged)
     }
 
     /// A segment's part of the file.
@@ -60,12 +88,35 @@ impl Blob {
         let tree = hash_tree(self.id, &self.file);
         match encode_ranges_validated(&self.file, tree, &id::chunks_of(segment), &mut proven) {
             Ok(()) => Ok(Some(proven)),
-            Err(EncodeError::Io(error)) if error.kind() != ErrorKind::UnexpectedEof => {
-                Err(error).at(&self.path)
-            }
+            Err(EncodeError::Io(error)) if !is_damage(&error) => Err(error).at(&self.path),
             Err(_) => Ok(None),
         }
     }
+
+    /// Writes the hash tree afresh if the ciphertext still has the blob's hash, and says whether it
+    /// has. The file is now at `path`.
+    pub(super) fn rebuild_tree(&self, path: &Path) -> Result<bool, Error> {
+        let (tree, mut last_tag) = (self.id.tree(), [0; TAG_BYTES]);
+        // A download that has not reached the end is not worth hashing.
+        let ending = self.file.read_exact_at(&mut last_tag, tree.size() - TAG_BYTES as u64);
+        if ending.is_err() || last_tag == [0; TAG_BYTES] {
+            return Ok(false);
+        }
+        let mut rebuilt = PreOrderOutboard { root: self.id.hash.into(), tree, data: Vec::new() };
+        match outboard(Cursor::new(&self.file), tree, &mut rebuilt) {
+            Ok(hash) if hash == self.id.hash => {}
+            Err(error) if !is_damage(&error) => return Err(error).at(path),
+            _ => return Ok(false),
+        }
+        let file = File::options().write(true).open(path).at(path)?;
+        file.write_all_at(&rebuilt.data, tree.size()).and_then(|()| file.sync_data()).at(path)?;
+        Ok(true)
+    }
+}
+
+/// Whether a read failed because those bytes are gone.
+fn is_damage(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO)
 }
 
 /// The part of a blob's file that holds its hash tree.
@@ -77,6 +128,11 @@ pub(super) fn hash_tree<F>(id: BlobId, file: F) -> PreOrderOutboard<Slice<F>> {
 /// Where a blob is until it is whole.
 pub(super) fn partial_path(whole: &Path) -> PathBuf {
     whole.with_extension("part")
+}
+
+/// Where a blob that was whole is, from when damage is met until it is mended.
+pub(super) fn damaged_path(whole: &Path) -> PathBuf {
+    whole.with_extension(DAMAGED_EXTENSION)
 }
 
 /// Fails unless so many more bytes can be written to the file at `path`, and still leave the reserve.

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use bao_tree::{BaoTree, BlockSize, ChunkNum, ChunkRanges};
+use bao_tree::{BaoTree, BlockSize, ChunkNum, ChunkRanges, io::sync::DecodeResponseIter};
 use ring::aead::{AES_256_GCM, LessSafeKey, Nonce, UnboundKey};
 
 /// A segment is 256 of BLAKE3's chunks. The hash tree then takes 256 KiB for each GiB.
 const SEGMENT: BlockSize = BlockSize::from_chunk_log(8);
-const TAG_BYTES: usize = 16;
+pub(super) const TAG_BYTES: usize = 16;
 /// How much of the file is in each segment but the last.
 pub(super) const PLAINTEXT_BYTES: usize = SEGMENT.bytes() - TAG_BYTES;
 /// The most that a segment takes with its proof, which is a pair of hashes for each level of the tree.
@@ -31,6 +31,13 @@ impl BlobId {
     /// How much of the file is in its first `segments`.
     pub fn bytes_in(&self, segments: u32) -> u64 {
         self.size_bytes.min(u64::from(segments) * PLAINTEXT_BYTES as u64)
+    }
+
+    /// Whether these bytes are one of its segments, as [`Blob::prove`](super::Blob::prove) gives it.
+    pub fn is_proven(&self, segment: u32, proven: &[u8]) -> bool {
+        let chunks = chunks_of(segment);
+        let mut parts = DecodeResponseIter::new(self.hash.into(), self.tree(), proven, &chunks);
+        segment < self.segments() && parts.all(|part| part.is_ok())
     }
 
     /// The shape of the hash tree over its ciphertext.

@@ -11,10 +11,10 @@
 //! let (id, key) = ann.import(&b"a photograph"[..], 1000)?;
 //!
 //! let (source, mut download) = (ann.open(id)?.expect("she has it"), ben.download(id)?);
-//! while let Some(segment) = download.next_segment() {
-//!     download.receive(&source.prove(segment)?)?;
+//! for segment in download.missing().clone() {
+//!     download.receive(segment, &source.prove(segment)?)?;
 //! }
-//! download.finish()?;
+//! assert!(download.finish()?);
 //! assert_eq!(ben.open(id)?.expect("he has it").decrypt(0, &key)?, b"a photograph");
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -26,7 +26,7 @@ mod import;
 
 use std::{
     fs::{self, File},
-    io::Read,
+    io::{ErrorKind, Read},
     path::PathBuf,
 };
 
@@ -39,6 +39,19 @@ use crate::{
     error::{At, Error},
     files::{self, Draft},
 };
+
+/// How much of a blob is in a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// All of it, and no damage has been met.
+    Whole,
+    /// It was whole, and at least one segment has been found damaged.
+    Damaged,
+    /// A download has begun.
+    Partial,
+    /// Nothing.
+    Absent,
+}
 
 /// A folder of blobs.
 #[derive(Clone, Debug)]
@@ -78,11 +91,35 @@ impl Blobs {
     pub fn open(&self, id: BlobId) -> Result<Option<Blob>, Error> {
         let path = self.path(id);
         let file = files::if_present(File::open(&path)).at(&path)?;
-        Ok(file.map(|file| Blob::new(id, file, path)))
+        Ok(file.map(|file| Blob::whole(id, file, path)))
     }
 
-    /// Begins to receive a blob, or goes on from the first segment that an earlier attempt did not
-    /// leave intact.
+    /// How much of a blob is here, as far as is known without reading it.
+    pub fn condition(&self, id: BlobId) -> Condition {
+        let found = self.places(id).into_iter().find(|(_, path)| path.is_file());
+        found.map_or(Condition::Absent, |(condition, _)| condition)
+    }
+
+    /// Whether any blob here is known to be damaged.
+    pub fn has_damage(&self) -> bool {
+        let files = files::files_in(&self.directory).unwrap_or_default();
+        files.iter().any(|path| path.extension().is_some_and(|it| it == file::DAMAGED_EXTENSION))
+    }
+
+    /// Opens whatever is here of a blob, so that its sound segments can be read.
+    pub fn open_any(&self, id: BlobId) -> Result<Option<Blob>, Error> {
+        let [_, unfinished @ ..] = self.places(id);
+        let mut found = self.open(id)?;
+        for (_, path) in unfinished {
+            if found.is_none() {
+                let file = files::if_present(File::open(&path)).at(&path)?;
+                found = file.map(|file| Blob::unfinished(id, file, self.path(id)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Begins to receive a blob, or goes on with what an earlier attempt or damage has left intact.
     pub fn download(&self, id: BlobId) -> Result<Download, Error> {
         files::make_private_directory(&self.directory).at(&self.directory)?;
         Download::resume(id, self.path(id))
@@ -90,21 +127,31 @@ impl Blobs {
 
     /// Deletes a blob, and any part of it that has been downloaded.
     pub fn remove(&self, id: BlobId) -> Result<(), Error> {
-        let path = self.path(id);
-        for path in [file::partial_path(&path), path] {
+        for (_, path) in self.places(id) {
             files::if_present(fs::remove_file(&path)).at(&path)?;
         }
         Ok(())
     }
 
-    /// Has this folder share a blob with `other`, if it is there and not yet here.
+    /// Has this folder share what `other` has of a blob, if that is more than is here.
     pub fn share(&self, id: BlobId, other: &Self) -> Result<(), Error> {
-        if self.contains(id) || !other.contains(id) {
+        let places = self.places(id).into_iter().zip(other.places(id));
+        let mut better = places.take_while(|((_, here), _)| !here.is_file());
+        let Some(((_, here), (_, there))) = better.find(|(_, (_, there))| there.is_file()) else {
             return Ok(());
-        }
-        let path = self.path(id);
+        };
         files::make_private_directory(&self.directory).at(&self.directory)?;
-        fs::hard_link(other.path(id), &path).and_then(|()| files::sync_parent(&path)).at(&path)
+        match fs::hard_link(there, &here) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            linked => linked.and_then(|()| files::sync_parent(&here)).at(&here),
+        }
+    }
+
+    /// Where a blob is in each condition, the best first.
+    fn places(&self, id: BlobId) -> [(Condition, PathBuf); 3] {
+        let path = self.path(id);
+        let (damaged, partial) = (file::damaged_path(&path), file::partial_path(&path));
+        [(Condition::Whole, path), (Condition::Damaged, damaged), (Condition::Partial, partial)]
     }
 
     fn path(&self, id: BlobId) -> PathBuf {

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 use tideline_store::{
     Error,
-    blobs::{BlobId, BlobKey, Blobs, Download},
+    blobs::{BlobId, BlobKey, Blobs, Condition, Download},
 };
 
 /// How much of a file is in one segment.
@@ -37,8 +37,8 @@ impl Holder {
     /// Gives `download` up to so many segments, and says how many it wanted.
     fn send(&self, id: BlobId, download: &mut Download, most: usize) -> usize {
         let blob = self.blobs.open(id).unwrap().unwrap();
-        let mut send_next = || download.next_segment().map(|it| download.receive(&blob.prove(it)?));
-        std::iter::from_fn(&mut send_next).take(most).map(Result::unwrap).count()
+        let wanted = download.missing().clone().into_iter().take(most);
+        wanted.map(|it| download.receive(it, &blob.prove(it)?)).map(Result::unwrap).count()
     }
 
     fn flip_bit(&self, offset: u64) {
@@ -77,7 +77,7 @@ fn a_segment_that_is_altered_cut_short_or_out_of_turn_is_refused() {
     let (blob, mut download) =
         (ann.blobs.open(id).unwrap().unwrap(), ben.blobs.download(id).unwrap());
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    while let Some(segment) = download.next_segment() {
+    for segment in 0..3 {
         let genuine = blob.prove(segment).unwrap();
         let mut lies = vec![genuine[..genuine.len() - 1].to_vec(), Vec::new()];
         lies.push(blob.prove((segment + 1) % 3).unwrap());
@@ -87,38 +87,59 @@ fn a_segment_that_is_altered_cut_short_or_out_of_turn_is_refused() {
             lies.push(altered);
         }
         for lie in lies {
-            assert!(matches!(download.receive(&lie), Err(Error::FalseSegment)));
+            assert!(!id.is_proven(segment, &lie));
+            assert!(matches!(download.receive(segment, &lie), Err(Error::FalseSegment)));
         }
-        download.receive(&genuine).unwrap();
+        assert!(id.is_proven(segment, &genuine));
+        download.receive(segment, &genuine).unwrap();
     }
     download.finish().unwrap();
     assert!(ben.read(id, &key).unwrap() == file);
 }
 
 #[test]
-fn a_download_goes_on_from_the_first_segment_that_is_not_intact() {
+fn a_download_goes_on_with_the_segments_that_are_not_intact() {
     let (ann, ben, file) = (Holder::new(), Holder::new(), noise(6 * SEGMENT));
     let (id, key) = ann.blobs.import(&file[..], u64::MAX).unwrap();
     ann.send(id, &mut ben.blobs.download(id).unwrap(), 4);
-    assert_eq!(ben.blobs.download(id).unwrap().next_segment(), Some(4));
+    assert_eq!(ben.blobs.download(id).unwrap().missing().first(), Some(&4));
     ben.flip_bit(2 * SEGMENT as u64 + 100);
 
     let mut download = ben.blobs.download(id).unwrap();
-    assert_eq!(ann.send(id, &mut download, usize::MAX), 4);
+    assert_eq!(ann.send(id, &mut download, usize::MAX), 3);
     download.finish().unwrap();
     assert!(ben.read(id, &key).unwrap() == file);
 }
 
 #[test]
-fn damage_anywhere_is_noticed_and_the_blob_is_no_longer_offered() {
+fn damage_to_any_segment_is_noticed_and_costs_only_that_segment() {
     let file = noise(3 * SEGMENT);
-    // The last of these is in the hash tree.
-    for offset in [0, SEGMENT + 20, 3 * SEGMENT + 47, 3 * SEGMENT + 48 + 100] {
+    for offset in [0, SEGMENT + 20, 3 * SEGMENT + 47] {
         let ann = Holder::new();
         let (id, key) = ann.blobs.import(&file[..], u64::MAX).unwrap();
         ann.flip_bit(offset as u64);
         assert!(matches!(ann.read(id, &key), Err(Error::BlobDamaged)), "{offset}");
         assert!(!ann.blobs.contains(id) && ann.files().len() == 1);
+        assert_eq!(ann.blobs.condition(id), Condition::Damaged);
+        let rest = ann.blobs.open_any(id).unwrap().unwrap();
+        assert_eq!((0..3).filter(|&segment| rest.prove(segment).is_ok()).count(), 2);
+        assert_eq!(ann.blobs.download(id).unwrap().missing().len(), 1);
+    }
+}
+
+#[test]
+fn a_damaged_hash_tree_is_rebuilt_from_the_content() {
+    let file = noise(3 * SEGMENT);
+    for (offset, was_set_aside) in [(0, false), (100, false), (127, true)] {
+        let ann = Holder::new();
+        let (id, key) = ann.blobs.import(&file[..], u64::MAX).unwrap();
+        let (path, sound) = (ann.files().remove(0), fs::read(&ann.files()[0]).unwrap());
+        ann.flip_bit(3 * SEGMENT as u64 + 48 + offset);
+        if was_set_aside {
+            fs::rename(&path, path.with_extension("part")).unwrap();
+            assert!(ann.blobs.download(id).unwrap().finish().unwrap());
+        }
+        assert!(ann.read(id, &key).unwrap() == file && fs::read(path).unwrap() == sound);
     }
 }
 

@@ -1,0 +1,11 @@
+# An exhibit stayed behind unless its holder ran `follow` to the end
+
+**How it showed.** In the story `lost/exhibit_stays_behind_without_follow`, its only holder came to the new dossier by a ticket, and nobody could open it there.
+
+**Cause.** Only the last step of `follow` linked the files across.
+
+**Fix.** Whenever an exhibit that a dossier lists is listed, read or asked for, it is looked for in the dossiers that were moved there. Freeing it takes their link too, or no space would be freed.
+
+**Cost.** A look at the summaries for each exhibit that is not here.
+
+**Test.** `exhibits::an_exhibit_follows_a_move_though_its_holder_comes_by_a_ticket`. Only the story was seen to fail without the fix.

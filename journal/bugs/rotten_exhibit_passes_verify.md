@@ -1,0 +1,11 @@
+# A rotten exhibit passed `verify`
+
+**How it showed.** In the story `wrong/rotten_exhibit_passes_verify`, `verify` passed, and a failed `fetch` blamed absent colleagues.
+
+**Cause.** `verify` read only the graph, and a damaged blob got the same name as a half-fetched one.
+
+**Fix.** `verify` reads every exhibit that is here. A blob in which damage is met is named `.damaged` until it is mended or destroyed, and `status`, `exhibits` and `fetch` say so. Nothing reads the exhibits unasked; the nightly backup reads them all.
+
+**Cost.** `verify` takes as long as reading the exhibits.
+
+**Test.** `exhibits::verify_finds_a_rotten_exhibit_which_is_reported_until_a_backup_mends_it`. Only the story was seen to fail without the fix.
