@@ -32,6 +32,7 @@ mod moving;
 mod network;
 mod permissions;
 mod problem;
+mod queues;
 mod reachability;
 mod sealing;
 mod server;

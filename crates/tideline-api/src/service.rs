@@ -4,20 +4,24 @@ use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tideline_core::{Author, Dossier, Key, Op, OpId, Permissions, Refusal, Role, graph::Name};
+use tideline_core::{
+    Author, Dossier, Key, Op, OpId, Permissions, Refusal, Role,
+    graph::{Cut, Name},
+};
 use tideline_node::{Error, OpenDossier, Peer, Summary};
 use tideline_store::Records;
-use tokio::sync::{Mutex, Semaphore};
 use utoipa::ToSchema;
 
 use crate::{
-    Damage, Problem, content::surveys::Surveys, entry::EntryCodes, lookup, metrics::Metrics,
-    network::Activity, permissions::quotas,
+    Damage, Problem,
+    content::surveys::Surveys,
+    entry::EntryCodes,
+    lookup,
+    metrics::Metrics,
+    network::Activity,
+    permissions::quotas,
+    queues::{Queue, Queues},
 };
-
-/// How many views are worked out at once. Each keeps a version of a dossier in memory, and a limit
-/// that is well above the number of cores lets a quick view pass slow ones.
-const CONCURRENT_VIEWS: usize = 16;
 
 /// A peer, ready to be asked things. Clones are the same service.
 #[derive(Clone)]
@@ -27,25 +31,23 @@ pub struct Service {
     pub(crate) metrics: Metrics,
     pub(crate) entry_codes: Arc<EntryCodes>,
     pub(crate) surveys: Surveys,
-    views: Arc<Semaphore>,
-    /// Held from planning on a copy until the plan is signed.
-    pub(crate) planning: Arc<Mutex<()>>,
+    pub(crate) queues: Queues,
+    /// For slow work that reads no text.
+    general_queue: Arc<Queue>,
 }
 
 impl Service {
     /// Serves this peer. It stays offline until [`Service::go_online`], or a request that needs the
     /// network.
     pub fn new(peer: Peer) -> Self {
-        let views = Arc::new(Semaphore::new(CONCURRENT_VIEWS));
-        let (activity, planning) = (Arc::default(), Arc::default());
         Self {
             peer,
-            activity,
+            activity: Arc::default(),
             metrics: Metrics::default(),
             entry_codes: Arc::default(),
             surveys: Surveys::default(),
-            views,
-            planning,
+            queues: Queues::default(),
+            general_queue: Arc::default(),
         }
     }
 
@@ -90,32 +92,40 @@ impl Service {
         answer: impl FnOnce(&Dossier) -> Result<R, Problem> + Send + 'static,
     ) -> Result<Response, Problem> {
         let copy = self.copy(dossier).await?;
-        self.aside(move || answer(&copy).map(R::into_response)).await?
+        self.queues.of(copy.id()).run(move || answer(&copy).map(R::into_response)).await?
     }
 
-    /// Plans some edits on a copy of a dossier, and then signs them. One plan is made at a time, so
-    /// that a request which is sent twice sees the outcome of the first.
+    /// Plans some edits on a copy of a dossier, and then signs them as of that version: they do not
+    /// claim to have seen what arrived meanwhile. A dossier has one plan made at a time, so that a
+    /// request which is sent twice sees the outcome of the first.
     pub(crate) async fn plan_and_sign<P: Send + 'static, T: Send + 'static>(
         &self,
         dossier: &str,
         plan: impl FnOnce(&Dossier) -> Result<P, Problem> + Send + 'static,
         sign: impl FnOnce(&mut Desk, P) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let _until_signed = self.planning.lock().await;
+        let queue = self.queues.of(self.find(dossier).await?);
+        let _until_signed = queue.planning.lock().await;
         let copy = |desk: &mut Desk| desk.require(Role::Editor).map(|()| desk.dossier().clone());
         let copy = self.with(dossier, copy).await?;
         let last = Op(copy.graph().end().0 - 1);
         let last_id = copy.graph().id(last);
-        let plan = self.aside(move || plan(&copy)).await??;
+        let counted = copy.now().counted_edits();
+        let plan = queue.run(move || plan(&copy)).await??;
         let carry_out = move |desk: &mut Desk| {
             desk.require(Role::Editor)?;
             // A plan refers to characters by handle, and loading a dossier afresh can change those.
+            // Nor may it build on work that has been excluded since.
             let graph = desk.dossier().graph();
-            if last >= graph.end() || graph.id(last) != last_id {
+            if last >= graph.end()
+                || graph.id(last) != last_id
+                || !desk.dossier().now().counted_edits().covers(&counted)
+            {
                 return Err(
                     crate::Kind::Conflict.because("the dossier has just changed", "try again")
                 );
             }
+            desk.planned_on = Some(counted);
             sign(desk, plan)
         };
         self.with(dossier, carry_out).await
@@ -146,20 +156,16 @@ impl Service {
         answer: impl FnOnce(&Dossier) -> Result<R, Problem> + Send + 'static,
     ) -> Result<Response, Problem> {
         let copy = self.whole_copy(dossier).await?;
-        self.aside(move || answer(&copy).map(R::into_response)).await?
+        self.queues.of(copy.id()).run(move || answer(&copy).map(R::into_response)).await?
     }
 
-    /// Runs slow work on a thread that neither a dossier nor another request is waiting for.
+    /// Runs slow work on a thread that no dossier is waiting for. Work whose cost follows a dossier's
+    /// text belongs in that dossier's own [`Queue`].
     pub(crate) async fn aside<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let permit = self.views.clone().acquire_owned().await.map_err(Problem::unexpected)?;
-        let work = move || {
-            let _until_done = permit;
-            work()
-        };
-        tokio::task::spawn_blocking(work).await.map_err(Problem::unexpected)
+        self.general_queue.run(work).await
     }
 
     /// Does something with a dossier, during which nothing else happens to it. Saves wait for it,
@@ -170,7 +176,7 @@ impl Service {
         work: impl FnOnce(&mut Desk) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         let (id, me) = (self.find(dossier).await?, self.peer.key());
-        self.peer.with(id, move |open| work(&mut Desk { open, me })).await?
+        self.peer.with(id, move |open| work(&mut Desk { open, me, planned_on: None })).await?
     }
 }
 
@@ -178,6 +184,8 @@ impl Service {
 pub(crate) struct Desk<'a> {
     pub open: &'a mut OpenDossier,
     me: Key,
+    /// The edits that counted when what is to be signed was planned, if that was on a copy.
+    planned_on: Option<Cut>,
 }
 
 /// Operations that are signed and durable.
@@ -224,7 +232,10 @@ impl Desk<'_> {
         &mut self,
         write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
     ) -> Result<T, Problem> {
-        Ok(self.open.sign(write)?)
+        Ok(self.open.sign(|author| {
+            self.planned_on.iter().for_each(|version| author.recorder().planned_on(version));
+            write(author)
+        })?)
     }
 
     /// The receipt for `op`, which was just signed.

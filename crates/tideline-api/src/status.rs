@@ -149,7 +149,11 @@ pub(crate) async fn status(
     };
     let (copy, circumstances) = service.with(&dossier, observe).await?;
     let surveys = service.surveys.clone();
-    service.aside(move || Json(survey(&copy, &surveys, circumstances, detail, reviewing))).await
+    service
+        .queues
+        .of(copy.id())
+        .run(move || Json(survey(&copy, &surveys, circumstances, detail, reviewing)))
+        .await
 }
 
 /// What a status says beyond the dossier itself.

@@ -16,6 +16,8 @@ pub const NEIGHBOURING_SENTENCES: usize = 3;
 pub const CHAINED_SENTENCES: usize = 64;
 /// If more doubts than this in one sentence need its wordings compared, it is marked without that.
 pub const DOUBTS_COMPARED: usize = 8;
+/// The most comparisons of one note with another in one sentence. Beyond that it stays marked.
+pub const NOTES_COMPARED: usize = 4096;
 /// The most moves that are followed back from one sentence.
 pub const MOVES_FOLLOWED: usize = 16;
 /// The most rivals whose wordings are read for one sentence. A choice brings up the rest.

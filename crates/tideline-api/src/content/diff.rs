@@ -7,9 +7,6 @@ use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
 
-/// Words in common between two changes are left alone if they are at least this long, or as long
-/// as the shorter change. Fewer are a coincidence, and keeping them would shred a rewritten passage.
-const MEANINGFUL_BYTES: usize = 40;
 /// Comparing words takes more than linear time where little is in common, so a longer run of
 /// changed lines is compared in about this many bytes at a time.
 const COMPARED_BYTES: usize = 256 << 10;
@@ -32,7 +29,7 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     let whole = Hunk { old: 0..old.len(), new: 0..new.len() };
     let changed_lines = compare(old, new, &whole, |text| text.split_inclusive('\n').collect());
     let parts = changed_lines.iter().flat_map(|lines| divide(old, new, lines));
-    parts.flat_map(|part| join_close(compare(old, new, &part, words))).collect()
+    parts.flat_map(|part| join_at_spaces(old, compare(old, new, &part, words))).collect()
 }
 
 /// The words that differ, however little lies between them.
@@ -114,14 +111,12 @@ fn is_letter(char: char) -> bool {
     char.is_alphanumeric() && !('\u{2e80}'..='\u{9fff}').contains(&char)
 }
 
-/// Joins hunks that have too little in common between them.
-fn join_close(hunks: Vec<Hunk>) -> Vec<Hunk> {
+/// Joins hunks that have only a space between them, so that a rewritten passage is one change. No
+/// word is ever taken into a hunk: its copy would undo a colleague's deletion of the original.
+fn join_at_spaces(old: &str, hunks: Vec<Hunk>) -> Vec<Hunk> {
     let mut joined = Vec::<Hunk>::new();
     for mut hunk in hunks {
-        while let Some(earlier) = joined.pop_if(|earlier| {
-            let common = hunk.old.start - earlier.old.end;
-            common < MEANINGFUL_BYTES.min(earlier.size()).min(hunk.size())
-        }) {
+        if let Some(earlier) = joined.pop_if(|it| &old[it.old.end..hunk.old.start] == " ") {
             hunk.old.start = earlier.old.start;
             hunk.new.start = earlier.new.start;
         }
@@ -154,6 +149,13 @@ mod tests {
         let (old, new) = ("Ben shall repair the roof for 400.", "Ben may repair the roof for 900.");
         assert_eq!(changes(old, new), [("shall", "may"), ("400", "900")]);
         assert_eq!(changes("租金是四百元。", "租金是九百元。"), [("四", "九")]);
+    }
+
+    #[test]
+    fn a_short_word_between_two_changes_is_not_typed_again() {
+        let (old, new) = ("He shall not terminate it.", "He should not determine it.");
+        assert_eq!(changes(old, new), [("shall", "should"), ("terminate", "determine")]);
+        assert_eq!(changes("Rent\tOwed", "Cost\tPaid"), [("Rent", "Cost"), ("Owed", "Paid")]);
     }
 
     #[test]

@@ -112,7 +112,8 @@ pub(crate) async fn move_dossier(
     Query(agreement): Query<Agreement>,
     Json(request): Json<Move>,
 ) -> Answer<Created> {
-    let _one_at_a_time = service.planning.lock().await;
+    let queue = service.queues.of(service.find(&dossier).await?);
+    let _one_at_a_time = queue.planning.lock().await;
     let (old, company) = service.plan_move(&dossier, request).await?;
     if agreement.shown.is_some_and(|shown| shown != company.outline()) {
         return Err(Kind::Conflict.because(

@@ -20,9 +20,9 @@ impl Context {
     pub async fn import(&self, dossier: &str, folder: &Path) -> Outcome {
         let existing: Vec<Document> = self.client.get(&within(dossier, "documents")).await?;
         let names = BTreeMap::from_iter(files_for(existing.iter()).into_iter().zip(&existing));
-        let mut documents = BTreeMap::new();
-        let (files, others): (Vec<_>, Vec<_>) =
-            visible_files(folder)?.into_iter().partition(|file| is_markdown(file));
+        let (mut documents, mut sources) = (BTreeMap::new(), BTreeMap::new());
+        let (visible, hidden) = files_in(folder)?;
+        let (files, others): (Vec<_>, Vec<_>) = visible.into_iter().partition(|it| is_markdown(it));
         for file in files {
             let relative = file.strip_prefix(folder).unwrap_or(&file);
             let stem = relative.to_str().map(|path| &path[..path.len() - EXTENSION.len()]);
@@ -34,7 +34,13 @@ impl Context {
                 self.console.warn(&format!("{file} was read as Windows-1252; check its accents"));
             }
             let bad_name = || file_problem(&file, &io::ErrorKind::InvalidData.into());
-            documents.insert(name.ok_or_else(bad_name)?.to_owned(), text);
+            let name = name.ok_or_else(bad_name)?.to_owned();
+            if let Some(other) = sources.insert(name.clone(), file.clone()) {
+                let (one, other) = (file.display(), other.display());
+                let cause = format!("{one} and {other} would both become the document {name:?}");
+                return Err(Kind::Conflict.because(cause, "nothing was saved; rename one of them"));
+            }
+            documents.insert(name, text);
         }
         if documents.is_empty() {
             let cause = format!("there is no Markdown in {}", folder.display());
@@ -43,6 +49,10 @@ impl Context {
         if let Some(first) = others.iter().min() {
             let (number, first) = (count(others.len(), "file"), first.display());
             self.console.warn(&format!("left out {number} not ending in .md, such as {first}"));
+        }
+        if let Some(first) = hidden.iter().filter(|it| is_markdown(it)).min() {
+            let hint = "a file whose name begins with a dot is not imported";
+            self.console.warn(&format!("left out {}: {hint}", first.display()));
         }
         let (path, import) = (within(dossier, "import"), Import { documents });
         let request = self.client.post(&path, &import);
@@ -83,15 +93,16 @@ fn is_markdown(file: &Path) -> bool {
     file.to_string_lossy().to_ascii_lowercase().ends_with(EXTENSION)
 }
 
-/// Leaves out hidden files and folders, and follows no link to a folder.
-fn visible_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
-    let (mut files, mut unvisited) = (Vec::new(), vec![folder.to_owned()]);
+/// The visible files, and then the hidden files and folders, which are not looked into. No link to a
+/// folder is followed.
+fn files_in(folder: &Path) -> Result<(Vec<PathBuf>, Vec<PathBuf>), Problem> {
+    let (mut files, mut hidden, mut unvisited) = (Vec::new(), Vec::new(), vec![folder.to_owned()]);
     while let Some(folder) = unvisited.pop() {
         let entries = fs::read_dir(&folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         for entry in entries.map_err(|error| file_problem(&folder, &error))? {
             let name = entry.file_name().to_string_lossy().into_owned();
             if name.starts_with('.') {
-                continue;
+                hidden.push(entry.path());
             } else if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
                 unvisited.push(entry.path());
             } else {
@@ -99,7 +110,7 @@ fn visible_files(folder: &Path) -> Result<Vec<PathBuf>, Problem> {
             }
         }
     }
-    Ok(files)
+    Ok((files, hidden))
 }
 
 /// A document could be named after a symbolic link in the folder, and so be written wherever that

@@ -120,3 +120,32 @@ fn an_import_that_a_removal_cuts_short_is_flagged_until_an_editor_accepts_it() -
     assert_eq!(warning_of_cat(&rob)?, "");
     Ok(())
 }
+
+#[test]
+fn an_import_refuses_two_files_that_lead_to_one_document() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, folder) = (founder(&sandbox)?, sandbox.path().join("folder"));
+    ann.run("edit d plan.md --at 0 --insert start")?;
+    std::fs::create_dir(&folder)?;
+    for name in ["plan.md", "plan.md.md"] {
+        std::fs::write(folder.join(name), name)?;
+    }
+    let refusal = ann.run("import d folder").err().context("a file was dropped")?.to_string();
+    assert!(refusal.contains("would both become the document"), "{refusal}");
+    assert_eq!(ann.run("cat d plan.md")?, "start");
+    Ok(())
+}
+
+#[test]
+fn a_word_that_a_colleague_deleted_stays_deleted_between_two_that_an_import_changed() -> Result<()>
+{
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    import(&sandbox, &ann, "The landlord shall not terminate the lease.")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ann.run("edit d transcript --at 18 --delete 4")?;
+    import(&sandbox, &dee, "The landlord should not determine the lease.")?;
+    ann.receive("d", &dee)?;
+    assert_eq!(ann.run("cat d transcript")?, "The landlord should determine the lease.");
+    Ok(())
+}

@@ -93,8 +93,12 @@ impl Catalogue {
                 }
                 if setting.needs_admin() {
                     // A seat that covers an edit has arrived before it, so this one never will be.
+                    // Later seats are left out, since a dossier that is loaded has them all already.
                     let seats = graph.ledger().seats_of(graph.author(op));
-                    if seats.iter().all(|seat| seat.role != Role::Admin) {
+                    if seats
+                        .iter()
+                        .all(|seat| seat.role != Role::Admin || graph.op_of(seat.grant) > op)
+                    {
                         return false;
                     }
                     self.admin_settings.push(op);

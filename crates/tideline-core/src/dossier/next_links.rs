@@ -94,7 +94,7 @@ impl View<'_> {
     }
 
     /// The edits that count, and what those reach by `prev`.
-    fn counted_edits(&self) -> Cut {
+    pub fn counted_edits(&self) -> Cut {
         let graph = self.graph();
         let mut edits = Cut::default();
         for (branch, _) in graph.branches() {

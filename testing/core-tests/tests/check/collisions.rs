@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, ops::Range};
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::{Collision, Dossier, Key, Op, Revision, Ruling, Survey, graph::Cut, limits};
+use tideline_core::{
+    Collision, Dossier, Edit, Key, Op, Revision, Ruling, Survey, graph::Cut, limits,
+};
 use tideline_core_tests::{
     delivery::{deliver, packs},
     office::Office,
@@ -39,10 +41,10 @@ pub fn meet<const N: usize>(mut writers: [&mut Writer; N]) -> Result<()> {
     Ok(())
 }
 
-type PortableCollision = (u32, u32, bool, Vec<(Vec<Key>, String)>);
+pub type PortableCollision = (u32, u32, bool, Vec<(Vec<Key>, String)>);
 
 /// All that is known of the collisions, in terms that mean the same on every replica.
-fn portable(dossier: &Dossier) -> Vec<PortableCollision> {
+pub fn portable(dossier: &Dossier) -> Vec<PortableCollision> {
     let collisions = dossier.collisions().into_iter().map(|it| {
         let wordings = it.wordings.into_iter().map(|one| (one.authors, one.text));
         (it.positions.start, it.positions.end, it.follows_exclusion, wordings.collect())
@@ -401,6 +403,40 @@ fn someone_collides_with_their_own_restored_backup() -> Result<()> {
         }
         meet([&mut ann, &mut backup])?;
         assert_eq!(outcomes(&ann)?, ["It cost 500 pounds.", "It cost 900 pounds."]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_fork_that_changes_no_text_alters_no_mark_whichever_side_arrives_first() -> Result<()> {
+    let clause = "The tenant shall not sublet the flat. ";
+    let [mut ann, mut bob, cy] = team(0, &format!("{PRICE} {clause}Pets are allowed."))?;
+    ann.type_over("400", "500")?;
+    let mut backup = ann.clone();
+    ann.type_over(" not", "")?;
+    backup.sign(&Edit::NewDocument { name: "diary".into() })?;
+    bob.type_over(clause, "")?;
+    let [one, other] = [[&ann, &backup, &bob], [&backup, &ann, &bob]].map(|order| {
+        let mut cy = cy.clone();
+        order.into_iter().try_for_each(|it| cy.hear(it)).map(|()| portable(&cy.dossier))
+    });
+    assert_eq!(one?, other?);
+    Ok(())
+}
+
+#[test]
+fn a_plan_is_no_witness_to_what_came_while_it_was_made_even_from_its_own_author() -> Result<()> {
+    for is_own in [false, true] {
+        let [mut ann, mut bob, _] = team(0, PRICE)?;
+        let version = ann.dossier.now().counted_edits();
+        let splice = ann.dossier.splice(ann.dossier.now().documents()[0].root, 8, 3)?;
+        if is_own { &mut ann } else { &mut bob }.type_over("400", "900")?;
+        ann.hear(&bob)?;
+        let mut author = ann.dossier.author(&ann.signer, 0);
+        author.recorder().planned_on(&version);
+        author.replace(&splice, "500")?;
+        author.seal()?.commit();
+        assert!(ann.wordings().concat().contains(&PRICES[1].into()), "{}", ann.text());
     }
     Ok(())
 }

@@ -119,6 +119,15 @@ impl Writer {
         Ok(())
     }
 
+    /// Restores all the excluded passages of a colleague.
+    pub fn restore_all(&mut self, of: &Self) -> Result<()> {
+        let plan = self.dossier.plan_restoration(&self.dossier.excluded_passages(of.signer.key()));
+        let mut author = self.dossier.author(&self.signer, 0);
+        author.restore(&plan)?;
+        author.seal()?.commit();
+        Ok(())
+    }
+
     pub fn hear(&mut self, other: &Self) -> Result<()> {
         let graph = other.dossier.graph();
         deliver(&mut self.dossier, &packs(graph, &mut Cut::default(), &graph.whole()), |_, _| {})

@@ -2,7 +2,8 @@
 //!
 //! Each deleted range is filed under the 64-character words at its ragged ends, and under the aligned
 //! blocks of words that make up its middle. So filing a range costs the logarithm of its length, and
-//! a lookup meets only deletions that touch the word asked about.
+//! a lookup meets only deletions that touch the word asked about. The range itself is kept once, with
+//! one small number for each of those places, since its author's quota charges it only once.
 
 use std::ops::Range;
 
@@ -34,12 +35,21 @@ pub(super) enum Manner {
     Backward,
 }
 
-/// The deletions that are filed in one place.
+/// Where a deletion is filed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Chain(u32);
+enum Place {
+    /// Part of this word.
+    Word(u32),
+    /// All the 2ᵏ words from word `index · 2ᵏ`, where k is the level.
+    Block { level: usize, index: u32 },
+}
 
-/// A deletion, and the index of the one that was filed in the same place before it.
-type Filed = (Deletion, Option<u32>);
+/// The deletions that are filed in one place, known by the index of the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Chain(Place, u32);
+
+/// A deletion, and for each of its places how far back the one before it there is, or zero for none.
+type Filed = (Deletion, Vec<u32>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Deletions {
@@ -84,7 +94,10 @@ impl Deletions {
     pub fn in_words(&self, chars: Range<Char>) -> impl Iterator<Item = (Chain, Range<Char>)> {
         (chars.start / 64..chars.end.div_ceil(64)).filter_map(move |word| {
             let last = (*self.words.get(word as usize)?)?;
-            Some((Chain(last), chars.start.max(word * 64)..chars.end.min((word + 1) * 64)))
+            Some((
+                Chain(Place::Word(word), last),
+                chars.start.max(word * 64)..chars.end.min((word + 1) * 64),
+            ))
         })
     }
 
@@ -93,36 +106,37 @@ impl Deletions {
         let Range { start, end } = chars;
         (6..).zip(&self.blocks).flat_map(move |(shift, blocks)| {
             (start >> shift..=(end - 1) >> shift).filter_map(move |block| {
-                let chain = Chain(*blocks.get(&block)?);
+                let chain =
+                    Chain(Place::Block { level: shift - 6, index: block }, *blocks.get(&block)?);
                 Some((chain, start.max(block << shift)..end.min((block + 1) << shift)))
             })
         })
     }
 
     /// The deletions of a chain, the latest first.
-    pub fn chain(&self, Chain(last): Chain) -> impl Iterator<Item = &Deletion> {
-        let at = |index: u32| &self.filed[index as usize];
-        std::iter::successors(Some(at(last)), move |it| it.1.map(at)).map(|(deletion, _)| deletion)
+    pub fn chain(&self, Chain(place, last): Chain) -> impl Iterator<Item = &Deletion> {
+        let earlier = move |&index: &u32| {
+            let (deletion, distances) = &self.filed[index as usize];
+            let (_, &distance) = deletion.places().zip(distances).find(|it| it.0 == place)?;
+            (distance > 0).then(|| index - distance)
+        };
+        std::iter::successors(Some(last), earlier).map(|index| &self.filed[index as usize].0)
     }
 
     fn file(&mut self, deletion: &Deletion) {
-        let Range { start, end } = deletion.chars;
-        let mut word = start / 64;
-        while word < end.div_ceil(64) {
-            let index = self.filed.len() as u32;
-            let earlier = if start <= word * 64 && word < end / 64 {
-                let level = word.trailing_zeros().min((end / 64 - word).ilog2()) as usize;
+        let last = self.filed.len() as u32;
+        let earlier = deletion.places().map(|place| match place {
+            Place::Word(word) => {
+                self.words.resize(self.words.len().max(word as usize + 1), None);
+                self.words[word as usize].replace(last)
+            }
+            Place::Block { level, index } => {
                 self.blocks.resize_with(self.blocks.len().max(level + 1), OrdMap::new);
-                let block = word >> level;
-                word += 1 << level;
-                self.blocks[level].insert(block, index)
-            } else {
-                word += 1;
-                self.words.resize(self.words.len().max(word as usize), None);
-                self.words[word as usize - 1].replace(index)
-            };
-            self.filed.push((deletion.clone(), earlier));
-        }
+                self.blocks[level].insert(index, last)
+            }
+        });
+        let distances = earlier.map(|it| it.map_or(0, |index| last - index)).collect();
+        self.filed.push((deletion.clone(), distances));
         self.filed.compact();
     }
 }
@@ -141,6 +155,21 @@ impl Deletion {
         let chars = self.chars.start.max(wanted.start)..self.chars.end.min(wanted.end);
         let first = || self.deleter_of(chars.start).min(self.deleter_of(chars.end - 1));
         (!chars.is_empty()).then(|| (chars.clone(), self.manner, first()))
+    }
+
+    fn places(&self) -> impl Iterator<Item = Place> {
+        let Range { start, end } = self.chars;
+        let mut next = start / 64;
+        std::iter::from_fn(move || {
+            let word = Some(next).filter(|&it| it < end.div_ceil(64))?;
+            if word * 64 < start || word >= end / 64 {
+                next += 1;
+                return Some(Place::Word(word));
+            }
+            let level = word.trailing_zeros().min((end / 64 - word).ilog2()) as usize;
+            next += 1 << level;
+            Some(Place::Block { level, index: word >> level })
+        })
     }
 
     fn deleter_of(&self, char: Char) -> Op {

@@ -207,21 +207,25 @@ impl Stretch<'_> {
     /// A sentence, out to the neighbours that a side had as one with it. That side's wording holds
     /// their words too, so a choice that replaced only the one sentence would repeat them.
     fn uncut(&self, excerpt: &Excerpt, sentence: usize, sides: &[Op]) -> Range<usize> {
-        let shares = |theirs: &BTreeSet<Char>, index: usize| {
-            let mut letters = excerpt.sentences[index].clone();
-            letters.any(|it| !is_space(excerpt.letters[it]) && theirs.contains(&excerpt.chars[it]))
-        };
         let reach = limits::NEIGHBOURING_SENTENCES - 1;
+        let near =
+            sentence.saturating_sub(reach)..excerpt.sentences.len().min(sentence + reach + 1);
+        // For each cell that shows a letter of one of those sentences, which of them that is.
+        let mut owners = vec![None; self.chars.len()];
+        for index in near {
+            let Range { start, end } = excerpt.sentences[index];
+            let Some(&first) = excerpt.chars[start..end].first() else { continue };
+            let shown = (self.cell_of(first)..self.chars.len()).filter(|&it| self.is_shown(it));
+            for (cell, &letter) in shown.zip(&excerpt.letters[start..end]) {
+                owners[cell] = (!is_space(letter)).then_some(index);
+            }
+        }
         let mut whole = sentence..sentence + 1;
         for reading in sides.iter().map(|&side| self.sight(side).reading()) {
             for cells in reading.sentences.iter().map(|it| &reading.cells[it.clone()]) {
-                let theirs = cells.iter().map(|&cell| self.chars[cell]).collect();
-                if shares(&theirs, sentence) {
-                    let shared = |index: &usize| shares(&theirs, *index);
-                    let before = (0..sentence).rev().take(reach);
-                    let after = (sentence + 1..excerpt.sentences.len()).take(reach);
-                    whole.start = before.filter(shared).fold(whole.start, usize::min);
-                    whole.end = after.filter(shared).fold(whole.end, |end, it| end.max(it + 1));
+                let shared = || cells.iter().filter_map(|&cell| owners[cell]);
+                if shared().any(|it| it == sentence) {
+                    whole = shared().fold(whole, |all, it| all.start.min(it)..all.end.max(it + 1));
                 }
             }
         }

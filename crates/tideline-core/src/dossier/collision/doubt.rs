@@ -3,6 +3,11 @@
 //! Such an author records all that they have seen, and then signs a doubt: a mark with no sides.
 //! The survey, which has no budget, reads the sentence as it was for them. The doubt keeps the
 //! sentence marked if it was a collision then, and means nothing if it was not.
+//!
+//! A doubt also keeps excluded work from clearing a mark. Whoever types after a colleague's mark or
+//! choice signs one, and whoever had seen a change that is now excluded is taken to have signed one.
+
+use std::collections::BTreeSet;
 
 use super::{
     change::{Cells, Change, overlap},
@@ -22,11 +27,28 @@ impl Inquiry<'_> {
     /// The doubts here that no choice has settled, each after its cell.
     pub fn doubts(&self) -> impl Iterator<Item = (usize, Op)> {
         let dossier = self.stretch.dossier;
-        self.stretch.notes.iter().copied().filter(move |&(cell, op)| {
-            self.surroundings.contains(&cell)
-                && dossier.sides_of(op).is_some_and(<[Op]>::is_empty)
-                && !dossier.is_settled(op)
-        })
+        let signed = self.stretch.notes.iter().copied().filter(move |&(cell, op)| {
+            self.surroundings.contains(&cell) && dossier.sides_of(op).is_some_and(<[Op]>::is_empty)
+        });
+        signed.chain(self.implied_doubts()).filter(|&(_, op)| !dossier.is_settled(op))
+    }
+
+    /// For each author, the edit before their first change here that had seen excluded work here.
+    fn implied_doubts(&self) -> Vec<(usize, Op)> {
+        let (stretch, graph) = (self.stretch, &self.stretch.dossier.graph);
+        if stretch.is_crowded || self.contributions.iter().all(|it| it.first_excluded.is_none()) {
+            return Vec::new();
+        }
+        let mut rows = Vec::from_iter(stretch.rows_in(&self.cells).filter(|it| it.counts));
+        rows.sort_by_cached_key(|it| (it.seq, graph.id(it.op), it.cells.start));
+        let (mut authors, contributions) = (BTreeSet::new(), stretch.contributions(&self.cells));
+        rows.retain(|it| {
+            !authors.contains(&graph.author(it.op))
+                && stretch.sight(it.op).sees_excluded(&contributions)
+                && authors.insert(graph.author(it.op))
+        });
+        let firsts = rows.iter().filter_map(|it| it.during(it.seq..it.seq + 1));
+        firsts.filter_map(|it| Some((it.cells.start, graph.prev(it.op)?))).collect()
     }
 
     /// The sides of the collisions that doubters typed in, if any did. This needs a wide stretch.

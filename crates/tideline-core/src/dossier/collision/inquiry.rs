@@ -10,6 +10,9 @@ use super::{
 };
 use crate::{Char, Dossier, Edit, Fingerprint, Op, graph::Effect, limits};
 
+/// About the steps that it takes to find where a move has led.
+const MOVE_STEPS: usize = 512;
+
 /// One sentence within a stretch that holds at least its surroundings.
 pub(super) struct Inquiry<'a> {
     pub stretch: &'a Stretch<'a>,
@@ -127,20 +130,36 @@ impl<'a> Inquiry<'a> {
     }
 
     /// The marks here that no choice has settled, but for doubts, and for marks that have left with a
-    /// sentence that was moved.
+    /// sentence that was moved. If there are too many of both to compare, none has left.
     pub fn open_marks(&self) -> Vec<Op> {
         let dossier = self.stretch.dossier;
-        let mut marks = Vec::from_iter(self.stretch.notes.iter().filter(|&&(cell, op)| {
-            self.own.contains(&cell)
-                && dossier.sides_of(op).is_some_and(|sides| !sides.is_empty())
-                && !dossier.is_settled(op)
-        }));
-        if !marks.is_empty() {
+        let mut marks = Vec::from_iter(self.unsettled_marks());
+        if !marks.is_empty() && marks.len() * self.moves_away().count() <= limits::NOTES_COMPARED {
             for (source, cut) in self.departures() {
                 marks.retain(|(cell, op)| !source.contains(cell) || !dossier.had_seen(cut, *op));
             }
         }
-        marks.into_iter().map(|&(_, op)| op).collect()
+        marks.into_iter().map(|(_, op)| op).collect()
+    }
+
+    /// Whether it has an open mark, unless that takes more steps to tell than the reader has left.
+    pub fn has_open_mark(&self, reader: &mut Reader) -> Option<bool> {
+        let moves = self.unsettled_marks().next().map_or(0, |_| self.moves_away().count());
+        reader.spend(moves * MOVE_STEPS)?;
+        Some(!self.open_marks().is_empty())
+    }
+
+    fn unsettled_marks(&self) -> impl Iterator<Item = (usize, Op)> {
+        let dossier = self.stretch.dossier;
+        self.firm_marks().filter(|&(_, op)| !dossier.is_settled(op))
+    }
+
+    /// The marks here that have sides, each after its cell.
+    pub fn firm_marks(&self) -> impl Iterator<Item = (usize, Op)> {
+        self.stretch.notes.iter().copied().filter(|&(cell, op)| {
+            self.own.contains(&cell)
+                && self.stretch.dossier.sides_of(op).is_some_and(|sides| !sides.is_empty())
+        })
     }
 
     pub fn first(&self) -> Char {
@@ -164,10 +183,12 @@ impl<'a> Inquiry<'a> {
         stretch.last_sights(&self.contributions).any(|sight| {
             // A rival's deletion may have brought close an edit that they made to another sentence.
             let Some(theirs) = self.surroundings_for(&sight) else { return false };
-            let branch = stretch.dossier.graph.position(sight.edit).0;
+            // A branch goes on into whichever fork arrived first, so only `prev` says what is theirs.
+            let reached =
+                |slot| stretch.dossier.graph.end_reached(sight.edit, stretch.branches[slot]);
             let rows = stretch.rows_in(&theirs).filter(|it| it.counts);
-            let own = rows.filter(|it| stretch.branches[it.slot] == branch);
-            own.map(|it| it.last().1).max().is_some_and(|last| {
+            let own = rows.filter_map(|it| it.during(0..reached(it.slot)));
+            own.map(|it| it.last()).max().is_some_and(|(_, last)| {
                 last == sight.edit || self.surroundings_for(&stretch.sight(last)).is_some()
             })
         })

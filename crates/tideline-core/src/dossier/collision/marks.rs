@@ -22,9 +22,11 @@ pub(super) struct Marks {
     settled: OrdSet<(Op, Op)>,
     /// Each note of a move, after the first character of its copy and its own id.
     copies: OrdSet<(Char, OpId, Op)>,
+    /// The same, after the first character of its source.
+    sources: OrdSet<(Char, OpId, Op)>,
 }
 
-store_fields!(Marks { placed, places, settled, copies });
+store_fields!(Marks { placed, places, settled, copies, sources });
 
 impl Marks {
     pub fn take_in(&mut self, graph: &Graph, op: Op, effect: &Effect) {
@@ -34,6 +36,7 @@ impl Marks {
         }
         if let Effect::Edit(Edit::Moved(moved)) = effect {
             self.copies.insert((moved.copy.start, graph.id(op), op));
+            self.sources.insert((moved.first, graph.id(op), op));
         }
         if let Effect::Edit(Edit::Choose { marks, .. }) = effect {
             self.settled.extend(marks.iter().map(|&mark| (mark, op)));
@@ -67,15 +70,29 @@ impl Dossier {
         }
     }
 
-    /// The counted moves whose copies hold any of some characters of one insertion, with their ids.
+    /// The last counted moves whose copies hold any of some characters of one insertion, with their ids.
     pub(super) fn moves_into(&self, chars: Range<Char>) -> impl Iterator<Item = (OpId, &Move)> {
-        let key = |char| (char, OpId([0; 32]), Op(0));
         let insertion = self.graph.origin(chars.start).1;
-        let earlier = self.collision_index.marks.copies.range(key(insertion.start)..key(chars.end));
-        earlier.rev().take(limits::MOVES_FOLLOWED).filter_map(move |&(_, id, op)| {
-            let moved = self.move_of(op).filter(|it| it.copy.end > chars.start)?;
-            self.verdicts.counts(&self.graph, op).then_some((id, moved))
-        })
+        let start = insertion.start.max(chars.start.saturating_sub(limits::COPY_CHARS as u32));
+        let earlier = self.counted_moves(&self.collision_index.marks.copies, start..chars.end);
+        earlier.rev().take(limits::MOVES_FOLLOWED).filter(move |it| it.1.copy.end > chars.start)
+    }
+
+    /// The first counted move whose source begins among some characters of one insertion.
+    pub(super) fn move_out_of(&self, chars: Range<Char>) -> Option<&Move> {
+        self.counted_moves(&self.collision_index.marks.sources, chars).next().map(|it| it.1)
+    }
+
+    /// Excluded notes are left out before any bound is applied, so that they can crowd nothing out.
+    fn counted_moves<'a>(
+        &'a self,
+        index: &'a OrdSet<(Char, OpId, Op)>,
+        chars: Range<Char>,
+    ) -> impl DoubleEndedIterator<Item = (OpId, &'a Move)> {
+        let key = |char| (char, OpId([0; 32]), Op(0));
+        let notes = index.range(key(chars.start)..key(chars.end));
+        let counted = notes.filter(|it| self.verdicts.counts(&self.graph, it.2));
+        counted.filter_map(|&(_, id, op)| Some((id, self.move_of(op)?)))
     }
 
     /// Whether a choice that counts names a mark.

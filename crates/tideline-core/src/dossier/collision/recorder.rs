@@ -10,7 +10,7 @@ use super::{
     excerpt::Excerpt,
     inquiry::{Inquiry, reads_as_someone_left_it},
     reader::Reader,
-    stretch::Contribution,
+    stretch::{Contribution, Stretch},
 };
 use crate::{
     Char, Dossier, Edit, Key, Log, Op,
@@ -39,6 +39,8 @@ pub struct Recorder {
     version: Cut,
     /// See [`Recorder::watched_since`].
     watched_since: Option<Op>,
+    /// See [`Recorder::planned_on`].
+    is_planned: bool,
     /// The tips that have been recorded since `prev`, by colleague.
     recorded: BTreeMap<Key, Vec<Op>>,
     /// The first character of each sentence that has been marked since `prev`.
@@ -51,12 +53,27 @@ impl Recorder {
     /// For edits that follow `prev`, by someone who sees `version`.
     pub fn new(prev: Option<Op>, version: Cut) -> Self {
         let (recorded, marked) = Default::default();
-        Self { prev, version, watched_since: None, recorded, marked, has_recorded_all: false }
+        Self {
+            prev,
+            version,
+            watched_since: None,
+            is_planned: false,
+            recorded,
+            marked,
+            has_recorded_all: false,
+        }
     }
 
     /// Says that the author has seen nothing beyond this version, as when their page lags.
     pub fn limit_to(&mut self, version: &Cut) {
         self.version.intersect(version);
+    }
+
+    /// Says that the edits were planned on this version, and so are made without even what their own
+    /// author has signed since.
+    pub fn planned_on(&mut self, version: &Cut) {
+        self.limit_to(version);
+        self.is_planned = true;
     }
 
     /// Says that the author has just watched everything from `op` on arrive. Keystrokes that merely
@@ -89,13 +106,12 @@ impl Recorder {
         let examined =
             is_one_document.then(|| self.examine(dossier, root, &positions, reader, &mut edits));
         let Some(contributions) = examined.flatten() else {
-            edits.extend(self.doubts(dossier, [first, last], &positions));
-            return edits;
+            return [self.doubts(dossier, [first, last], &positions), edits].concat();
         };
-        if !self.has_recorded_all {
-            edits.extend(self.records(dossier, contributions));
-        }
-        edits
+        // A doubt is judged by what it sees, so the records come first.
+        let mut records = self.records(dossier, contributions);
+        records.append(&mut edits);
+        records
     }
 
     /// Adds the marks that are due, and returns who has done what to the sentences there, unless
@@ -118,24 +134,60 @@ impl Recorder {
             let is_aware = changed.iter().all(|&(branch, Contribution { last_counted, .. })| {
                 last_counted.is_none_or(|(seq, _)| self.has_shown(dossier, branch, seq))
             });
+            let is_overtaken = self.is_overtaken(dossier, &changed);
             contributions.extend(changed);
-
-            // An edit that is made unaware of some change cannot hide a collision with it.
-            if is_aware && !excerpt.text(sentence).is_empty() {
-                let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
-                let (first, positions) = (inquiry.first(), excerpt.positions(sentence));
-                if !self.marked.contains(&first)
-                    && inquiry.open_marks().is_empty()
-                    && !inquiry.is_plain()
-                    && let Some(mark) = self.mark_unless_crossing(&inquiry)
-                    && !reads_as_someone_left_it(dossier, root, &positions, reader)?
-                {
-                    self.marked.insert(first);
-                    marks.push(mark);
-                }
+            if excerpt.text(sentence).is_empty() {
+                continue;
             }
+
+            let inquiry = Inquiry::new(&stretch, &excerpt, sentence);
+            let (first, positions) = (inquiry.first(), excerpt.positions(sentence));
+            if self.marked.contains(&first) {
+                continue;
+            }
+            let mark = if is_overtaken {
+                Some(dossier.firm_mark(first, inquiry.sides()))
+            } else if !is_aware {
+                // An edit that is made unaware of some change cannot hide a collision with it.
+                None
+            } else if inquiry.is_plain() || inquiry.has_open_mark(reader)? {
+                self.doubt_of_colleagues_note(&inquiry)
+            } else if let Some(mark) = self.mark_unless_crossing(&inquiry) {
+                (!reads_as_someone_left_it(dossier, root, &positions, reader)?).then_some(mark)
+            } else {
+                None
+            };
+            self.marked.extend(mark.is_some().then_some(first));
+            marks.extend(mark);
         }
         Some(contributions)
+    }
+
+    /// Whether the author's log already sees one of these changes, though their plan was made without
+    /// it. No record can take that back, so only a mark can say that the result is a merge.
+    fn is_overtaken(&self, dossier: &Dossier, changed: &[(BranchId, Contribution)]) -> bool {
+        let is_unplanned = |&(branch, it): &(BranchId, Contribution)| {
+            let planned = self.version.end(branch);
+            it.last_counted.is_some_and(|(seq, _)| seq >= planned)
+                && self.horizon(dossier, branch) > planned
+        };
+        self.is_planned && changed.iter().any(is_unplanned)
+    }
+
+    /// A colleague's mark or choice may yet be excluded, and would then leave the author as a witness
+    /// to whatever it covered. So the author signs a doubt beside it, unless they have done so already.
+    fn doubt_of_colleagues_note(&self, inquiry: &Inquiry) -> Option<Edit> {
+        let Stretch { dossier, chars, notes, .. } = inquiry.stretch;
+        let me = self.prev.map(|prev| dossier.graph.author(prev));
+        let is_mine = |op| Some(dossier.graph.author(op)) == me;
+        let notes = notes.iter().filter(|&&(cell, op)| {
+            let is_doubt = dossier.sides_of(op).is_some_and(<[Op]>::is_empty);
+            inquiry.with_gaps.contains(&cell)
+                && dossier.move_of(op).is_none()
+                && (is_mine(op) || !is_doubt)
+        });
+        let &(cell, latest) = notes.max_by_key(|it| it.1)?;
+        (!is_mine(latest)).then(|| Edit::Mark { at: chars[cell], sides: Vec::new() })
     }
 
     /// The mark for a sentence, unless the author has just watched keystrokes cross in it.
@@ -154,8 +206,9 @@ impl Recorder {
     /// the sentences at its ends outlast it.
     fn doubts(&mut self, dossier: &Dossier, ends: [Char; 2], positions: &Range<u32>) -> Vec<Edit> {
         let mut edits = Vec::new();
-        if !std::mem::replace(&mut self.has_recorded_all, true) {
+        if !self.has_recorded_all {
             edits = self.records(dossier, everyone(dossier));
+            self.has_recorded_all = true;
         }
         let mut logs = dossier.graph.branches().filter(|it| it.1.log == Log::Edits);
         let has_colleagues = logs.nth(1).is_some();
@@ -192,6 +245,9 @@ impl Recorder {
         dossier: &Dossier,
         contributions: Vec<(BranchId, Contribution)>,
     ) -> Vec<Edit> {
+        if self.has_recorded_all {
+            return Vec::new();
+        }
         let graph = &dossier.graph;
         let mut needed = Vec::with_capacity(contributions.len());
         let mut due = BTreeSet::new();

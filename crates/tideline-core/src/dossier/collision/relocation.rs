@@ -51,7 +51,8 @@ impl Inquiry<'_> {
     /// Follows the moves that brought text here back to their sources, and theirs in turn.
     pub fn origins(&self, reader: &mut Reader) -> Origins {
         let (dossier, mut origins) = (self.stretch.dossier, Origins::default());
-        let arrivals = self.stretch.arrivals(self.stretch.rows_in(&self.cells));
+        let arrivals =
+            self.stretch.arrivals(self.stretch.rows_in(&self.cells).filter(|it| !it.deletes));
         // A copy that has been cut in two since is offered back in place of its first part.
         let here = arrivals.into_iter().filter(|it| {
             let first = dossier.first_shown(&it.copy);
@@ -103,16 +104,23 @@ impl Inquiry<'_> {
         })
     }
 
-    /// The sources here whose text now shows in another sentence, each with the edit that cut it.
-    pub fn departures(&self) -> impl Iterator<Item = (Cells, Op)> {
+    /// The moves whose sources begin in its stretch, each after the cells of its source.
+    pub fn moves_away(&self) -> impl Iterator<Item = (Cells, &Move)> {
         let Stretch { dossier, chars, notes, .. } = self.stretch;
-        let shown = BTreeSet::from_iter(self.shown_cells().map(|cell| chars[cell]));
         notes.iter().filter_map(move |&(cell, op)| {
             let moved = dossier.move_of(op).filter(|it| it.first == chars[cell])?;
-            let is_elsewhere = !shown.contains(&dossier.destination(moved)?);
             let end = dossier.text.address(moved.last);
             let length = chars[cell..].partition_point(|&it| dossier.text.address(it) <= end);
-            is_elsewhere.then_some((cell..cell + length, moved.cut))
+            Some((cell..cell + length, moved))
+        })
+    }
+
+    /// The sources here whose text now shows in another sentence, each with the edit that cut it.
+    pub fn departures(&self) -> impl Iterator<Item = (Cells, Op)> {
+        let Stretch { dossier, chars, .. } = self.stretch;
+        let shown = BTreeSet::from_iter(self.shown_cells().map(|cell| chars[cell]));
+        self.moves_away().filter_map(move |(source, moved)| {
+            (!shown.contains(&dossier.destination(moved)?)).then_some((source, moved.cut))
         })
     }
 
@@ -156,11 +164,19 @@ impl<'a> Stretch<'a> {
     /// The moves that brought the characters of these changes, in the same order on every replica.
     fn arrivals(&self, rows: impl Iterator<Item = Change>) -> Vec<&'a Move> {
         let dossier = self.dossier;
-        let mut moves = BTreeMap::new();
+        // How changes are cut into rows depends on their arrival, so each insertion is asked about once.
+        let mut insertions = BTreeMap::<Char, Range<Char>>::new();
         for Change { cells, .. } in rows.filter(|it| it.manner == Manner::AtOnce) {
-            let chars = self.chars[cells.start]..self.chars[cells.end - 1] + 1;
-            moves.extend(dossier.moves_into(chars));
+            let (mut start, end) = (self.chars[cells.start], self.chars[cells.end - 1] + 1);
+            while start < end {
+                let insertion = dossier.graph.origin(start).1;
+                let part = start..end.min(insertion.end);
+                let all = insertions.entry(insertion.start).or_insert(part.clone());
+                (*all, start) = (all.start.min(part.start)..all.end.max(part.end), part.end);
+            }
         }
+        let moves = insertions.into_values().flat_map(|chars| dossier.moves_into(chars));
+        let moves = BTreeMap::from_iter(moves);
         moves.into_values().take(limits::MOVES_FOLLOWED).collect()
     }
 
@@ -204,18 +220,14 @@ impl Dossier {
     }
 
     /// The first shown character of a move's copy, or of where that has been moved on to.
-    fn destination(&self, moved: &Move) -> Option<Char> {
-        let onward = |Move { copy, .. }: &&Move| {
-            let words = copy.clone().step_by(64).map(|start| start..copy.end.min(start + 64));
-            let notes = words.flat_map(|chars| self.collision_index.marks.at(chars));
-            let moves = notes.filter_map(|(at, op)| {
-                let next = self.move_of(op).filter(|it| it.first == at)?;
-                self.verdicts.counts(&self.graph, op).then_some((op, next))
-            });
-            moves.min_by_key(|&(op, _)| self.graph.id(op)).map(|it| it.1)
-        };
-        let mut moves = std::iter::successors(Some(moved), onward).take(limits::MOVES_FOLLOWED / 2);
-        moves.find_map(|it| self.first_shown(&it.copy))
+    pub(super) fn destination(&self, moved: &Move) -> Option<Char> {
+        self.onward(moved).find_map(|it| self.first_shown(&it.copy))
+    }
+
+    /// A move, and then those that took its copy further, as far as they are followed.
+    pub(super) fn onward<'a>(&'a self, moved: &'a Move) -> impl Iterator<Item = &'a Move> {
+        let moves = std::iter::successors(Some(moved), |it| self.move_out_of(it.copy.clone()));
+        moves.take(limits::MOVES_FOLLOWED / 2)
     }
 
     /// The first of some characters that is shown.

@@ -11,7 +11,7 @@ use super::{
     reader::Reader,
     stretch::{Contribution, Sight},
 };
-use crate::{Author, Char, Dossier, Edit, Key, Passage, Refusal, graph::BranchId, limits};
+use crate::{Author, Char, Dossier, Edit, Key, Op, Passage, Refusal, graph::BranchId, limits};
 
 /// What to sign before restoring some passages. It is planned beforehand, so that no save waits
 /// while their sentences are read.
@@ -100,15 +100,35 @@ impl Inquiry<'_> {
             restored.len() == 1 && counted.all(|it| sight.sees(it.slot, it.seq))
                 || result.map(letter).eq(written().map(letter))
         };
-        let is_merge = !restored.is_empty() && !restored.iter().any(is_as_written);
+        let crossed = restored.iter().filter_map(|last| self.last_crossing(last));
+        let crossed = Vec::from_iter(crossed.take(limits::SIDES / 4));
+        let is_merge =
+            !crossed.is_empty() || !restored.is_empty() && !restored.iter().any(is_as_written);
         let hides_collision =
             || self.open_marks().is_empty() && !self.is_plain() && !self.reads_as_someone_left_it();
         if !is_merge && !hides_collision() {
             return None;
         }
         let mut sides = self.sides();
-        sides.truncate(limits::SIDES - restored.len());
-        sides.extend(restored.iter().map(|sight| sight.edit));
+        sides.truncate(limits::SIDES - restored.len() - crossed.len());
+        sides.extend(restored.iter().map(|sight| sight.edit).chain(crossed));
         Some(stretch.dossier.firm_mark(stretch.chars[landmark.unwrap_or(self.cells.start)], sides))
+    }
+
+    /// The last excluded change of a restored author that crossed with a counted one which they saw
+    /// later. They then had a collision before them, and their mark or choice there is excluded too.
+    fn last_crossing(&self, last: &Sight) -> Option<Op> {
+        let (stretch, dossier) = (self.stretch, self.stretch.dossier);
+        let author = dossier.graph.author(last.edit);
+        let seen =
+            stretch.rows_in(&self.with_gaps).filter_map(|it| it.during(0..last.horizon(it.slot)));
+        let (counted, excluded): (Vec<_>, Vec<_>) = seen.partition(|it| it.counts);
+        let own = excluded.iter().map(|it| it.last().1);
+        let crossed = own.filter(|&op| dossier.graph.author(op) == author).filter(|&op| {
+            let sight = stretch.sight(op);
+            let mut unseen = counted.iter().filter(|it| !sight.sees(it.slot, it.last().0));
+            unseen.any(|it| !dossier.had_seen(it.op, op))
+        });
+        crossed.max()
     }
 }

@@ -12,6 +12,8 @@ use crate::{
 
 /// If new edits touch more characters than this, it is simpler to survey everything afresh.
 const REVISED_CHARS: usize = 1 << 16;
+/// The same if what they touch has been moved, one move after another, so many times.
+const REVISED_MOVES: usize = 8;
 /// A dossier with no more characters than this is surveyed whole in about a second.
 const PREVIEWED_CHARS: u32 = 3 << 20;
 
@@ -50,7 +52,10 @@ impl Survey {
     /// Moves on to a later version, unless that would mean surveying everything afresh.
     pub fn try_update(&mut self, dossier: &Dossier) -> bool {
         let Some(changed) = self.changed_chars(dossier) else { return false };
-        self.examine_near(dossier, changed);
+        if self.examine_near(dossier, changed).is_none() {
+            self.last = None;
+            return false;
+        }
         self.found.retain(|&char| dossier.shows(char));
         self.note_version(dossier);
         true
@@ -59,18 +64,19 @@ impl Survey {
     /// Surveys only where these edits insert or delete, or everywhere if that is simpler; unless they
     /// are a flood, whose author's removal must not wait for it.
     pub fn near<'a>(dossier: &Dossier, edits: impl Iterator<Item = Piece<'a>>) -> Option<Self> {
-        let Some(chars) = few(edits.flat_map(|piece| piece.chars()).collect()) else {
-            return (dossier.graph.char_count() <= PREVIEWED_CHARS).then(|| Self::of(dossier));
-        };
         let mut survey = Self::default();
-        survey.examine_near(dossier, chars);
-        Some(survey)
+        let chars = few(edits.flat_map(|piece| piece.chars()).collect());
+        match chars.and_then(|chars| survey.examine_near(dossier, chars)) {
+            Some(()) => Some(survey),
+            None => (dossier.graph.char_count() <= PREVIEWED_CHARS).then(|| Self::of(dossier)),
+        }
     }
 
-    /// Examines the sentences near some characters, and those that they have been moved to.
-    fn examine_near(&mut self, dossier: &Dossier, mut changed: Vec<Range<Char>>) {
+    /// Examines the sentences near some characters, and those that they have been moved to; unless
+    /// the moves go on so far that it is simpler to survey everything.
+    fn examine_near(&mut self, dossier: &Dossier, mut changed: Vec<Range<Char>>) -> Option<()> {
         let mut followed = BTreeSet::new();
-        while !changed.is_empty() {
+        for _ in 0..REVISED_MOVES {
             let sorted = dossier.text.sort(changed);
             let moves = self.examine_at(dossier, &sorted);
             let is_changed = |first, last| {
@@ -88,8 +94,12 @@ impl Survey {
                     is_changed(copy.start, copy.end - 1) && dossier.first_shown(copy).is_none();
                 (is_withdrawn && followed.insert((op, first))).then_some(first..first + 1)
             };
-            changed = union(moves.into_iter().filter_map(other_end));
+            changed = few(moves.into_iter().filter_map(other_end).collect())?;
+            if changed.is_empty() {
+                return Some(());
+            }
         }
+        None
     }
 
     /// Examines the sentences near some characters that are in reading order. Returns their notes.
