@@ -6,14 +6,15 @@ without gaining the new, and could not tell.
 
 ## Finding what changed
 
-Lines are compared first, and then the words of the lines that differ, with Myers' algorithm from `imara-diff`.
+Lines are compared first, then the sentences of the lines that differ, and then their words, with Myers' algorithm from `imara-diff`.
 
 | Option | Why not, or why |
 |---|---|
 | Lines alone | A paragraph of a contract is one line. Changing a word would rewrite it, and displace every note in it. |
 | Characters | "400" to "900" keeps the noughts, so two people's changes to one figure merge digit by digit |
-| Words, keeping every match | A rewritten passage matches at its spaces and at "the". It is shredded into hundreds of edits, among leftovers of the old text. |
-| **Words, keeping a match of 40 bytes, or one as long as the shorter change beside it** | "shall … 400" to "may … 900" is two changes, and a rewritten sentence is one |
+| Words, keeping every match | A rewritten passage matches at its spaces, and is shredded into hundreds of edits |
+| Words, keeping a match of 40 bytes, or one as long as the shorter change beside it | It retyped short words, and so [undid a colleague's deletion](bugs/import_undoes_a_deletion.md). The figures below are from then. |
+| **Words, keeping every match but a single space** | "shall … 400" to "may … 900" is two changes, and a rewritten sentence is cut only at the words that it keeps |
 
 A second import of a 2.5 MB transcript, in one run each. The old program was a release build and the new one was not, so the times
 overstate the cost.

@@ -1,4 +1,4 @@
-//! What an import changes in a text: first the lines that differ, then the words within those.
+//! What an import changes in a text: first the lines that differ, then the sentences, then the words.
 //!
 //! Whatever is left alone keeps its characters, and with them its authors, its comments and any
 //! edit that a colleague is making there meanwhile.
@@ -29,6 +29,8 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     let whole = Hunk { old: 0..old.len(), new: 0..new.len() };
     let changed_lines = compare(old, new, &whole, |text| text.split_inclusive('\n').collect());
     let parts = changed_lines.iter().flat_map(|lines| divide(old, new, lines));
+    // Words alone would match a sentence that has moved with whichever took its place.
+    let parts = parts.flat_map(|part| compare(old, new, &part, sentences));
     parts.flat_map(|part| join_at_spaces(old, compare(old, new, &part, words))).collect()
 }
 
@@ -81,6 +83,16 @@ fn divide(old: &str, new: &str, hunk: &Hunk) -> Vec<Hunk> {
     let share = |text, side, nth| cut(text, side, nth)..cut(text, side, nth + 1);
     let part = |nth| Hunk { old: share(old, &hunk.old, nth), new: share(new, &hunk.new, nth) };
     (0..shares).map(part).collect()
+}
+
+/// Cuts a text after each line, and after each space that follows a stop.
+fn sentences(text: &str) -> Vec<&str> {
+    let mut previous = ' ';
+    let ends = |char: char| {
+        let follows_stop = ".!?".contains(std::mem::replace(&mut previous, char));
+        char == '\n' || char == ' ' && follows_stop
+    };
+    text.split_inclusive(ends).collect()
 }
 
 /// Cuts a text into words, figures such as 1,200.50 or 12/03/2024, and single other characters.
