@@ -79,7 +79,8 @@ impl From<Damage> for Problem {
 pub(crate) async fn list_damage(State(service): State<Service>) -> Answer<Vec<Damage>> {
     let mut all = Vec::new();
     for id in service.peer.damaged_dossiers() {
-        all.extend(service.peer.with(id, |open| Damage::of(open)).await?);
+        // One that cannot be opened says so when it is used, and must not hide the others.
+        all.extend(service.peer.with(id, |open| Damage::of(open)).await.ok().flatten());
     }
     Ok(Json(all))
 }

@@ -9,6 +9,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_core::{Founding, Key, Setting};
+use tideline_node::Unreadable;
 use tideline_store::Durability;
 use utoipa::ToSchema;
 
@@ -57,6 +58,9 @@ pub struct Summary {
     pub complete: bool,
     /// Whether its file has lost something.
     pub damaged: bool,
+    /// Why it cannot be opened, if it cannot. Only its id and its last name are then known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreadable: Option<String>,
 }
 
 impl fmt::Display for Summary {
@@ -160,8 +164,21 @@ impl Service {
             operations: summary.operations,
             complete: summary.complete,
             damaged: summary.damaged,
+            unreadable: None,
         };
-        let mut summaries = Vec::from_iter(self.peer.summaries().await?.into_iter().map(describe));
+        let describe_unreadable = |Unreadable { id, title, error }| Summary {
+            id: id.to_string(),
+            name: title,
+            moved_to: None,
+            role: None,
+            operations: 0,
+            complete: false,
+            damaged: true,
+            unreadable: Some(Problem::from(error).cause),
+        };
+        let (readable, unreadable) = self.peer.listing().await;
+        let mut summaries = Vec::from_iter(readable.into_iter().map(describe));
+        summaries.extend(unreadable.into_iter().map(describe_unreadable));
         summaries.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(summaries)
     }

@@ -188,8 +188,9 @@ impl From<Unprovable> for Problem {
 impl From<tideline_store::Error> for Problem {
     fn from(error: tideline_store::Error) -> Self {
         use tideline_store::Error::{
-            BlobDamaged, DiskFull, FileTooLarge, InUse, Input, Io, KeyDamaged, NewerFormat,
-            OlderFormat, OtherKey, Sealed, WrongBlobKey, WrongPassphrase,
+            BlobDamaged, Damaged, DiskFull, FileTooLarge, ForeignLog, InUse, Input, Io, KeyDamaged,
+            NewerFormat, OlderFormat, OtherKey, Sealed, Undecided, WrongBlobKey, WrongKey,
+            WrongPassphrase,
         };
         let (kind, hint) = match error {
             DiskFull(_) => (Kind::DiskFull, "free some space and try again; nothing saved is lost"),
@@ -207,13 +208,24 @@ impl From<tideline_store::Error> for Problem {
             OtherKey(_) => {
                 (Kind::Conflict, "nothing was changed; give an empty folder with --home")
             }
+            WrongKey(_) => (
+                Kind::Failed,
+                "nothing was changed; put back this home's own key, or run `tideline recover`",
+            ),
+            ForeignLog(_) => (
+                Kind::Failed,
+                "it was left as it is; use the key and the build that wrote it, or move it out of \
+                 the home and fetch the dossier again from a colleague",
+            ),
+            Undecided(_) => (Kind::Failed, "check the disk, and look before you try again"),
+            Damaged(_) => (Kind::Failed, "try again, and then run `tideline verify`"),
             NewerFormat { .. } => (Kind::Failed, "install the newer version"),
             OlderFormat { .. } => (
                 Kind::Failed,
                 "nothing in it was changed: `export` its documents with the older version, and \
                  `import` them into a new home, given by --home",
             ),
-            Io { .. } => (Kind::Failed, "check that the home is a folder that you may write to"),
+            Io { .. } => (Kind::Failed, "check the disk, and that you may write to the home"),
             Input(_) => (Kind::Invalid, "nothing was attached; try again"),
             FileTooLarge { .. } => (Kind::Invalid, "nothing was attached; split it into parts"),
             BlobDamaged => (Kind::Failed, "fetch it again while a colleague who has it is online"),

@@ -54,11 +54,11 @@ impl Service {
     /// The id of a dossier that is here. A whole id is found without a look at any other dossier.
     pub(crate) async fn find(&self, typed: &str) -> Result<OpId, Problem> {
         if let Ok(id) = typed.parse::<OpId>()
-            && self.peer.home().log_path(&id.0).exists()
+            && self.peer.home().has_dossier(&id.0)
         {
             return Ok(id);
         }
-        let summaries = self.peer.summaries().await?;
+        let (summaries, unreadable) = self.peer.listing().await;
         // A name passes to the dossier that its bearer has moved to, once that is here.
         let keeps_its_name = |old: &Summary| {
             let has_taken_it = |new: &Summary| {
@@ -69,7 +69,17 @@ impl Service {
         };
         let named =
             summaries.iter().map(|it| (it.id, it.title.as_deref().filter(|_| keeps_its_name(it))));
-        lookup::dossier(typed, named)
+        let last_named = unreadable.iter().map(|it| (it.id, it.title.as_deref()));
+        let found = lookup::dossier(typed, named.chain(last_named));
+        // A dossier that cannot be loaded may be the one that is meant, under a name that it cannot tell.
+        match (found, unreadable.into_iter().find(|it| it.title.is_none())) {
+            (Err(problem), Some(nameless)) if problem.kind == crate::Kind::NotFound => {
+                let Problem { kind, cause, hint, .. } = nameless.error.into();
+                Err(kind
+                    .because(format!("{}, unless it is this one: {cause}", problem.cause), hint))
+            }
+            (found, _) => found,
+        }
     }
 
     /// As [`Service::find`], but a whole id may be of a dossier that has yet to arrive.

@@ -92,7 +92,7 @@ mod peer;
 pub use dossier::{
     mailboxes::Deposit,
     open::{Event, OpenDossier, Report},
-    summary::Summary,
+    summary::{Summary, Unreadable},
 };
 pub use error::Error;
 pub use exhibits::{Availability, ExhibitReader, Intake, Segments, blob_id};

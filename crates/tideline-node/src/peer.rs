@@ -13,8 +13,9 @@ use tideline_sync::Millis;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::{
-    Error, OpenDossier, Summary, Ticket,
+    Error, OpenDossier, Summary, Ticket, Unreadable,
     dossier::{
+        damage,
         lease::{Lease, Leases},
         worker::{Job, Urgency, Worker},
     },
@@ -112,11 +113,16 @@ impl Peer {
     /// Takes over a home. The peer is offline, and no dossier is loaded yet.
     pub fn open(home: LockedHome) -> Result<Self, Error> {
         let seed = home.seed()?;
+        damage::expect_inventoried_logs(&home)?;
         let slot =
             |id| (id, Slot { summary: Summary::load(&home, id).map(Arc::new), ..Slot::default() });
         let dossiers = home.dossiers()?.into_iter().map(OpId).map(slot).collect();
-        let book =
-            home.records().get(ADDRESSES)?.and_then(|bytes| AddressBook::decode(&bytes).ok());
+        let book = home
+            .records()
+            .get(ADDRESSES)
+            .ok()
+            .flatten()
+            .and_then(|it| AddressBook::decode(&it).ok());
         Ok(Self(Arc::new(Shared {
             state: Mutex::new(State {
                 dossiers,
@@ -159,7 +165,7 @@ impl Peer {
     /// The ids of its dossiers.
     pub fn dossiers(&self) -> Vec<OpId> {
         let ids = Vec::from_iter(self.state().dossiers.keys().copied());
-        ids.into_iter().filter(|id| self.home().log_path(&id.0).exists()).collect()
+        ids.into_iter().filter(|id| self.home().has_dossier(&id.0)).collect()
     }
 
     /// Whether a dossier's first copy is known to be complete. This loads nothing.
@@ -198,13 +204,26 @@ impl Peer {
         summaries.filter(|summary| summary.damaged).map(|summary| summary.id).collect()
     }
 
-    /// Every dossier at a glance. This loads only those that were not closed properly.
+    /// Every dossier at a glance. This loads only those that were not closed properly, and fails if
+    /// it cannot load one.
     pub async fn summaries(&self) -> Result<Vec<Summary>, Error> {
-        let mut summaries = Vec::new();
+        let (summaries, unreadable) = self.listing().await;
+        unreadable.into_iter().next().map_or(Ok(summaries), |it| Err(it.error))
+    }
+
+    /// As [`Peer::summaries`], but it goes on past those that cannot be loaded, and gives them apart.
+    pub async fn listing(&self) -> (Vec<Summary>, Vec<Unreadable>) {
+        let (mut summaries, mut unreadable) = (Vec::new(), Vec::new());
         for id in self.dossiers() {
-            summaries.push(self.summary(id).await?);
+            match self.summary(id).await {
+                Ok(summary) => summaries.push(summary),
+                Err(error) => {
+                    let title = Summary::last_title(self.home(), id);
+                    unreadable.push(Unreadable { id, title, error });
+                }
+            }
         }
-        Ok(summaries)
+        (summaries, unreadable)
     }
 
     /// Listing a dossier is no use of it, so this neither keeps one open nor reopens one that is closing.
@@ -334,6 +353,9 @@ impl Peer {
             endpoint.close().await;
         }
         self.save_addresses();
+        if let Err(error) = self.check_key() {
+            tracing::error!(%error, "the key's files could not be mended");
+        }
         for worker in workers {
             worker.stopped().await;
         }

@@ -26,6 +26,15 @@ pub enum Error {
     /// The home has another key than the one that was to be put back.
     #[error("{0} belongs to another key")]
     OtherKey(PathBuf),
+    /// The key in the home opens nothing that the home holds. Nothing was changed.
+    #[error("the key in {0} is not the one under which its dossiers were saved")]
+    WrongKey(PathBuf),
+    /// A log is undamaged, and none of it can be decrypted. It is left untouched.
+    #[error("{0} is not damaged, but it is of another key, dossier or build of tideline")]
+    ForeignLog(PathBuf),
+    /// A write failed, and what it had written could not be wiped.
+    #[error("this was not saved, but it may yet appear after a restart")]
+    Undecided(#[source] Box<Error>),
     /// A write met damage and did not happen. Positions are void until the log is loaded again.
     #[error("the dossier's file was damaged ({0}) and must be loaded again")]
     Damaged(#[from] Damage),
@@ -123,8 +132,14 @@ impl<T> At<T> for io::Result<T> {
 
 impl<T> At<T> for rusqlite::Result<T> {
     fn at(self, path: &Path) -> Result<T, Error> {
-        use rusqlite::ErrorCode as Code;
+        use rusqlite::{ErrorCode as Code, ffi};
+        let is_failed_read = |error: &rusqlite::Error| {
+            let code = error.sqlite_error().map(|error| error.extended_code.get());
+            matches!(code, Some(ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS))
+        };
         self.map_err(|error| match error.sqlite_error_code() {
+            // Salvage finds out whether that is one sector, or a disk that reads nothing.
+            _ if is_failed_read(&error) => Damage::new(error).into(),
             Some(Code::DiskFull) => Error::DiskFull(path.to_owned()),
             Some(Code::DatabaseBusy | Code::DatabaseLocked) => Error::InUse(path.to_owned()),
             Some(

@@ -1,6 +1,7 @@
 //! The directory that holds everything of one peer, and the lock that gives it one writer.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, Permissions, TryLockError},
     ops::Deref,
     os::unix::fs::PermissionsExt,
@@ -15,18 +16,19 @@ use hex::FromHex;
 use crate::{
     DossierId, Durability, Log, Records, Seed,
     blobs::Blobs,
-    cipher::Cipher,
     error::{At, Error},
     files, format, key,
     keyring::Keyring,
-    records,
+    ownership, records,
 };
 
-const DOSSIERS: &str = "dossiers";
+pub(crate) const DOSSIERS: &str = "dossiers";
 const BLOBS: &str = "blobs";
-const RECORDS: &str = "records";
+pub(crate) const RECORDS: &str = "records";
 /// An empty record, by which a recovered key can be recognized in a sealed home that holds no other.
 const KEY_CHECK_RECORD: &str = "key-check";
+/// The extension of the file that says how far a log has been acknowledged.
+const MARK: &str = "mark";
 const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// What any process may do with a home, even while another has it locked.
@@ -54,7 +56,7 @@ impl Home {
         for name in [RECORDS, DOSSIERS] {
             files::make_private_directory(&path.join(name)).at(&path)?;
         }
-        Ok(Self { keyring: Keyring::new(path.clone(), path.join(DOSSIERS)), path })
+        Ok(Self { keyring: Keyring::new(path.clone()), path })
     }
 
     /// Where the home is.
@@ -85,7 +87,12 @@ impl Home {
 
     /// Opens a sealed home for this value and its clones. It takes most of a second.
     pub fn unlock(&self, passphrase: &str) -> Result<(), Error> {
-        key::unseal(&self.path, passphrase).map(|seed| self.keyring.remember(seed))
+        let seed = key::unseal(&self.path, passphrase)?;
+        if ownership::is_refuted(&self.path, &seed) {
+            return Err(Error::WrongKey(self.path.clone()));
+        }
+        self.keyring.remember(seed);
+        Ok(())
     }
 
     /// Puts the key, and with it everything else, under a new passphrase. Logs may stay open.
@@ -101,7 +108,7 @@ impl Home {
     pub fn recover(&self, seed: Seed, passphrase: Option<&str>) -> Result<(), Error> {
         let is_its_own = self.keyring.is_new()?
             || self.seed().is_ok_and(|present| present == seed)
-            || records::any_decrypts(&self.path.join(RECORDS), Cipher::of_home(&seed))?;
+            || ownership::is_proven(&self.path, &seed);
         if !is_its_own {
             return Err(Error::OtherKey(self.path.clone()));
         }
@@ -120,7 +127,7 @@ impl Home {
 
     /// The records that can be read without the key, and so by anyone who has the disk.
     pub fn public_records(&self) -> Records {
-        Records { prefix: "public.".into(), keyring: None, ..self.records() }
+        Records { prefix: records::PUBLIC_PREFIX.into(), keyring: None, ..self.records() }
     }
 
     /// The records of one dossier, which need not have a log.
@@ -128,17 +135,25 @@ impl Home {
         Records { prefix: format!("{}.", hex::encode(dossier)), ..self.records() }
     }
 
-    /// The dossiers whose logs have been written to, in order of id.
+    /// The dossiers whose logs have been written to, in order of id, even if a log has since vanished.
     pub fn dossiers(&self) -> Result<Vec<DossierId>, Error> {
-        let directory = self.path.join(DOSSIERS);
-        let mut dossiers = Vec::new();
-        for entry in fs::read_dir(&directory).at(&directory)? {
-            let name = entry.at(&directory)?.file_name();
-            let stem = name.to_str().and_then(|name| name.strip_suffix(".db"));
-            dossiers.extend(stem.and_then(|stem| DossierId::from_hex(stem).ok()));
-        }
-        dossiers.sort_unstable();
-        Ok(dossiers)
+        let marked = self.dossiers_in(RECORDS, &format!(".{MARK}"))?;
+        Ok(self.dossiers_in(DOSSIERS, ".db")?.union(&marked).copied().collect())
+    }
+
+    /// Whether a dossier is one of [those](Home::dossiers).
+    pub fn has_dossier(&self, dossier: &DossierId) -> bool {
+        self.has_had_log(&self.log_path(dossier))
+    }
+
+    /// Whether a dossier's second log has been written to, even if it has since vanished.
+    pub fn has_set_aside(&self, dossier: &DossierId) -> bool {
+        self.has_had_log(&self.set_aside_path(dossier))
+    }
+
+    /// The dossiers that have a record of this name.
+    pub fn dossiers_with_record(&self, name: &str) -> Result<BTreeSet<DossierId>, Error> {
+        self.dossiers_in(RECORDS, &format!(".{name}.record"))
     }
 
     /// The file of a dossier's log. Once the [`Log`] is dropped, with room on the disk, a copy of
@@ -171,6 +186,24 @@ impl Home {
         }
         Ok(LockedHome { home: self.clone(), lock: Arc::new(Lock(lock)) })
     }
+
+    fn has_had_log(&self, log: &Path) -> bool {
+        log.exists() || self.mark_path(log).exists()
+    }
+
+    /// A log's mark is in another folder, so that what befalls the log's folder spares it.
+    fn mark_path(&self, log: &Path) -> PathBuf {
+        self.path.join(RECORDS).join(log.file_name().unwrap_or_default()).with_extension(MARK)
+    }
+
+    /// The dossiers after which a file in `folder` is named, followed by `suffix`.
+    fn dossiers_in(&self, folder: &str, suffix: &str) -> Result<BTreeSet<DossierId>, Error> {
+        let directory = self.path.join(folder);
+        let id = |path: &PathBuf| {
+            DossierId::from_hex(path.file_name()?.to_str()?.strip_suffix(suffix)?).ok()
+        };
+        Ok(files::files_in(&directory).at(&directory)?.iter().filter_map(id).collect())
+    }
 }
 
 /// A locked file. Closing it would not be enough to unlock it: a child that another thread is
@@ -202,13 +235,21 @@ impl LockedHome {
         self.open_log(self.set_aside_path(dossier), dossier)
     }
 
+    /// Says that a dossier has had a log, though it may have no mark to show that, as in a home of
+    /// format 3. If the log is gone, loading it then reports the loss. This works on a full disk.
+    pub fn expect_log(&self, dossier: &DossierId) -> Result<(), Error> {
+        let mark = self.mark_path(&self.log_path(dossier));
+        files::private_file().open(&mark).map(drop).at(&mark)
+    }
+
     /// The files that are attached to a dossier.
     pub fn blobs(&self, dossier: &DossierId) -> Blobs {
         Blobs::new(self.path.join(BLOBS).join(hex::encode(dossier)), self.path.join(DOSSIERS))
     }
 
     fn open_log(&self, path: PathBuf, dossier: &DossierId) -> Result<Log, Error> {
-        Log::open(path, self.keyring.cipher()?.for_purpose(dossier), Arc::clone(&self.lock))
+        let mark = self.mark_path(&path);
+        Log::open(path, mark, self.keyring.cipher()?.for_purpose(dossier), Arc::clone(&self.lock))
     }
 }
 

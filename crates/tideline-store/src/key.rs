@@ -3,6 +3,8 @@
 //! All else in a home is encrypted under that key from the start. So sealing a home has only to put
 //! the key under a passphrase, and no text is ever on the disk in the clear. A readable key that is
 //! not sealed takes precedence, so a crash while sealing leaves the home either as it was or sealed.
+//!
+//! A file that holds some other key is never used, and never mended: it may be somebody's only copy.
 
 use std::{
     fs::{self, File},
@@ -13,7 +15,7 @@ use crate::{
     Seed,
     error::{At, Error},
     files::{self, Durability},
-    passphrase,
+    ownership, passphrase,
 };
 
 const COPIES: [&str; 2] = ["key", "key.copy"];
@@ -28,21 +30,26 @@ const CONVINCING_BYTES: usize = 24;
 /// The seed kept in `home`. If there has never been one it is `fresh`, and without that it is lost.
 pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, Error> {
     // The second copy is written only when the first is durable, so two good copies need no lock.
-    if let [Some(seed), Some(_)] = read_copies(home)? {
+    if let copies @ [Some(_), Some(_)] = read_copies(home)?
+        && let Some(seed) = own_seed(home, copies)
+    {
         return Ok(seed);
     }
     let _turn = take_turn(home)?;
     let copies = read_copies(home)?;
-    let surviving = copies.into_iter().flatten().next().or_else(|| piece_together(home));
+    let found = if copies == [None; 2] { [piece_together(home), None] } else { copies };
+    let surviving = own_seed(home, found);
     if surviving.is_none() && has_any(home, SEALED_COPIES) {
         return Err(Error::Sealed(home.to_owned()));
+    } else if surviving.is_none() && found != [None; 2] {
+        return Err(Error::WrongKey(home.to_owned()));
     }
     let fresh = fresh.filter(|_| !has_any(home, COPIES));
     let seed = surviving.or(fresh).ok_or_else(|| Error::KeyDamaged(home.to_owned()))?;
     for (name, _) in COPIES.iter().zip(copies).filter(|(_, copy)| copy.is_none()) {
         match files::write_checked(&home.join(name), LABEL, &seed, Durability::Durable) {
-            // Mending a copy can wait for a day when there is room.
-            Err(Error::DiskFull(_)) if surviving.is_some() => {}
+            // Mending a copy can wait for a day when the disk allows it.
+            Err(_) if surviving.is_some() => {}
             outcome => outcome?,
         }
     }
@@ -51,7 +58,14 @@ pub(crate) fn read_or_create(home: &Path, fresh: Option<Seed>) -> Result<Seed, E
 
 /// Whether the key is kept only under a passphrase.
 pub(crate) fn is_sealed(home: &Path) -> Result<bool, Error> {
-    Ok(has_any(home, SEALED_COPIES) && read_copies(home)? == [None; 2])
+    Ok(has_any(home, SEALED_COPIES) && own_seed(home, read_copies(home)?).is_none())
+}
+
+/// The first of `copies` that may be the key of what the home holds.
+fn own_seed(home: &Path, copies: [Option<Seed>; 2]) -> Option<Seed> {
+    let seeds = || copies.into_iter().flatten();
+    let proven = seeds().find(|seed| ownership::is_proven(home, seed));
+    proven.or_else(|| seeds().find(|seed| !ownership::is_refuted(home, seed)))
 }
 
 /// Whether there is any file of a key, however damaged.
@@ -82,9 +96,7 @@ pub(crate) fn keep(home: &Path, seed: &Seed, passphrase: Option<&str>) -> Result
 /// The seed of a sealed home. A damaged copy is mended from the other.
 pub(crate) fn unseal(home: &Path, passphrase: &str) -> Result<Seed, Error> {
     let _turn = take_turn(home)?;
-    let [first, second] =
-        SEALED_COPIES.map(|name| files::read_checked(&home.join(name), SEALED_LABEL));
-    let copies = [first?, second?];
+    let copies = read_pair(home, SEALED_COPIES, SEALED_LABEL)?;
     // If the copies differ, a change of passphrase was interrupted, and is now undone.
     let wrapped = copies.iter().flatten().next().ok_or(Error::KeyDamaged(home.to_owned()))?;
     let seed = passphrase::unwrap(wrapped, passphrase).at(home)?.ok_or(Error::WrongPassphrase)?;
@@ -106,11 +118,16 @@ fn has_any(home: &Path, names: [&str; 2]) -> bool {
 }
 
 fn read_copies(home: &Path) -> Result<[Option<Seed>; 2], Error> {
-    let [first, second] = COPIES.map(|name| {
-        let bytes = files::read_checked(&home.join(name), LABEL);
-        bytes.map(|bytes| Seed::try_from(bytes?).ok())
-    });
-    Ok([first?, second?])
+    Ok(read_pair(home, COPIES, LABEL)?.map(|bytes| Seed::try_from(bytes?).ok()))
+}
+
+/// Reads two copies. One that the disk cannot read counts as damaged, if the other is good.
+fn read_pair(home: &Path, names: [&str; 2], label: &str) -> Result<[Option<Vec<u8>>; 2], Error> {
+    match names.map(|name| files::read_checked(&home.join(name), label)) {
+        [Ok(Some(first)), Err(_)] => Ok([Some(first), None]),
+        [Err(_), Ok(Some(second))] => Ok([None, Some(second)]),
+        [first, second] => Ok([first?, second?]),
+    }
 }
 
 /// Finds the seed when both copies are damaged. Where they differ one of them is right, except

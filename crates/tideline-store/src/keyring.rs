@@ -10,23 +10,23 @@ use crate::{
     Seed,
     cipher::Cipher,
     error::{At, Error},
-    files, key,
+    files,
+    home::DOSSIERS,
+    key,
 };
 
 /// The key of one home, as far as this process has it. Clones share what they learn.
 #[derive(Clone)]
 pub(crate) struct Keyring {
     home: PathBuf,
-    /// Where the home keeps its logs, which would be lost to a new key.
-    logs: PathBuf,
     /// The key of a sealed home, once it has been unlocked.
     unlocked: Arc<OnceLock<Seed>>,
     cipher: Arc<OnceLock<Cipher>>,
 }
 
 impl Keyring {
-    pub fn new(home: PathBuf, logs: PathBuf) -> Self {
-        Self { home, logs, unlocked: Arc::default(), cipher: Arc::default() }
+    pub fn new(home: PathBuf) -> Self {
+        Self { home, unlocked: Arc::default(), cipher: Arc::default() }
     }
 
     /// The key, which is drawn at random in a home that has never had one.
@@ -66,8 +66,10 @@ impl Keyring {
         Ok(*self.cipher.get_or_init(|| cipher))
     }
 
+    /// Logs would be lost to a new key.
     fn has_no_logs(&self) -> Result<bool, Error> {
-        Ok(files::files_in(&self.logs).at(&self.logs)?.is_empty())
+        let logs = self.home.join(DOSSIERS);
+        Ok(files::files_in(&logs).at(&logs)?.is_empty())
     }
 }
 

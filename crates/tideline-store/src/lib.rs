@@ -8,6 +8,7 @@
 //! lock                    held by the one process that may open logs   Home::lock
 //! records/NAME.record     small values of the home                     Home::records
 //! records/DOSSIER.*       small values of a dossier                    Home::dossier_records
+//! records/DOSSIER.mark    how far its log has been acknowledged        Log::append
 //! dossiers/DOSSIER.db     a dossier's blocks, in SQLite                LockedHome::log
 //! dossiers/DOSSIER.*      what is kept of damage to that file          Log::load
 //! blobs/DOSSIER/HASH-SIZE an attached file, under a key of its own     LockedHome::blobs
@@ -40,6 +41,7 @@ mod home;
 mod key;
 mod keyring;
 mod log;
+mod ownership;
 mod passphrase;
 mod records;
 

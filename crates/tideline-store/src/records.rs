@@ -12,6 +12,9 @@ use crate::{
     keyring::Keyring,
 };
 
+/// How the names of the records begin that can be read without the key.
+pub(crate) const PUBLIC_PREFIX: &str = "public.";
+
 /// The records of a home or of one dossier. Names are lower-case letters, digits, `-` and `_`.
 ///
 /// A write is atomic, so any process may read at any time. Leave writing to the one that holds the
@@ -76,11 +79,11 @@ impl Records {
     }
 }
 
-/// Whether any record in `directory`, of the home or of a dossier, was encrypted with `cipher`.
-pub(crate) fn any_decrypts(directory: &Path, cipher: Cipher) -> Result<bool, Error> {
-    let decrypts = |path: &PathBuf| {
-        let purpose = path.file_name()?.as_encoded_bytes();
-        cipher.for_purpose(purpose).decrypt(fs::read(path).ok()?)
-    };
-    Ok(files::files_in(directory).at(directory)?.iter().any(|path| decrypts(path).is_some()))
+/// Whether the file at `path` is a record that was encrypted with `cipher`. It gives no answer for
+/// any other file, nor for a record that needs no key or cannot be read.
+pub(crate) fn is_under(path: &Path, cipher: &Cipher) -> Option<bool> {
+    let name = path.file_name()?.to_str()?;
+    let is_private = name.ends_with(".record") && !name.starts_with(PUBLIC_PREFIX);
+    let bytes = is_private.then(|| fs::read(path))?.ok()?;
+    Some(cipher.for_purpose(name.as_bytes()).decrypt(bytes).is_some())
 }

@@ -1,6 +1,6 @@
 /* Preloaded into a process, this notes how to undo each change under its home until that change is
- * synced, and refuses to let files grow while the disk is "full". src/journal.rs gives the layout
- * of the notes and plays them back.
+ * synced, refuses to let files grow while the disk is "full", and fails the calls that it is told
+ * to. src/journal.rs gives the layout of the notes and plays them back.
  *
  * A note is always written before its change, so the process may be killed at any instant.
  * It is C because `open` is variadic, which stable Rust cannot define. */
@@ -99,13 +99,57 @@ static bool refuses_space(void) {
     return true;
 }
 
+/* ---- Failures ---- */
+
+/* The text of a switch that is on. Each is a symbolic link, so that one call reads it. */
+static bool read_switch(const char *name, char text[PATH_MAX]) {
+    int saved = errno;
+    ssize_t length = control < 0 ? -1 : readlinkat(control, name, text, PATH_MAX - 1);
+    text[length < 0 ? 0 : length] = '\0';
+    errno = saved;
+    return length > 0;
+}
+
+/* Whether the switch `name` holds the start of the path of `fd`. */
+static bool fails(const char *name, int fd) {
+    char prefix[PATH_MAX], path[PATH_MAX] = "";
+    if (!read_switch(name, prefix)) return false;
+    if (readlink(numbered("/proc/self/fd", fd, "").text, path, sizeof path - 1) < 0) return false;
+    if (strncmp(path, prefix, strlen(prefix)) != 0) return false;
+    errno = EIO;
+    return true;
+}
+
+/* As on a real disk, a read stops short of a bad sector, and fails only if it begins there. */
+static ssize_t read_with(long call, int fd, void *bytes, size_t count, off_t offset) {
+    char text[PATH_MAX];
+    uintmax_t inode, start, end;
+    struct stat file;
+    if (read_switch("bad-sectors", text) && sscanf(text, "%ju %ju %ju", &inode, &start, &end) == 3 &&
+        is_watched(fd, &file) && file.st_ino == inode) {
+        uintmax_t at = offset == AT_CURSOR ? lseek(fd, 0, SEEK_CUR) : offset;
+        if (at >= start && at < end) return errno = EIO, -1;
+        if (at < start && at + count > start) count = start - at;
+    }
+    return syscall(call, fd, bytes, count, offset);
+}
+
+ssize_t read(int fd, void *bytes, size_t count) {
+    return read_with(SYS_read, fd, bytes, count, AT_CURSOR);
+}
+
+ssize_t pread(int fd, void *bytes, size_t count, off_t offset) {
+    return read_with(SYS_pread64, fd, bytes, count, offset);
+}
+
 /* ---- Notes ---- */
 
 static void read_old_bytes(int fd, void *bytes, size_t count, off_t offset) {
-    if (pread(fd, bytes, count, offset) == (ssize_t)count) return;
+    if (syscall(SYS_pread64, fd, bytes, count, offset) == (ssize_t)count) return;
     /* Only for write-only files: closing a second descriptor would drop SQLite's locks. */
     int readable = real_open(AT_FDCWD, numbered("/proc/self/fd", fd, "").text, O_RDONLY, 0);
-    require(pread(readable, bytes, count, offset) == (ssize_t)count, "read the old bytes");
+    long length = syscall(SYS_pread64, readable, bytes, count, offset);
+    require(length == (ssize_t)count, "read the old bytes");
     close(readable);
 }
 
@@ -174,6 +218,7 @@ static bool admit_write(int fd, off_t offset, size_t count, pthread_mutex_t **mu
     struct stat file;
     *mutex = NULL;
     if (!is_watched(fd, &file)) return true;
+    if (fails("failing-writes", fd)) return false;
     *mutex = lock(file.st_ino);
     fstat(fd, &file);
     if (fcntl(fd, F_GETFL) & O_APPEND) offset = file.st_size;
@@ -266,6 +311,8 @@ static int sync_with(long call, int fd) {
     struct stat status;
     if (!is_watched(fd, &status)) return syscall(call, fd);
     if (ignores_syncs) return 0;
+    if (fails("failing-syncs", fd)) return -1;
+    if (fails("failing-sync", fd) && real_unlink(control, "failing-sync") == 0) return -1;
     pthread_mutex_t *mutex = &names_lock;
     if (S_ISDIR(status.st_mode)) pthread_mutex_lock(mutex);
     else mutex = lock(status.st_ino);
@@ -288,5 +335,6 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 
 __attribute__((alias("open"))) int open64(const char *, int, ...);
+__attribute__((alias("pread"))) ssize_t pread64(int, void *, size_t, off64_t);
 __attribute__((alias("pwrite"))) ssize_t pwrite64(int, const void *, size_t, off64_t);
 __attribute__((alias("ftruncate"))) int ftruncate64(int, off64_t);

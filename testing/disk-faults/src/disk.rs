@@ -2,6 +2,8 @@
 
 use std::{
     fs, io,
+    ops::Range,
+    os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
     process::Command,
 };
@@ -65,6 +67,33 @@ impl Disk {
     pub fn set_full(&self, is_full: bool) -> io::Result<()> {
         let flag = self.control.join("full");
         if is_full { fs::write(flag, []) } else { remove_if_present(&flag) }
+    }
+
+    /// Makes these bytes of `file` unreadable, under whatever name, until [`Disk::heal`].
+    pub fn fail_reads(&self, file: &Path, bytes: Range<u64>) -> io::Result<()> {
+        let sectors = format!("{} {} {}", file.metadata()?.ino(), bytes.start, bytes.end);
+        symlink(sectors, self.control.join("bad-sectors"))
+    }
+
+    /// Fails every write to a file whose path starts as that of `file` does, until [`Disk::heal`].
+    pub fn fail_writes(&self, file: &Path) -> io::Result<()> {
+        symlink(file.canonicalize()?, self.control.join("failing-writes"))
+    }
+
+    /// Fails every sync of such a file likewise. What was written stays in it.
+    pub fn fail_syncs(&self, file: &Path) -> io::Result<()> {
+        symlink(file.canonicalize()?, self.control.join("failing-syncs"))
+    }
+
+    /// Fails only the next one.
+    pub fn fail_next_sync(&self, file: &Path) -> io::Result<()> {
+        symlink(file.canonicalize()?, self.control.join("failing-sync"))
+    }
+
+    /// Ends all those failures.
+    pub fn heal(&self) -> io::Result<()> {
+        let switches = ["bad-sectors", "failing-writes", "failing-syncs", "failing-sync"];
+        switches.iter().try_for_each(|name| remove_if_present(&self.control.join(name)))
     }
 
     /// Makes syncs do nothing in processes started from now on, as if the program never asked for

@@ -1226,8 +1226,8 @@ export interface paths {
         get?: never;
         put?: never;
         /**
-         * Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. A
-         *     damaged copy fails, and so does one with a damaged exhibit.
+         * Checks that the disk holds a dossier, rebuilds it from its operations alone, and checks that it
+         *     shows what this peer shows. A damaged copy fails, and so does one with a damaged exhibit.
          */
         post: operations["verify_dossier"];
         delete?: never;
@@ -3040,6 +3040,8 @@ export interface components {
              */
             operations: number;
             role?: components["schemas"]["Role"] | null;
+            /** @description Why it cannot be opened, if it cannot. Only its id and its last name are then known. */
+            unreadable?: string | null;
         };
         /**
          * @description How syncing with one peer is going.
@@ -3174,6 +3176,8 @@ export interface components {
             exhibits: components["schemas"]["ListedExhibit"][];
             /** @description How much of the history it says that it is. */
             extent: components["schemas"]["Extent"];
+            /** @description What was wrong with this peer's file of the dossier, which it has now written again from memory. */
+            mended?: string | null;
             omissions?: components["schemas"]["Omissions"] | null;
             /**
              * Format: int32

@@ -45,6 +45,9 @@ pub struct Verified {
     pub unproven: Vec<String>,
     /// For a file whose dossier is here too, what it lacks.
     pub omissions: Option<Omissions>,
+    /// What was wrong with this peer's file of the dossier, which it has now written again from memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mended: Option<String>,
 }
 
 /// An exhibit that a history lists.
@@ -91,14 +94,15 @@ pub struct LackedRevocation {
     pub stands: bool,
 }
 
-/// Rebuilds a dossier from its operations alone, and checks that it shows what this peer shows. A
-/// damaged copy fails, and so does one with a damaged exhibit.
+/// Checks that the disk holds a dossier, rebuilds it from its operations alone, and checks that it
+/// shows what this peer shows. A damaged copy fails, and so does one with a damaged exhibit.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/verify",
     responses((status = OK, body = Verified)))]
 pub(crate) async fn verify_dossier(
     State(service): State<Service>,
     Path(dossier): Path<String>,
 ) -> Answer<Verified> {
+    let mended = service.with(&dossier, |desk| Ok(desk.open.check_disk()?)).await?;
     let copy = service.whole_copy(&dossier).await?;
     let read = |desk: &mut Desk| {
         desk.require_sound()?;
@@ -113,7 +117,7 @@ pub(crate) async fn verify_dossier(
             let cause = "this peer shows something other than its operations say";
             return Err(Kind::Failed.because(cause, "restart it, and please report this"));
         }
-        Ok(Json(verified))
+        Ok(Json(Verified { mended, ..verified }))
     };
     service.aside(check).await?
 }
@@ -205,5 +209,6 @@ fn describe(dossier: &Dossier, extent: Extent) -> Verified {
         extent,
         unproven: UNPROVEN.map(String::from).into(),
         omissions: None,
+        mended: None,
     }
 }

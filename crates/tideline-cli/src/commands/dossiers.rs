@@ -25,9 +25,14 @@ impl Context {
     pub async fn list_dossiers(&self) -> Outcome {
         let dossiers: Vec<Summary> = self.client.get("/api/dossiers").await?;
         let row = |summary: &Summary| {
+            let (id, name) =
+                (format!("{:.12}", summary.id), summary.name.clone().unwrap_or_default());
+            if let Some(cause) = &summary.unreadable {
+                return [id, name, "unreadable".into(), String::new(), cause.clone()];
+            }
             [
-                format!("{:.12}", summary.id),
-                summary.name.clone().unwrap_or_default(),
+                id,
+                name,
                 summary.role.map_or("not a member".into(), |role| role.to_string()),
                 count(summary.operations, "operation"),
                 match (summary.damaged, summary.complete) {

@@ -81,6 +81,9 @@ fn verdict(subject: &str, verified: &Verified, carried: Option<&Carried>) -> Vec
     ];
     lines.extend(table(authors.iter().map(row).collect()));
     lines.push(String::new());
+    lines.extend(verified.mended.iter().map(|symptom| {
+        format!("! Its file was damaged ({symptom}), and has been written again. Check the disk.")
+    }));
     if *extent != Extent::Whole {
         lines.push(format!("It holds {}.", extent.contents()));
     }

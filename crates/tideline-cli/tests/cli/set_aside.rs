@@ -113,6 +113,29 @@ fn a_lost_manifest_loses_nothing() -> Result<()> {
 }
 
 #[test]
+fn an_older_manifest_beside_newer_logs_hides_nothing_that_counts_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let bob = colleague(&sandbox, &ann, "Bob", "admin")?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let cy = colleague(&sandbox, &ann, "Cy", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    let id = ann.field("status d", "dossier")?;
+    let manifest = ann.home().join(format!("records/{id}.set-aside.record"));
+    let older = fs::read(&manifest)?;
+
+    let first = litter(&sandbox, &cy, &bob, Junk::Pastes)?;
+    let mistake = bob.field(&format!("revoke d Cy --since {first} --yes"), "op")?;
+    ann.receive("d", &bob)?;
+    ensure!(fs::read(&manifest)? != older && ann.run("cat d notes")? == "The tide");
+    fs::write(&manifest, older)?;
+    ann.run(&format!("revoke d Bob --since {mistake} --yes"))?;
+    assert!(ann.run("cat d notes")? == cy.run("cat d notes")?);
+    ann.run("verify d").map(drop)
+}
+
+#[test]
 fn a_power_cut_at_any_moment_of_setting_junk_aside_loses_nothing() -> Result<()> {
     const ROUNDS: u32 = 12;
     let sandbox = Sandbox::new()?;

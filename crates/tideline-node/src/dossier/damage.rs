@@ -2,7 +2,7 @@
 //! the replica says that something is missing.
 
 use tideline_core::Op;
-use tideline_store::{Durability, Error, Log, Records};
+use tideline_store::{Durability, Error, LockedHome, Log, Records};
 use tideline_sync::{Inventory, Loader, Millis, Replica};
 
 use super::disk::LogDisk;
@@ -10,6 +10,12 @@ use crate::limits;
 
 /// The inventory is kept twice, since it is needed just when the disk has been unkind.
 const INVENTORIES: [&str; 2] = ["inventory", "inventory-copy"];
+
+/// Has `home` miss the log of every dossier that has an inventory, which shows that it had one.
+pub(crate) fn expect_inventoried_logs(home: &LockedHome) -> Result<(), Error> {
+    let inventoried = home.dossiers_with_record(INVENTORIES[0])?;
+    inventoried.iter().filter(|id| !home.has_dossier(id)).try_for_each(|id| home.expect_log(id))
+}
 
 /// What is on disk about the state of a dossier's log.
 pub(crate) struct DamageRecords {
@@ -50,9 +56,8 @@ impl DamageRecords {
     /// Brings the records up to date with whatever has just happened to the replica.
     pub fn follow(&mut self, replica: &mut Replica<LogDisk>, has_permissions: bool, now: Millis) {
         if replica.disk().met_damage && !replica.disk().is_full {
-            self.symptom.get_or_insert_with(|| "a write met a damaged page".into());
             replica.disk_mut().met_damage = replica.store_afresh().is_err();
-            self.listed = None;
+            self.note_stored_afresh();
         }
         if self.symptom.is_some()
             && !replica.is_damaged()
@@ -69,6 +74,22 @@ impl DamageRecords {
         if has_permissions && replica.removed() != self.saved.removed() {
             self.save_inventory(replica);
         }
+    }
+
+    /// Says that the open log was found damaged, and was written again.
+    pub fn note_stored_afresh(&mut self) {
+        self.symptom.get_or_insert_with(|| "the file changed while it was open".into());
+        self.listed = None;
+    }
+
+    /// Saves the inventory again if the disk has lost either copy of it.
+    pub fn check_inventory(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
+        let saved = Some(self.saved.encode());
+        if INVENTORIES.iter().all(|name| self.records.get(name).ok().flatten() == saved) {
+            return Ok(());
+        }
+        self.saved = Inventory::default();
+        self.save_inventory_now(replica)
     }
 
     /// Saves the inventory, unless it is up to date. After a failure it falls due again.

@@ -108,14 +108,16 @@ impl OpenDossier {
         let snapshot_covers = loader.restored();
         let damage_records = DamageRecords::read(records.clone(), damage, &mut loader);
         let (mut set_aside, manifest) = SetAsideWork::open(peer.home().clone(), id);
-        let has_manifest = manifest.is_some();
-        loader.set_manifest(manifest.unwrap_or_default());
+        loader.set_manifest(manifest);
         let is_complete = !records.contains(INCOMPLETE)?;
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
         // What looks like damage may be blocks that build on work which is set aside.
-        if !has_manifest || replica.is_damaged() || replica.needs_set_aside_work() {
-            set_aside.bring_back(&mut replica, has_manifest, peer.now())?;
+        if !set_aside.is_manifest_current()
+            || replica.is_damaged()
+            || replica.needs_set_aside_work()
+        {
+            set_aside.bring_back(&mut replica, peer.now())?;
         }
         replica
             .recall_notices(&records.get(NOTICES).ok().flatten().unwrap_or_default(), peer.now());
@@ -233,7 +235,7 @@ impl OpenDossier {
     /// Loads the excluded work that is set aside, so that new operations can refer to it.
     pub fn bring_back(&mut self) -> Result<(), Error> {
         if self.replica.operations_set_aside() > 0 {
-            self.set_aside.bring_back(&mut self.replica, true, self.peer.now())?;
+            self.set_aside.bring_back(&mut self.replica, self.peer.now())?;
             self.publish();
         }
         Ok(())
@@ -282,7 +284,12 @@ impl OpenDossier {
     }
 
     pub(crate) fn summary(&self) -> Summary {
-        Summary::of(&self.replica, self.peer.key())
+        let mut summary = Summary::of(&self.replica, self.peer.key());
+        // The user must still be able to name a dossier that has lost its name with its log.
+        if summary.damaged && summary.title.is_none() {
+            summary.title = Summary::last_title(self.peer.home(), summary.id);
+        }
+        summary
     }
 
     /// Passes on what the replica has to tell.

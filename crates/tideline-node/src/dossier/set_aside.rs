@@ -28,13 +28,16 @@ struct Files {
     id: OpId,
     /// Held while that log is open, which only one thread can have it.
     turn: Arc<Mutex<()>>,
+    /// Whether the saved manifest is known to be that of the last division.
+    is_manifest_current: bool,
 }
 
 /// A manifest as it is saved.
 #[derive(Default)]
 struct Saved {
     manifest: Manifest,
-    /// It describes the packs before this position. Any others are left from an unfinished division.
+    /// It describes the packs before this position. Any others are left from an unfinished division,
+    /// or else this manifest is an old one.
     end: Position,
 }
 
@@ -44,7 +47,7 @@ impl Files {
     }
 
     fn exist(&self) -> bool {
-        self.home.set_aside_path(&self.id.0).exists()
+        self.home.has_set_aside(&self.id.0)
     }
 
     fn read_manifest(&self) -> Option<Saved> {
@@ -54,6 +57,12 @@ impl Files {
             manifest: Manifest::decode(manifest).ok()?,
             end: Position::from_le_bytes(end),
         })
+    }
+
+    /// Whether the packs end where a manifest says. If they cannot be read, nothing speaks against it.
+    fn end_at(&self, end: Position) -> bool {
+        let found = self.with_log(|log| Ok(log.next_position()?));
+        found.ok().is_none_or(|found| found == end)
     }
 
     fn write_manifest(&self, manifest: &Manifest, end: Position) -> Result<(), Error> {
@@ -66,17 +75,17 @@ impl Files {
         work(&mut self.home.set_aside_log(&self.id.0)?)
     }
 
-    /// Every pack that is intact, and whether any was lost.
-    fn read_packs(&self) -> Result<(Vec<Vec<u8>>, bool), Error> {
+    /// Every pack that is intact, and the position from which none was lost.
+    fn read_packs(&self) -> Result<(Vec<Vec<u8>>, Position), Error> {
         self.with_log(|log| {
             let mut packs = Vec::new();
             let damage = log.load(|_, block| packs.push(block.to_vec()))?;
-            let has_lost_some = damage.as_ref().is_some_and(|damage| damage.intact_from > 0);
-            if damage.is_some() && !has_lost_some {
+            let lost_before = damage.as_ref().map_or(0, |damage| damage.intact_from);
+            if damage.is_some() && lost_before == 0 {
                 // If this fails, the damage is only found again.
                 _ = log.discard_damage();
             }
-            Ok((packs, has_lost_some))
+            Ok((packs, lost_before))
         })
     }
 
@@ -86,7 +95,8 @@ impl Files {
             self.write_manifest(&Manifest::default(), 0)?;
         }
         self.with_log(|log| {
-            if let Some(Saved { end, .. }) = self.read_manifest()
+            if self.is_manifest_current
+                && let Some(Saved { end, .. }) = self.read_manifest()
                 && end < log.next_position()?
             {
                 log.remove(end..=Position::MAX)?;
@@ -140,10 +150,12 @@ pub(crate) struct SetAsideWork {
 }
 
 impl SetAsideWork {
-    /// Also returns the manifest, unless there are packs and it is lost.
-    pub fn open(home: LockedHome, id: OpId) -> (Self, Option<Manifest>) {
-        let files = Files { home, id, turn: Arc::default() };
-        let saved = files.read_manifest().or_else(|| (!files.exist()).then(Saved::default));
+    /// Also returns the manifest, which may be [out of date](SetAsideWork::is_manifest_current).
+    pub fn open(home: LockedHome, id: OpId) -> (Self, Manifest) {
+        let mut files = Files { home, id, turn: Arc::default(), is_manifest_current: true };
+        let saved = files.read_manifest();
+        files.is_manifest_current =
+            !files.exist() || saved.as_ref().is_some_and(|saved| files.end_at(saved.end));
         let work = Self {
             files,
             next_look: Some(0),
@@ -155,23 +167,34 @@ impl SetAsideWork {
             dividing: None,
             clearing_up: None,
         };
-        (work, saved.map(|saved| saved.manifest))
+        (work, saved.unwrap_or_default().manifest)
     }
 
-    /// Brings back all that is set aside. Without a manifest, only the packs' own log can say whether
-    /// any of them is lost.
-    pub fn bring_back(
-        &mut self,
-        replica: &mut Replica<LogDisk>,
-        has_manifest: bool,
-        now: Millis,
-    ) -> Result<(), Error> {
+    /// Whether the manifest describes all the packs. If it is lost or old, they must be brought back.
+    pub fn is_manifest_current(&self) -> bool {
+        self.files.is_manifest_current
+    }
+
+    /// Brings back all that is set aside. Without a manifest of them all, only the packs' own log can
+    /// say whether any is lost.
+    pub fn bring_back(&mut self, replica: &mut Replica<LogDisk>, now: Millis) -> Result<(), Error> {
         if self.files.exist() || replica.operations_set_aside() > 0 {
-            let (packs, has_lost_some) = self.files.read_packs()?;
+            let (packs, lost_before) = self.files.read_packs()?;
             replica.bring_back(&packs, now);
-            if has_lost_some && !has_manifest {
+            if lost_before > self.files.read_manifest().map_or(0, |saved| saved.end) {
                 replica.note_unlisted_loss();
             }
+        }
+        Ok(())
+    }
+
+    /// Reads the packs of work that is set aside and is still in memory too. If they lack any of it, it
+    /// is set aside again.
+    pub fn check(&mut self, replica: &mut Replica<LogDisk>, now: Millis) -> Result<(), Error> {
+        let is_in_memory = replica.is_ahead_of_log() && !self.is_busy();
+        if is_in_memory && self.files.read_packs()?.1 > 0 {
+            self.bring_back(replica, now)?;
+            self.handle_update(true, now);
         }
         Ok(())
     }
@@ -276,7 +299,7 @@ impl SetAsideWork {
             Ok(_) => return,
             // The packs that were set aside before lack something.
             Err(Error::Refused(_)) if replica.operations_set_aside() > 0 => {
-                self.bring_back(replica, true, now)
+                self.bring_back(replica, now)
             }
             Err(error) => Err(error),
         };
@@ -297,6 +320,7 @@ impl SetAsideWork {
         replica.adopt_manifest(manifest);
         damage.save_inventory_now(replica)?;
         self.files.write_manifest(replica.manifest(), packs.end)?;
+        self.files.is_manifest_current = true;
         // Freeing a large file takes a while, and happens when the last handle to it is closed.
         let old_log = std::fs::File::open(self.files.home.log_path(&self.files.id.0));
         replica.replace_log(end, |disk, later| {

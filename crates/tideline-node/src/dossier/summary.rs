@@ -12,7 +12,7 @@ use tideline_store::{Durability, Home, Records};
 use tideline_sync::{Access, Disk, Hello, Message, Replica};
 
 use crate::{
-    limits,
+    Error, limits,
     network::addresses::{AddressBook, decode_hub, encode_hub},
 };
 
@@ -46,6 +46,17 @@ pub struct Summary {
     /// Those of them who are worth dialling.
     pub(crate) dialled: Vec<Key>,
     pub(crate) hello: Hello,
+}
+
+/// A dossier that could not be loaded.
+#[derive(Debug)]
+pub struct Unreadable {
+    /// Its id.
+    pub id: OpId,
+    /// The name that it last had, if that is known.
+    pub title: Option<String>,
+    /// Why it could not be loaded.
+    pub error: Error,
 }
 
 impl Summary {
@@ -121,10 +132,20 @@ impl Summary {
     /// Reads it back, unless the log has been touched since: a stale digest could pass for being in
     /// sync while saved edits went unsent.
     pub(crate) fn load(home: &Home, id: OpId) -> Option<Self> {
+        let (saved_stamp, summary) = Self::read(home, id)?;
+        (saved_stamp == stamp(&home.log_path(&id.0))).then_some(summary)
+    }
+
+    /// The name that a dossier had when it was last closed.
+    pub(crate) fn last_title(home: &Home, id: OpId) -> Option<String> {
+        Self::read(home, id)?.1.title
+    }
+
+    /// The saved one, with the [`stamp`] that the log then had.
+    fn read(home: &Home, id: OpId) -> Option<(Vec<u8>, Self)> {
         let bytes = home.dossier_records(&id.0).get(RECORD).ok()??;
         let from = &mut Reader::new(&bytes);
-        let is_current = from.bytes(usize::MAX, "a stamp").ok()? == stamp(&home.log_path(&id.0));
-        if is_current { Self::decode(id, from).ok() } else { None }
+        Some((from.bytes(usize::MAX, "a stamp").ok()?.into(), Self::decode(id, from).ok()?))
     }
 
     fn decode(id: OpId, from: &mut Reader) -> Result<Self, Malformed> {

@@ -321,9 +321,12 @@ impl OpenDossier {
     }
 
     fn close(mut self) {
+        if self.peer.home().has_dossier(&self.dossier().id().0) {
+            self.check_before_closing();
+        }
         let (peer, summary) = (self.peer.clone(), self.summary());
         std::mem::take(&mut self.send_queues).values().for_each(|queues| queues.close());
-        let has_log = peer.home().log_path(&summary.id.0).exists();
+        let has_log = peer.home().has_dossier(&summary.id.0);
         if has_log {
             self.save_caches();
         } else {

@@ -59,15 +59,22 @@ impl Database {
         wal::remove(&path)
     }
 
-    /// Opens a log without writing to it, so that this works on a full disk.
-    pub fn open(path: &Path, cipher: Cipher) -> Result<Self, Error> {
+    /// Opens a log without writing to it, so that this works on a full disk. It is damaged if it
+    /// ends before `acknowledged`.
+    pub fn open(
+        path: &Path,
+        cipher: Cipher,
+        acknowledged: Option<Position>,
+    ) -> Result<Self, Error> {
         // SQLite deletes the WAL of an empty file, and that WAL may be all that is left.
         if fs::metadata(path).at(path)?.len() < PAGE_BYTES as u64 {
             return Err(Damage::new("the file was cut short").into());
         }
         let database = Self::connect(path, cipher)?;
         database.check_format()?;
-        wal::adopt(path)?;
+        if wal::adopt(path, &cipher)?.max(acknowledged) > Some(database.next_position()?) {
+            return Err(Damage::new("the log ends before its last write").into());
+        }
         database.execute(&format!(
             "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_size = -{};
              PRAGMA wal_autocheckpoint = {}; PRAGMA journal_size_limit = {}",
@@ -179,6 +186,14 @@ impl Database {
     pub fn commit_with_tail(&self, transaction: Transaction, next: Position) -> Result<(), Error> {
         self.change("UPDATE tail SET mark = ?1", [tail::encode(&self.cipher, next)])?;
         transaction.commit().at(&self.path)
+    }
+
+    /// Wipes what a failed transaction left in the WAL. If only its sync failed, it is all there, and
+    /// the next process would take it for committed.
+    pub fn wipe_failed_write(&self) -> Result<(), Error> {
+        let committed_frames = |row: &Row| row.get(1);
+        let frames = self.connection.query_row("PRAGMA wal_checkpoint(NOOP)", [], committed_frames);
+        wal::cut(&self.path, frames.at(&self.path)?)
     }
 
     /// Moves the WAL into the main file, and empties it.

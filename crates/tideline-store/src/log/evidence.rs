@@ -3,6 +3,7 @@
 //! ```text
 //! DOSSIER.damage             what was wrong, and how far into the log blocks may be missing
 //! DOSSIER.TIME.damaged       the file as it was found, and its WAL in DOSSIER.TIME-wal.damaged
+//! DOSSIER.TIME.unread        the same, while some of its sectors cannot be read
 //! DOSSIER.TIME.lost          the same, once the loss is accepted; it is never deleted
 //! ```
 
@@ -13,7 +14,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use super::{Position, wal};
+use super::{Position, salvage::Salvage, wal};
 use crate::{
     error::{At, Damage, Error},
     files::{self, Durability},
@@ -21,6 +22,7 @@ use crate::{
 
 const NOTE: &str = "damage";
 const DAMAGED: &str = "damaged";
+const UNREAD: &str = "unread";
 const LOST: &str = "lost";
 
 /// The damage that is on record for the log at `log`.
@@ -40,13 +42,17 @@ pub(super) fn read(log: &Path) -> Result<Option<Damage>, Error> {
 }
 
 /// Adds `damage` to what is on record and keeps the log's files, all durably.
-pub(super) fn record(log: &Path, damage: &Damage, is_readable: bool) -> Result<(), Error> {
+pub(super) fn record(log: &Path, damage: &Damage, salvage: &Salvage) -> Result<(), Error> {
     let sum = damage.clone().after(read(log)?);
     let note = [&sum.intact_from.to_le_bytes(), sum.symptom.as_bytes()].concat();
     files::write_checked(&log.with_extension(NOTE), NOTE, &note, Durability::Durable)?;
 
-    // A file of which nothing is readable may be a misnamed one, and somebody's only copy.
-    let state = if is_readable { DAMAGED } else { LOST };
+    let state = match salvage.blocks().next() {
+        _ if salvage.has_holes => UNREAD,
+        Some(_) => DAMAGED,
+        // Nothing shows that such a file is this log's, so it may be somebody's only copy.
+        None => LOST,
+    };
     let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
     for (file, part) in [(log.to_owned(), ""), (wal::path_of(log), "-wal")] {
         if file.metadata().is_ok_and(|file| file.len() > 0) {
@@ -54,6 +60,16 @@ pub(super) fn record(log: &Path, damage: &Damage, is_readable: bool) -> Result<(
         }
     }
     files::sync_parent(log).at(log)
+}
+
+/// The kept files of which some sectors could not be read.
+pub(super) fn unread_copies(log: &Path) -> Result<Vec<PathBuf>, Error> {
+    copies(log, &[UNREAD]).at(log)
+}
+
+/// Notes that one of [those](unread_copies) has given up all that it holds.
+pub(super) fn note_read(copy: &Path) -> Result<(), Error> {
+    fs::rename(copy, copy.with_extension(DAMAGED)).at(copy)
 }
 
 /// Forgets the damage, and deletes the files that were kept of it.
@@ -67,7 +83,7 @@ pub(super) fn accept(log: &Path) -> Result<(), Error> {
 }
 
 fn close(log: &Path, dispose: impl Fn(&Path) -> io::Result<()>) -> Result<(), Error> {
-    damaged_copies(log).at(log)?.iter().try_for_each(|copy| dispose(copy)).at(log)?;
+    copies(log, &[DAMAGED, UNREAD]).at(log)?.iter().try_for_each(|copy| dispose(copy)).at(log)?;
     files::if_present(fs::remove_file(log.with_extension(NOTE))).at(log)?;
     files::sync_parent(log).at(log)
 }
@@ -79,11 +95,12 @@ fn keep(file: &Path, copy: &Path) -> io::Result<()> {
     File::open(copy)?.sync_all()
 }
 
-fn damaged_copies(log: &Path) -> io::Result<Vec<PathBuf>> {
+fn copies(log: &Path, states: &[&str]) -> io::Result<Vec<PathBuf>> {
     let mut copies = Vec::new();
     for entry in fs::read_dir(log.parent().unwrap_or(log))? {
         let path = entry?.path();
-        if path.file_prefix() == log.file_prefix() && path.extension() == Some(DAMAGED.as_ref()) {
+        let is_wanted = states.iter().any(|state| path.extension() == Some(state.as_ref()));
+        if is_wanted && path.file_prefix() == log.file_prefix() {
             copies.push(path);
         }
     }

@@ -1,23 +1,28 @@
 //! A dossier's history: a durable sequence of blocks that mends itself.
 
+mod acknowledged;
 mod database;
 mod evidence;
+mod image;
+mod mending;
 mod piece;
 mod repair;
 mod replacement;
 mod salvage;
+mod stamp;
 mod stream;
 mod tail;
 mod wal;
 
 use std::{
+    io::Read,
     ops::{Range, RangeInclusive},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
 pub use self::replacement::Replacement;
-use self::{database::Database, piece::Header, salvage::Salvage};
+use self::{acknowledged::Acknowledged, database::Database, piece::Header, stamp::Stamp};
 use crate::{
     cipher::Cipher,
     error::{At, Damage, Error},
@@ -42,6 +47,9 @@ pub struct Log {
     cipher: Cipher,
     /// `None` while the file is absent or damaged.
     database: Option<Database>,
+    /// How this process last left the files, while it has them open.
+    stamp: Stamp,
+    acknowledged: Acknowledged,
     /// The blocks known to begin a damaged file that could not be rebuilt yet.
     checked: Vec<Header>,
     /// What is wrong with that file.
@@ -55,10 +63,23 @@ impl Log {
         fs4::available_space(self.path.parent()?).ok()
     }
 
-    pub(crate) fn open(path: PathBuf, cipher: Cipher, lock: Arc<Lock>) -> Result<Self, Error> {
-        let checked = Vec::new();
-        let mut log =
-            Self { path, cipher, database: None, checked, damage: None, _home_lock: lock };
+    /// Opens the log at `path`, whose acknowledged end is kept at `mark`.
+    pub(crate) fn open(
+        path: PathBuf,
+        mark: PathBuf,
+        cipher: Cipher,
+        lock: Arc<Lock>,
+    ) -> Result<Self, Error> {
+        let mut log = Self {
+            path,
+            cipher,
+            database: None,
+            stamp: Stamp::default(),
+            acknowledged: Acknowledged::read(mark, cipher),
+            checked: Vec::new(),
+            damage: None,
+            _home_lock: lock,
+        };
         log.connect()?;
         Ok(log)
     }
@@ -72,37 +93,42 @@ impl Log {
     ///
     /// Before that, the damage goes on record and the old file is kept. Every later load reports it,
     /// until [`Log::discard_damage`] or [`Log::accept_damage`].
+    ///
+    /// A file that may be sound is never replaced: if it is under another key, or the disk will not
+    /// read it at all, this fails and leaves it alone.
     pub fn load(
         &mut self,
         mut consume: impl FnMut(Position, Block),
     ) -> Result<Option<Damage>, Error> {
-        self.connect()?;
-        let mut given_through = None;
-        if let Some(database) = &mut self.database {
-            let mut checked = Vec::new();
-            match stream::stream(database, &mut checked, &mut consume) {
-                Err(Error::Damaged(damage)) => {
-                    given_through = checked.last().map(|header| header.span.position);
-                    self.abandon(damage, checked);
-                }
-                outcome => return outcome.and_then(|()| evidence::read(&self.path)),
-            }
-        }
-        if self.damage.is_none() {
-            return evidence::read(&self.path);
-        }
-        let salvage = self.salvage()?;
-        salvage
-            .blocks()
-            .filter(|(position, _)| Some(*position) > given_through)
-            .for_each(|(position, block)| consume(position, block));
-        match self.rebuild(&salvage) {
-            Ok(database) => self.database = Some(database),
-            Err(Error::DiskFull(_)) => {}
-            Err(error) => return Err(error),
+        let mut given = Vec::new();
+        self.read(&mut |position, block| {
+            given.push(position);
+            consume(position, block);
+        })?;
+        if self.damage.is_some() {
+            self.read_salvage(given.last().copied(), &mut |position, block| {
+                given.push(position);
+                consume(position, block);
+            })?;
         }
         let recorded = evidence::read(&self.path)?;
+        if recorded.is_some() {
+            // If this fails, the next load tries again.
+            _ = self.retry_bad_sectors(&given, consume);
+        }
         Ok(self.damage.clone().map(|damage| damage.after(recorded.clone())).or(recorded))
+    }
+
+    /// Reads the whole log from the disk, past every cache. If that shows damage, the file is
+    /// mended as far as it can be, and this fails as a write that met it would.
+    pub fn check(&mut self) -> Result<(), Error> {
+        self.database = None;
+        [&self.path, &wal::path_of(&self.path)].into_iter().for_each(|file| image::evict(file));
+        self.read(&mut |_, _| {})?;
+        let Some(damage) = self.damage.clone() else { return Ok(()) };
+        // If this fails, the next write tries again. Either way the caller must hear of the damage.
+        _ = self.mend();
+        Err(damage.into())
     }
 
     /// Takes damage off the record, because all that was lost has been stored again.
@@ -122,20 +148,30 @@ impl Log {
         self.write(Database::next_position)
     }
 
-    /// Adds `blocks` at the end, all or none, and returns their positions.
+    /// Adds `blocks` at the end, all or none, and returns their positions. After a failure they never
+    /// appear, unless it is [`Error::Undecided`].
     pub fn append(&mut self, blocks: &[Block]) -> Result<Range<Position>, Error> {
-        self.write(|database| database.append(blocks))
+        let positions = self.write(|database| {
+            database.append(blocks).map_err(|error| match database.wipe_failed_write() {
+                Err(_) if !matches!(error, Error::Damaged(_)) => Error::Undecided(error.into()),
+                _ => error,
+            })
+        })?;
+        self.acknowledged.raise(positions.end);
+        Ok(positions)
     }
 
     /// Makes the file of a new log with `block` already in it, so that no crash leaves it empty.
     /// A log that has a file has begun already, and is left alone.
-    pub fn begin(self, block: Block) -> Result<(), Error> {
+    pub fn begin(mut self, block: Block) -> Result<(), Error> {
         if self.path.try_exists().at(&self.path)? {
             return Ok(());
         }
         let mut first = Replacement::new(&self.path, self.cipher, 0)?;
         first.append(&[block])?;
-        first.finish(0)?.publish(&self.path, Durability::Durable).at(&self.path)
+        first.finish(0)?.publish(&self.path, Durability::Durable).at(&self.path)?;
+        self.acknowledged.raise(1);
+        Ok(())
     }
 
     /// Begins a file that can take this log's place.
@@ -147,12 +183,15 @@ impl Log {
     /// Puts the blocks of `replacement` in the place of all the log's. After a crash or a failure,
     /// the log is either wholly the old one or wholly the new.
     pub fn install(&mut self, replacement: Replacement) -> Result<(), Error> {
-        let draft = replacement.finish(self.next_position()?)?;
+        let end = self.next_position()?.max(replacement.next_position()?);
+        let draft = replacement.finish(end)?;
         // SQLite would apply what is left in the WAL to the new file.
         self.write(Database::checkpoint)?;
         self.database = None;
         wal::remove(&self.path)?;
-        draft.publish(&self.path, Durability::Durable).at(&self.path)
+        draft.publish(&self.path, Durability::Durable).at(&self.path)?;
+        self.acknowledged.raise(end);
+        Ok(())
     }
 
     /// Puts `blocks` in the place of all the log's, in a fresh file, and returns their positions.
@@ -178,69 +217,76 @@ impl Log {
     }
 
     fn write<T>(&mut self, change: impl FnOnce(&Database) -> Result<T, Error>) -> Result<T, Error> {
+        if self.was_touched() {
+            self.check()?;
+        }
         self.connect()?;
         let database = match self.database.take() {
             Some(database) => database,
             None => self.salvage().and_then(|salvage| self.rebuild(&salvage))?,
         };
         let outcome = change(self.database.insert(database));
+        self.stamp = Stamp::of(&self.path);
         if let Err(Error::Damaged(damage)) = &outcome {
             // Loading may not touch what this write tripped over, so it is mended here.
             self.abandon(damage.clone(), Vec::new());
-            self.database = self.salvage().and_then(|salvage| self.rebuild(&salvage)).ok();
+            _ = self.mend();
         }
         outcome
     }
 
-    /// Opens the file, if there is one and it is neither open nor known to be damaged.
-    fn connect(&mut self) -> Result<(), Error> {
-        let is_settled = self.database.is_some() || self.damage.is_some();
-        if !is_settled && self.path.try_exists().at(&self.path)? {
-            match Database::open(&self.path, self.cipher) {
-                Err(Error::Damaged(damage)) => self.abandon(damage, Vec::new()),
-                outcome => self.database = Some(outcome?),
-            }
+    /// Gives `consume` every block up to the first sign of damage.
+    fn read(&mut self, consume: &mut impl FnMut(Position, Block)) -> Result<(), Error> {
+        self.connect()?;
+        let Some(database) = &mut self.database else { return Ok(()) };
+        let mut checked = Vec::new();
+        match stream::stream(database, &mut checked, consume)
+            .and_then(|()| database.next_position())
+        {
+            // A process may have died before it raised the mark, and what is loaded will be passed on.
+            Ok(end) => self.acknowledged.raise(end),
+            Err(Error::Damaged(damage)) => self.abandon(damage, checked),
+            Err(error) => return Err(error),
         }
         Ok(())
     }
 
-    fn abandon(&mut self, damage: Damage, checked: Vec<Header>) {
-        self.database = None;
-        self.damage = Some(damage);
-        self.checked = checked;
+    /// Opens the file, if there should be one and it is neither open nor known to be damaged.
+    fn connect(&mut self) -> Result<(), Error> {
+        if self.database.is_some() || self.damage.is_some() {
+            return Ok(());
+        }
+        if self.path.try_exists().at(&self.path)? {
+            match Database::open(&self.path, self.cipher, self.acknowledged.end()) {
+                Err(Error::Damaged(damage)) => self.abandon(damage, Vec::new()),
+                outcome => self.database = Some(outcome?),
+            }
+            self.stamp = Stamp::of(&self.path);
+        } else if self.acknowledged.is_log_expected() {
+            self.abandon(Damage::new("the file is gone"), Vec::new());
+        }
+        Ok(())
     }
 
-    /// Searches the files for blocks, which also shows how far the damage goes.
-    fn salvage(&mut self) -> Result<Salvage, Error> {
-        let salvage = Salvage::search(&self.path, &self.cipher, &self.checked)?;
-        if let Some(damage) = &mut self.damage {
-            damage.intact_from = salvage.intact_from;
-        }
-        Ok(salvage)
+    /// Whether something else has changed the files since this process last did.
+    fn was_touched(&self) -> bool {
+        self.database.is_some() && self.stamp != Stamp::of(&self.path)
     }
+}
 
-    /// Makes a fresh file. A new log is made in the same way, from a salvage of nothing.
-    fn rebuild(&mut self, salvage: &Salvage) -> Result<Database, Error> {
-        let replacement = Replacement::new(&self.path, self.cipher, 0)?;
-        replacement.place(salvage.blocks())?;
-        let draft = replacement.finish(salvage.end)?;
-        if let Some(damage) = &self.damage {
-            evidence::record(&self.path, damage, salvage.blocks().next().is_some())?;
-        }
-        // Once the new file may be in place, the old one's headers no longer describe it.
-        self.checked.clear();
-        // In this order, a crash leaves the new file with a WAL that does not fit it, which is
-        // damage like any other. In the other order it would lose the WAL's blocks.
-        draft.publish(&self.path, Durability::Durable).at(&self.path)?;
-        wal::remove(&self.path)?;
-        self.damage = None;
-        Database::open(&self.path, self.cipher)
-    }
+/// Whether the log at `path` was written with `cipher`, if its first pages tell. Nothing is changed.
+pub(crate) fn is_under(path: &Path, cipher: &Cipher) -> Option<bool> {
+    let mut start = Vec::new();
+    let file = std::fs::File::open(path).ok()?;
+    // What was read before a bad sector can still tell.
+    _ = file.take(tail::WITHIN_BYTES as u64).read_to_end(&mut start);
+    tail::is_in(&start).then(|| tail::search(cipher, &start).next().is_some())
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        if let Some(database) = &self.database {
+        // A checkpoint onto a file that is not the one it was would empty the WAL for nothing.
+        if let Some(database) = self.database.as_ref().filter(|_| !self.was_touched()) {
             // If the disk is too full for this, the blocks are just as safe in the WAL.
             _ = database.checkpoint();
         }

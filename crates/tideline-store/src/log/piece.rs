@@ -172,6 +172,19 @@ pub(super) fn likely_starts(image: &[u8]) -> impl Iterator<Item = usize> {
     BTreeSet::from_iter(by_front.chain(by_back).filter(is_near)).into_iter()
 }
 
+/// Whether `bytes` begin with a row that passes its CRC at some length. That is so of a sound piece
+/// even if an earlier build wrote it, with its length in another place.
+pub(super) fn is_sound_in_any_layout(bytes: &[u8]) -> bool {
+    let Some((head, rest)) = bytes.split_at_checked(CRC.end) else { return false };
+    let mut crc = crc32fast::Hasher::new();
+    rest.iter().take(PAGE_BYTES).any(|&byte| {
+        crc.update(&[byte]);
+        let sum = crc.clone().finalize();
+        // A few bytes of 0 or of 255 can have themselves as their CRC.
+        sum.to_le_bytes() == head[CRC] && ![0, u32::MAX].contains(&sum)
+    })
+}
+
 /// The key of a piece's row, which sorts by position and then by index.
 pub(super) fn row_key(position: Position, index: u32) -> i64 {
     (position.min(LAST_POSITION) << INDEX_BITS | u64::from(index)) as i64

@@ -32,6 +32,10 @@ impl Replacement {
         self.draft.sync()
     }
 
+    pub(super) fn next_position(&self) -> Result<Position, Error> {
+        self.database.next_position()
+    }
+
     /// Adds blocks at positions of the caller's choice, which must rise.
     pub(super) fn place<'a>(
         &self,

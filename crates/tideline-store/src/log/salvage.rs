@@ -1,16 +1,17 @@
 //! Finds the good blocks in a damaged file by their own marks, without asking SQLite.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use super::{
     Block, Position,
-    piece::{Header, Piece, Span, likely_starts},
+    acknowledged::Acknowledged,
+    image::Image,
+    piece::{self, Header, Piece, Span, likely_starts},
     repair, tail, wal,
 };
 use crate::{
     cipher::Cipher,
     error::{At, Error},
-    files,
 };
 
 /// The blocks that survive in a log's file and its WAL, in order.
@@ -20,6 +21,8 @@ pub(super) struct Salvage {
     pub end: Position,
     /// Every position from this one to the end is accounted for.
     pub intact_from: Position,
+    /// Whether some sectors could not be read.
+    pub has_holes: bool,
 }
 
 struct Survivor {
@@ -33,35 +36,48 @@ type PiecesByIndex<'a> = BTreeMap<u32, Vec<Piece<'a>>>;
 
 impl Salvage {
     /// Searches the files, which SQLite must not have open. The log is known to begin with exactly
-    /// the blocks in `checked`, so those keep their positions.
-    pub fn search(path: &Path, cipher: &Cipher, checked: &[Header]) -> Result<Self, Error> {
-        let read = |path: &Path| files::if_present(fs::read(path)).at(path);
-        let images = [read(path)?, read(&wal::path_of(path))?].map(Option::unwrap_or_default);
-        let rows = images.iter().flat_map(|image| likely_starts(image).map(|at| &image[at..]));
-        let (sound, damaged): (Vec<_>, Vec<_>) =
-            rows.partition(|row| Piece::parse(row).is_some_and(|piece| piece.passes_crc()));
-        let guesses = Vec::from_iter(damaged.into_iter().flat_map(repair::guesses));
-
+    /// the blocks in `checked`, so those keep their positions. Fails if the files are another's.
+    pub fn search(
+        path: &Path,
+        cipher: &Cipher,
+        checked: &[Header],
+        acknowledged: &Acknowledged,
+    ) -> Result<Self, Error> {
+        let wal_path = wal::path_of(path);
+        let (file, wal) = (Image::read(path).at(path)?, Image::read(&wal_path).at(&wal_path)?);
+        let mut blocks = find_blocks(cipher, &[&file.bytes, &wal.bytes])
+            .ok_or_else(|| Error::ForeignLog(path.to_owned()))?;
         let known_through = checked.last().map(|header| header.span.position);
-        let mut blocks: Vec<_> =
-            sort_pieces(sound.into_iter().chain(guesses.iter().map(|it| &**it)))
-                .into_iter()
-                .filter(|(header, _)| {
-                    Some(header.span.position) > known_through
-                        || checked.binary_search(header).is_ok()
-                })
-                .filter_map(|(header, pieces)| assemble(cipher, header, &pieces))
-                .collect();
+        blocks.retain(|Survivor { header, .. }| {
+            Some(header.span.position) > known_through || checked.binary_search(header).is_ok()
+        });
         // A crash during a rebuild leaves blocks both in the new file and, under other salts, in
         // the old one's WAL.
         blocks.dedup_by(|one, other| {
             one.header.span == other.header.span && one.content == other.content
         });
         drop_superseded(&mut blocks, known_through);
-        let marked_end = images.iter().filter_map(|image| tail::search(cipher, image)).max();
-        let has_file = path.try_exists().at(path)?;
-        // If a file says nothing of its end, it has held one block at least.
-        Ok(Self::of(blocks, marked_end.unwrap_or(has_file.into())))
+
+        // Only finished writes are moved from the WAL into the file.
+        let finished = tail::search(cipher, &file.bytes).chain(known_through.map(|it| it + 1));
+        let finished = finished.chain(acknowledged.end()).max();
+        let ends_in_wal = Vec::from_iter(tail::search(cipher, &wal.bytes));
+        let end = match (finished, acknowledged.end()) {
+            (Some(finished), Some(_)) => drop_torn_write(&mut blocks, finished, &ends_in_wal),
+            _ => {
+                let has_begun = acknowledged.is_log_expected() || path.try_exists().at(path)?;
+                // If a log says nothing of its end, it has held one block at least.
+                ends_in_wal.into_iter().chain(finished).max().unwrap_or(has_begun.into())
+            }
+        };
+        Ok(Self { has_holes: file.has_holes || wal.has_holes, ..Self::of(blocks, end) })
+    }
+
+    /// The blocks in one file that was kept of earlier damage, if all of it can be read now.
+    pub fn of_kept_file(path: &Path, cipher: &Cipher) -> Option<Self> {
+        let mut blocks = find_blocks(cipher, &[&std::fs::read(path).ok()?]).unwrap_or_default();
+        drop_superseded(&mut blocks, None);
+        Some(Self::of(blocks, 0))
     }
 
     fn of(mut blocks: Vec<Survivor>, marked_end: Position) -> Self {
@@ -70,7 +86,7 @@ impl Salvage {
             if block.header.span.first > next {
                 intact_from = block.header.span.first;
             }
-            // An append that failed leaves a block at the position that the next one takes.
+            // An append that failed, and could not be wiped, leaves a block at the position that the next one takes.
             // Nothing says which of them was acknowledged, so both are kept.
             block.position = block.position.max(next);
             next = block.position + 1;
@@ -79,12 +95,54 @@ impl Salvage {
         if marked_end > found_end {
             intact_from = marked_end;
         }
-        Self { blocks, end: marked_end.max(next), intact_from }
+        Self { blocks, end: marked_end.max(next), intact_from, has_holes: false }
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = (Position, Block<'_>)> {
         self.blocks.iter().filter_map(|it| Some((it.position, it.header.block(&it.content)?)))
     }
+}
+
+/// Every block in these images that decrypts, in order. It gives nothing if none does though some
+/// are undamaged, for then the fault is in the key or the program, and not in the files.
+fn find_blocks(cipher: &Cipher, images: &[&[u8]]) -> Option<Vec<Survivor>> {
+    let rows = images.iter().flat_map(|image| likely_starts(image).map(|at| &image[at..]));
+    let (sound, damaged): (Vec<_>, Vec<_>) =
+        rows.partition(|row| Piece::parse(row).is_some_and(|piece| piece.passes_crc()));
+    let guesses = Vec::from_iter(damaged.iter().flat_map(|row| repair::guesses(row)));
+    let found = sort_pieces(sound.iter().copied().chain(guesses.iter().map(|it| &**it)));
+    let blocks =
+        Vec::from_iter(found.iter().filter_map(|(&header, it)| assemble(cipher, header, it)));
+    let has_undamaged_block = || {
+        let is_whole = |(header, pieces): (&Header, &PiecesByIndex)| {
+            pieces.len() == header.piece_count() as usize
+        };
+        sort_pieces(sound.iter().copied()).iter().any(is_whole)
+            || damaged.iter().any(|row| piece::is_sound_in_any_layout(row))
+    };
+    (!blocks.is_empty() || !has_undamaged_block()).then_some(blocks)
+}
+
+/// Drops the last write if it was never acknowledged and a part of it is missing, which is what a
+/// power cut leaves. Every write up to `finished` is known to have finished. Returns the log's end.
+fn drop_torn_write(blocks: &mut Vec<Survivor>, finished: Position, ends: &[Position]) -> Position {
+    let found_end = blocks.last().map_or(0, |block| block.header.span.position + 1);
+    let end = ends.iter().copied().fold(found_end.max(finished), Position::max);
+    // A write begins only once the one before it has finished, however old the mark may be.
+    let start = ends.iter().copied().filter(|&it| it < end).fold(finished, Position::max);
+    let spans = blocks.iter().map(|block| block.header.span);
+    let whole_until =
+        spans.fold(
+            start,
+            |next, span| {
+                if span.first <= next { next.max(span.position + 1) } else { next }
+            },
+        );
+    if whole_until == end {
+        return end;
+    }
+    blocks.retain(|block| block.header.span.first < start);
+    start
 }
 
 /// Sorts rows into the blocks that they say they are part of.

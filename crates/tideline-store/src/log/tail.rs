@@ -5,10 +5,12 @@
 //! magic 4 | next position 8 | checksum 8
 //! ```
 
-use super::Position;
+use super::{Position, piece::PAGE_BYTES};
 use crate::cipher::Cipher;
 
 const MAGIC: [u8; 4] = *b"\x89END";
+/// The mark's table is made with the file, and has its fourth page.
+pub(super) const WITHIN_BYTES: usize = 4 * PAGE_BYTES;
 
 /// The mark of a log whose next block will be at `next`.
 pub(super) fn encode(cipher: &Cipher, next: Position) -> Vec<u8> {
@@ -22,8 +24,12 @@ pub(super) fn parse(cipher: &Cipher, bytes: &[u8]) -> Option<Position> {
     bytes.starts_with(&encode(cipher, next)).then_some(next)
 }
 
-/// The furthest end that any intact mark in a file's image gives.
-pub(super) fn search(cipher: &Cipher, image: &[u8]) -> Option<Position> {
-    let starts = memchr::memmem::find_iter(image, &MAGIC);
-    starts.filter_map(|start| parse(cipher, &image[start..])).max()
+/// The ends that the intact marks in a file's image give.
+pub(super) fn search(cipher: &Cipher, image: &[u8]) -> impl Iterator<Item = Position> {
+    memchr::memmem::find_iter(image, &MAGIC).filter_map(|start| parse(cipher, &image[start..]))
+}
+
+/// Whether a file's image holds a mark, under whatever key.
+pub(super) fn is_in(image: &[u8]) -> bool {
+    memchr::memmem::find(image, &MAGIC).is_some()
 }

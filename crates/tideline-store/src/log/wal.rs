@@ -10,8 +10,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::piece::PAGE_BYTES;
+use super::{Position, piece::PAGE_BYTES, tail};
 use crate::{
+    cipher::Cipher,
     error::{At, Damage, Error},
     files,
 };
@@ -26,18 +27,31 @@ pub(super) fn path_of(database: &Path) -> PathBuf {
 }
 
 /// Checks a WAL that an earlier process left, and makes it durable: that process may have died
-/// between its write and its sync, and what we load may be sent on to other peers.
-pub(super) fn adopt(database: &Path) -> Result<(), Error> {
+/// between its write and its sync, and what we load may be sent on to other peers. Returns the
+/// furthest end that a mark in it gives, whether or not SQLite will see that mark.
+pub(super) fn adopt(database: &Path, cipher: &Cipher) -> Result<Option<Position>, Error> {
     let path = path_of(database);
-    let Some(mut file) = files::if_present(File::open(&path)).at(&path)? else { return Ok(()) };
+    let Some(mut file) = files::if_present(File::open(&path)).at(&path)? else { return Ok(None) };
     let mut bytes = Vec::new();
-    if file.read_to_end(&mut bytes).at(&path)? == 0 {
-        return Ok(());
+    if file.read_to_end(&mut bytes).map_err(Damage::new)? == 0 {
+        return Ok(None);
     }
     if hides_a_commit(&bytes) {
         return Err(Damage::new("the write-ahead log is broken before its last commit").into());
     }
-    file.sync_all().and_then(|()| files::sync_parent(&path)).at(&path)
+    file.sync_all().and_then(|()| files::sync_parent(&path)).at(&path)?;
+    Ok(tail::search(cipher, &bytes).max())
+}
+
+/// Durably cuts off whatever follows the first so many frames.
+pub(super) fn cut(database: &Path, frames: u32) -> Result<(), Error> {
+    let path = path_of(database);
+    let length = (HEADER_BYTES + frames as usize * (FRAME_HEADER_BYTES + PAGE_BYTES)) as u64;
+    let file = File::options().write(true).open(&path).at(&path)?;
+    if file.metadata().at(&path)?.len() <= length {
+        return Ok(());
+    }
+    file.set_len(length).and_then(|()| file.sync_all()).at(&path)
 }
 
 pub(super) fn remove(database: &Path) -> Result<(), Error> {

@@ -16,8 +16,8 @@ const FRAME_BYTES: usize = PAGE_BYTES + 24;
 /// The files of a log that has been appended to, compacted and removed from.
 struct Specimen {
     root: TempDir,
-    /// The database and its WAL.
-    files: [(PathBuf, Vec<u8>); 2],
+    /// The database, its WAL and its acknowledged mark.
+    files: [(PathBuf, Vec<u8>); 3],
     loaded: Loaded,
 }
 
@@ -36,8 +36,8 @@ impl Specimen {
         }
         let loaded = load(&mut log);
         let _still_open = has_crashed.then_some(log);
-        let files = ["db", "db-wal"].map(|extension| {
-            let path = log_path(root.path()).with_extension(extension);
+        let files = [log_path, wal_path, mark_path].map(|path_of| {
+            let path = path_of(root.path());
             (path.clone(), fs::read(path).unwrap())
         });
         Self { root, files, loaded }
@@ -277,15 +277,15 @@ fn a_write_that_meets_damage_is_refused_and_mends_the_file() {
 }
 
 #[test]
-fn another_dossiers_file_gives_no_block_and_is_set_aside() {
+fn another_dossiers_file_gives_no_block_and_is_left_as_it_is() {
     let root = tempdir().unwrap();
     let home = lock(root.path());
     append(&mut home.log(&[1; 32]).unwrap(), &[Sample::keystroke(0)]);
     fs::rename(home.log_path(&[1; 32]), home.log_path(&DOSSIER)).unwrap();
-    let Loaded { samples, damage, .. } = load(&mut home.log(&DOSSIER).unwrap());
-    assert!(samples.is_empty() && damage.is_some());
-    home.log(&DOSSIER).unwrap().discard_damage().unwrap();
-    fs::rename(&kept_files(root.path(), "lost")[0], home.log_path(&[1; 32])).unwrap();
+    let loaded = home.log(&DOSSIER).unwrap().load(|_, _| panic!("it gave a block"));
+    assert!(matches!(loaded, Err(Error::ForeignLog(_))));
+    assert!(matches!(home.log(&DOSSIER).unwrap().discard_damage(), Err(Error::ForeignLog(_))));
+    fs::rename(home.log_path(&DOSSIER), home.log_path(&[1; 32])).unwrap();
     assert_eq!(load_undamaged(&mut home.log(&[1; 32]).unwrap()), [Sample::keystroke(0)]);
 }
 

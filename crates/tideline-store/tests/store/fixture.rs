@@ -58,6 +58,14 @@ pub fn log_path(home: &Path) -> PathBuf {
     Home::open(home).unwrap().log_path(&DOSSIER)
 }
 
+pub fn wal_path(home: &Path) -> PathBuf {
+    log_path(home).with_extension("db-wal")
+}
+
+pub fn mark_path(home: &Path) -> PathBuf {
+    home.join("records").join(format!("{}.mark", hex::encode(DOSSIER)))
+}
+
 pub fn overwrite(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     change(&mut bytes);

@@ -1,13 +1,16 @@
 //! The store, tested through its public interface on real files and with real processes.
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
 
+mod acknowledged;
 mod blobs;
 #[cfg(target_os = "linux")]
 mod crashes;
 mod damage;
+mod failing_disk;
 mod fixture;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod home;
 mod log;
+mod ownership;
 mod sealing;

@@ -1,0 +1,91 @@
+//! Files that vanish, are ruined under a running peer, or cannot be read.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Result;
+use tideline_core::OpId;
+use tideline_disk_faults::Disk;
+use tideline_harness::{Laptop, Sandbox};
+use tideline_store::Home;
+
+use crate::{colleague, founder, refusal};
+
+fn log_of(laptop: &Laptop, dossier: &str) -> Result<PathBuf> {
+    let id: OpId = laptop.field(&format!("status {dossier}"), "dossier")?.parse()?;
+    Ok(Home::open(laptop.home())?.log_path(&id.0))
+}
+
+#[test]
+fn a_dossier_whose_log_has_vanished_is_listed_as_damaged_and_a_colleague_mends_it() -> Result<()> {
+    // A home of format 3 has no mark, and only its inventory says that there was a log.
+    for has_mark in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+        let log = log_of(&ann, "d")?;
+        fs::remove_file(&log)?;
+        if !has_mark {
+            let mark = log.with_extension("mark");
+            fs::remove_file(ann.home().join("records").join(mark.file_name().unwrap_or_default()))?;
+        }
+        assert!(ann.run("list")?.contains("damaged"));
+        assert!(refusal(&ann, "verify d")?.contains("damaged on disk"));
+        bob.up()?;
+        ann.sync("d", &bob)?;
+        assert_eq!(ann.run("cat d notes")?, "The tide");
+        ann.run("verify d")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let log = log_of(&ann, "d")?;
+    ann.up()?;
+    assert!(!ann.run("verify d")?.contains("written again"));
+    // Rot leaves a file's length and age as they were.
+    let before = log.metadata()?;
+    fs::write(&log, vec![0; before.len() as usize])?;
+    fs::File::options().write(true).open(&log)?.set_modified(before.modified()?)?;
+    assert!(ann.run("verify d")?.contains("written again"));
+    drop(ann.take_process());
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn a_peer_that_stops_writes_again_the_log_and_key_that_were_deleted_under_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    for file in [log_of(&ann, "d")?, ann.home().join("key"), ann.home().join("key.copy")] {
+        fs::remove_file(file)?;
+    }
+    ann.down()?;
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    ann.run("verify d").map(drop)
+}
+
+#[test]
+fn a_log_that_cannot_be_read_stops_only_its_own_dossier() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.run("new other")?;
+    let log = log_of(&ann, "other")?;
+    ann.up()?;
+    ann.run("edit other notes --at 0 --insert Unread")?;
+    drop(ann.take_process());
+
+    let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
+    disk.fail_reads(&log, 0..u64::MAX)?;
+    ann.up_with(|command| disk.attach(command).arg("--manual"))?;
+    assert!(ann.run("list")?.lines().any(|it| it.contains("other") && it.contains("unreadable")));
+    ann.run("edit d notes --at 8 --insert ' is out'")?;
+    assert_eq!(ann.run("cat d notes")?, "The tide is out");
+    assert!(refusal(&ann, "cat other notes")?.contains("cannot use"));
+    disk.heal()?;
+    assert_eq!(ann.run("cat other notes")?, "Unread");
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! Checking that the disk still holds what an open dossier has in memory, while that can still mend it.
+
+use tideline_store::{Error as StoreError, Log};
+
+use crate::{Error, OpenDossier, Peer};
+
+impl OpenDossier {
+    /// Reads the dossier's files from the disk, and writes again from memory whatever they lack.
+    /// Returns what was wrong with them, if anything was.
+    pub fn check_disk(&mut self) -> Result<Option<String>, Error> {
+        self.peer.check_key()?;
+        let symptom = match self.replica.disk_mut().write(Log::check) {
+            Err(StoreError::Damaged(damage)) => Some(damage.symptom),
+            outcome => outcome.map(|()| None)?,
+        };
+        if self.replica.disk().met_damage {
+            self.replica.store_afresh()?;
+            self.replica.disk_mut().met_damage = false;
+            self.damage_records.note_stored_afresh();
+        }
+        self.set_aside.check(&mut self.replica, self.peer.now())?;
+        self.damage_records.check_inventory(&mut self.replica)?;
+        self.publish();
+        Ok(symptom)
+    }
+
+    /// Mends files that something else has changed, because what is in memory is about to go.
+    pub(super) fn check_before_closing(&mut self) {
+        // Any use of the log notices such a change, and publishing then stores everything afresh.
+        _ = self.replica.disk_mut().next_position();
+        self.publish();
+    }
+}
+
+impl Peer {
+    /// Mends the files of the key, from memory if both are lost. Nothing can be read without them.
+    pub(crate) fn check_key(&self) -> Result<(), StoreError> {
+        match self.home().seed() {
+            Err(StoreError::KeyDamaged(_)) => self.home().recover(self.0.seed, None),
+            outcome => outcome.map(drop),
+        }
+    }
+}

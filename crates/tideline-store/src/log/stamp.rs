@@ -1,0 +1,18 @@
+//! Noticing that something else has changed, replaced or deleted the files of an open log.
+//!
+//! SQLite would carry on from its cache, and report as saved what no later load can find.
+
+use std::{fs::Metadata, os::unix::fs::MetadataExt, path::Path, time::SystemTime};
+
+use super::wal;
+
+/// The inode, length and age of a log's file and of its write-ahead log.
+#[derive(Default, PartialEq, Eq)]
+pub(super) struct Stamp([Option<(u64, u64, Option<SystemTime>)>; 2]);
+
+impl Stamp {
+    pub fn of(log: &Path) -> Self {
+        let describe = |file: Metadata| (file.ino(), file.len(), file.modified().ok());
+        Self([log, &wal::path_of(log)].map(|path| path.metadata().ok().map(describe)))
+    }
+}

@@ -1,0 +1,135 @@
+//! What is missing below the acknowledged mark is damage, and what is broken above it is a torn write.
+
+use std::{fs, ops::Range, path::PathBuf};
+
+use tempfile::{TempDir, tempdir};
+use tideline_disk_faults::copy_home;
+use tideline_store::Error;
+
+use crate::fixture::*;
+
+const SECTOR_BYTES: usize = 512;
+const FRAME_BYTES: usize = 16_384 + 24;
+
+/// What a crash left of a home, just after the last of some writes.
+struct Crash {
+    root: TempDir,
+    writes: Vec<Vec<Sample>>,
+    /// The mark as it was before each write.
+    earlier_marks: Vec<Vec<u8>>,
+    /// The part of the WAL that each write made.
+    frames: Vec<Range<usize>>,
+}
+
+impl Crash {
+    fn after(writes: &[Vec<Sample>]) -> Self {
+        let root = tempdir().unwrap();
+        let live = root.path().join("live");
+        append(&mut open_log(&live), &[first()]);
+        let mut log = open_log(&live);
+        let (mut earlier_marks, mut frames) = (Vec::new(), Vec::new());
+        for write in writes {
+            let wal_bytes = || fs::read(wal_path(&live)).unwrap().len();
+            earlier_marks.push(fs::read(mark_path(&live)).unwrap());
+            let start = wal_bytes();
+            append(&mut log, write);
+            frames.push(start..wal_bytes());
+        }
+        copy_home(&live, &root.path().join("crashed")).unwrap();
+        Self { root, writes: writes.into(), earlier_marks, frames }
+    }
+
+    /// Loads a copy in which only so many writes were marked, after `harm` to its WAL.
+    fn load(&self, marked: usize, harm: impl FnOnce(&mut Vec<u8>)) -> Loaded {
+        let home: PathBuf = self.root.path().join("home");
+        copy_home(&self.root.path().join("crashed"), &home).unwrap();
+        if let Some(mark) = self.earlier_marks.get(marked) {
+            fs::write(mark_path(&home), mark).unwrap();
+        }
+        overwrite(&wal_path(&home), harm);
+        load(&mut open_log(&home))
+    }
+
+    /// The blocks of the log after so many writes.
+    fn blocks(&self, writes: usize) -> Vec<Sample> {
+        [vec![first()], self.writes[..writes].concat()].concat()
+    }
+}
+
+fn first() -> Sample {
+    Sample::keystroke(0)
+}
+
+fn has_loss(loaded: &Loaded) -> bool {
+    loaded.damage.as_ref().is_some_and(|damage| damage.intact_from > 0)
+}
+
+fn zero_sector(wal: &mut [u8], offset: usize) {
+    wal.chunks_mut(SECTOR_BYTES).nth(offset / SECTOR_BYTES).unwrap().fill(0);
+}
+
+#[test]
+fn a_saved_write_survives_any_flipped_bit_in_the_header_of_its_last_frame() {
+    let crash = Crash::after(&[vec![Sample::keystroke(1)]]);
+    let header = crash.frames[0].end - FRAME_BYTES;
+    // The mark may be an old one, and what is intact is kept all the same.
+    for (bit, marked) in (0..24 * 8).flat_map(|bit| [(bit, 0), (bit, 1)]) {
+        let loaded = crash.load(marked, |wal| wal[header + bit / 8] ^= 1 << (bit % 8));
+        assert!(loaded.samples == crash.blocks(1) && !has_loss(&loaded), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_saved_write_is_kept_or_reported_whichever_sector_is_lost_and_wherever_the_wal_is_cut() {
+    let crash = Crash::after(&[vec![Sample::keystroke(1)], vec![Sample::keystroke(2)]]);
+    for offset in crash.frames[1].clone().step_by(SECTOR_BYTES) {
+        let zeroed = crash.load(2, |wal| zero_sector(wal, offset));
+        for loaded in [zeroed, crash.load(2, |wal| wal.truncate(offset))] {
+            assert_eq!(loaded.samples != crash.blocks(2), has_loss(&loaded), "offset {offset}");
+        }
+    }
+    assert!(has_loss(&crash.load(2, Vec::clear)));
+}
+
+#[test]
+fn a_torn_write_that_was_never_acknowledged_is_whole_or_gone_and_is_no_loss() {
+    let large = Vec::from_iter((2..5).map(|seed| Sample::new(seed, 10_000)));
+    let crash = Crash::after(&[vec![Sample::keystroke(1)], large]);
+    for offset in crash.frames[1].clone().step_by(SECTOR_BYTES).skip(1) {
+        let zeroed = crash.load(1, |wal| zero_sector(wal, offset));
+        for loaded in [zeroed, crash.load(1, |wal| wal.truncate(offset))] {
+            let is_all_or_none =
+                [1, 2].iter().any(|&writes| loaded.samples == crash.blocks(writes));
+            assert!(is_all_or_none && !has_loss(&loaded), "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn an_old_mark_does_not_make_a_loss_pass_for_a_torn_write_if_another_write_followed() {
+    let crash = Crash::after(&[vec![Sample::new(1, 80_000)], vec![Sample::keystroke(2)]]);
+    let middle = crash.frames[0].end - 2 * FRAME_BYTES - FRAME_BYTES / 2;
+    let loaded = crash.load(0, |wal| zero_sector(wal, middle));
+    assert!(has_loss(&loaded));
+    assert_eq!(loaded.samples, [first(), Sample::keystroke(2)]);
+}
+
+#[test]
+fn a_log_that_has_vanished_is_still_listed_and_its_loss_is_reported() {
+    let root = tempdir().unwrap();
+    append(&mut open_log(root.path()), &[first(), first()]);
+    fs::remove_dir_all(root.path().join("dossiers")).unwrap();
+    assert_eq!(lock(root.path()).dossiers().unwrap(), [DOSSIER]);
+    assert_eq!(load(&mut open_log(root.path())).damage.unwrap().intact_from, 2);
+}
+
+#[test]
+fn nothing_is_reported_saved_to_a_file_that_was_deleted_while_it_was_open() {
+    for path_of in [log_path, wal_path] {
+        let root = tempdir().unwrap();
+        let mut log = open_log(root.path());
+        append(&mut log, &[first()]);
+        fs::remove_file(path_of(root.path())).unwrap();
+        assert!(matches!(log.append(&[first().block()]), Err(Error::Damaged(_))));
+    }
+}

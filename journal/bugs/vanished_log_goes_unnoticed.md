@@ -1,0 +1,15 @@
+# A dossier whose log had vanished dropped out of the home
+
+**How it showed.** `lost/vanished_log_goes_unnoticed`: no command said that anything was lost.
+
+**Cause.** A dossier was known only by its log's file.
+
+**Fix.** It is also known by its acknowledged mark, which is in another folder, or in a home of format 3 by its inventory. A log
+that is expected and absent has lost every block: it is listed as damaged under its last name, and a colleague or a bundle mends
+it.
+
+**Cost.** To be rid of a dossier one must delete its records as well as its log.
+
+**Test.** `lost_files::a_dossier_whose_log_has_vanished_is_listed_as_damaged_and_a_colleague_mends_it`, and
+`acknowledged::a_log_that_has_vanished_is_still_listed_and_its_loss_is_reported` in the store. Only the story was seen to fail
+without the fix.

@@ -1,0 +1,16 @@
+# `verify` passed on a file that was all zeroes
+
+**How it showed.** `wrong/verify_passes_on_ruined_disk`: a running peer called the dossier sound, and stopping it then lost the
+work.
+
+**Cause.** `verify` checked a copy of what was in memory.
+
+**Fix.** It first closes the log, drops the system's cache of it, and reads it all again (`Log::check`, `dossier/checking.rs`).
+Whatever the log, the inventory, the key's files or the set-aside packs lack is written again from memory, and damage to the log
+is told. The same check runs before any write and at closing if a file's inode, length or age is not as this process left it.
+
+**Cost.** Saves wait while `verify` reads the log. Each write takes four more `stat` calls, and the one that finds a file changed
+is refused. The system's cache is dropped only on Linux.
+
+**Test.** `lost_files::verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again` and
+`a_peer_that_stops_writes_again_the_log_and_key_that_were_deleted_under_it`. Only the story was seen to fail without the fix.
