@@ -3,14 +3,14 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use axum::{
-    extract::{Request, State},
+    extract::{ConnectInfo, Request, State},
     http::{HeaderValue, header},
     middleware::Next,
     response::Response,
 };
 use subtle::ConstantTimeEq;
 
-use crate::{Kind, Problem};
+use crate::{Kind, Problem, lobby::Place};
 
 /// Where the API listens, and its secret.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -53,6 +53,9 @@ pub(crate) async fn require_token(
 ) -> Result<Response, Problem> {
     if offered_token(&request).is_some_and(|it| it.as_bytes().ct_eq(access.token.as_bytes()).into())
     {
+        if let Some(ConnectInfo(place)) = request.extensions().get::<ConnectInfo<Place>>() {
+            place.admit();
+        }
         return Ok(next.run(request).await);
     }
     let hint = "send `Authorization: Bearer TOKEN`, with the token that `tideline up` printed";

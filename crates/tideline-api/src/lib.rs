@@ -10,7 +10,7 @@
 //!
 //! | Modules | Are |
 //! |---|---|
-//! | `server`, `guard`, `entry`, `metrics` | The routes, who may use them, and how they are doing |
+//! | `server`, `lobby`, `guard`, `entry`, `metrics` | The routes, who may use them, and how they are doing |
 //! | `dossiers`, `content`, `exhibits`, `permissions`, `history`, `moving`, `network`, `status`, `damage` | The subjects |
 //! | `editor` | What only the editor in `web/` needs |
 //! | `service`, `lookup`, `sharing`, `terms`, `fingerprint`, `problem` | What every handler works with |
@@ -26,6 +26,7 @@ mod guard;
 mod history;
 mod hubs;
 pub mod keychain;
+mod lobby;
 mod lookup;
 mod metrics;
 mod moving;

@@ -1,6 +1,6 @@
 //! The routes, and the socket on loopback that serves them.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
@@ -8,10 +8,9 @@ use axum::{
     extract::{DefaultBodyLimit, MatchedPath, Request},
     middleware::{from_fn_with_state, map_request, map_response},
     routing::get,
-    serve::ListenerExt,
 };
 use tideline_store::Home;
-use tokio::{net::TcpListener, sync::Notify};
+use tokio::{net::TcpListener, sync::Notify, time::sleep};
 use utoipa::{
     Modify, OpenApi,
     openapi::{
@@ -28,7 +27,9 @@ use crate::{
     exhibits::{self, attaching, backup},
     guard,
     history::{log, transfer, verify, why},
-    hubs, metrics, moving, network,
+    hubs,
+    lobby::{Lobby, Place},
+    metrics, moving, network,
     permissions::{acts, charters, dismissal, history, invitations, names, people},
     problem,
     sealing::{self, Unlocking},
@@ -37,6 +38,9 @@ use crate::{
 
 /// Room for a bundle of the largest dossier, many times over.
 const BODY_BYTES: usize = 2 << 30;
+/// How long the passphrase's screen goes on answering once the home is unlocked. Anyone can leave a
+/// request to it unfinished.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
 #[derive(OpenApi)]
 #[openapi(
@@ -205,9 +209,18 @@ impl Server {
             .fallback(async move || Problem::from(tideline_store::Error::Sealed(path)))
             .with_state(unlocking);
         let guard = from_fn_with_state(self.address, guard::refuse_foreigners);
-        let serving = axum::serve(self.listener()?, editor::pages().merge(api).layer(guard))
-            .with_graceful_shutdown(unlocked.clone().notified_owned());
-        serving.await.map_err(Problem::unexpected)
+        let closing = Arc::new(Notify::new());
+        let serving = axum::serve(self.lobby()?, editor::pages().merge(api).layer(guard))
+            .with_graceful_shutdown(closing.clone().notified_owned());
+        let last_answers = async {
+            unlocked.notified().await;
+            closing.notify_one();
+            sleep(LAST_ANSWERS).await;
+        };
+        tokio::select! {
+            outcome = serving => outcome.map_err(Problem::unexpected),
+            () = last_answers => Ok(()),
+        }
     }
 
     /// Answers until the future is dropped.
@@ -224,14 +237,14 @@ impl Server {
             .merge(api)
             .layer(Extension(access))
             .layer(from_fn_with_state(self.address, guard::refuse_foreigners));
-        // Without it an answer is merely slower.
-        let listener = self.listener()?.tap_io(|stream| _ = stream.set_nodelay(true));
-        axum::serve(listener, guarded).await.map_err(Problem::unexpected)
+        let guarded = guarded.into_make_service_with_connect_info::<Place>();
+        axum::serve(self.lobby()?, guarded).await.map_err(Problem::unexpected)
     }
 
     /// Another handle on the socket, which stays bound when that handle is dropped.
-    fn listener(&self) -> Result<TcpListener, Problem> {
-        self.listener.try_clone().and_then(TcpListener::from_std).map_err(Problem::unexpected)
+    fn lobby(&self) -> Result<Lobby, Problem> {
+        let listener = self.listener.try_clone().and_then(TcpListener::from_std);
+        listener.map(Lobby::new).map_err(Problem::unexpected)
     }
 }
 

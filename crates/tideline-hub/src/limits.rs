@@ -15,6 +15,13 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 /// How many ports are tried, when any will do, to find one that is free for both TCP and UDP.
 pub const PORT_ATTEMPTS: usize = 16;
 
+/// What all callers together may have a hub hold: the relay's queues, and the mailboxes' requests and
+/// replies. The allocator keeps about half as much again.
+pub const BUDGET_BYTES: usize = 128 << 20;
+/// A client's socket keeps a buffer as large as the longest message that it has carried. That is charged
+/// only at a host with more clients than this, or the budget would limit how many homes a hub serves.
+pub const UNCHARGED_CLIENTS: usize = 8;
+
 /// The most clients at once, unless the limit on open files is lower.
 pub const CLIENTS: usize = 100_000;
 /// Files that clients may not take: the lobby's, and some for the hub itself.

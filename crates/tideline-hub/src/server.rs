@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 
-use tideline_net::Hub;
+use tideline_net::{Budget, Hub};
 use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::{
@@ -72,7 +72,8 @@ impl Server {
         let address = Hub::new(identity.key(), identity.password, advertise)
             .map_err(|_| StartError::Advertise)?;
 
-        let metrics = Arc::new(Metrics::new(Clients::new(identity.key())));
+        let budget = Budget::new(limits::BUDGET_BYTES);
+        let metrics = Arc::new(Metrics::new(Clients::new(identity.key(), budget)));
         let relay = Relay::new(tls, identity.password, metrics.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(relay.serve(tcp));

@@ -1,13 +1,17 @@
 //! A connection to one peer whose key is proven.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use iroh::TransportAddr;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::{
-    Disconnected, FrameReceiver, FrameSender, Key, frames::framed, hubs, limits, pinned,
-    question::Asked, stall, throttle,
+    Account, Budget, Disconnected, FrameReceiver, FrameSender, Key, Origin,
+    aliases::Remote,
+    frames::{Meter, framed},
+    hubs, limits,
+    question::Asked,
+    stall, throttle,
 };
 
 /// A handle to a connection. It closes when every clone and every stream has been dropped.
@@ -17,6 +21,7 @@ pub struct Connection {
     admitted: Arc<Notify>,
     junk: Arc<Notify>,
     has_sent: Arc<Notify>,
+    meter: Meter,
     /// The question that we dialled with, if any.
     pub(crate) asked: Option<Arc<Asked>>,
 }
@@ -31,11 +36,22 @@ pub struct Traffic {
 }
 
 impl Connection {
-    pub(crate) fn new(quic: iroh::endpoint::Connection, admitted: Arc<Notify>) -> Self {
+    pub(crate) fn new(
+        quic: iroh::endpoint::Connection,
+        admitted: Arc<Notify>,
+        budget: &Budget,
+    ) -> Self {
         let has_sent = Arc::<Notify>::default();
         tokio::spawn(stall::probe(quic.weak_handle(), has_sent.clone()));
         hubs::close_on_fallback(&quic);
-        Self { quic, admitted, junk: Arc::default(), has_sent, asked: None }
+        let handle = quic.weak_handle();
+        let account = budget.open(Origin::Lobby, *quic.remote_id().as_bytes(), move || {
+            if let Some(quic) = handle.upgrade() {
+                quic.close(0_u32.into(), b"it held the most when memory ran short");
+            }
+        });
+        let meter = Meter { account, read_bytes: Arc::default() };
+        Self { quic, admitted, junk: Arc::default(), has_sent, meter, asked: None }
     }
 
     /// The key whose secret the peer proved that it holds.
@@ -71,19 +87,36 @@ impl Connection {
         self.junk.notify_one();
     }
 
+    /// Its part of the endpoint's budget, for whatever else is held on its behalf.
+    pub fn account(&self) -> &Account {
+        &self.meter.account
+    }
+
+    /// Keeps it charged for what it has sent and nobody has read, until the future is dropped. QUIC
+    /// does not say how much that is, so headers and repeats are counted too.
+    pub async fn charge_for_unread(&self) -> Infallible {
+        let mut charge = self.account().charge(0);
+        loop {
+            sleep(limits::METER_PERIOD).await;
+            let unread = self.traffic().received_bytes.saturating_sub(self.meter.read_bytes());
+            charge.set(unread.min(limits::ADMITTED_WINDOW_BYTES.into()) as usize);
+        }
+    }
+
     fn leave_lobby(&self) {
+        self.account().move_to(Origin::of(self.remote_address()));
         self.quic.set_max_concurrent_bi_streams(limits::ADMITTED_STREAMS.into());
         self.admitted.notify_one();
     }
 
     /// Opens a stream, at no cost in round trips. The peer learns of it with its first frame.
     pub async fn open_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(self.quic.open_bi().await?, self.has_sent.clone()))
+        Ok(framed(self.quic.open_bi().await?, self.has_sent.clone(), self.meter.clone()))
     }
 
     /// Waits for a stream that the peer opened. Cancel-safe.
     pub async fn accept_stream(&self) -> Result<(FrameSender, FrameReceiver), Disconnected> {
-        Ok(framed(self.quic.accept_bi().await?, self.has_sent.clone()))
+        Ok(framed(self.quic.accept_bi().await?, self.has_sent.clone(), self.meter.clone()))
     }
 
     /// Waits for the answer to the question that we [dialled](crate::Endpoint::dial_asking) with.
@@ -117,7 +150,10 @@ impl Connection {
 pub(crate) fn socket_address(address: &TransportAddr) -> Option<SocketAddr> {
     match address {
         TransportAddr::Ip(socket) => Some(*socket),
-        TransportAddr::Custom(custom) => pinned::decode(custom),
+        TransportAddr::Custom(alias) => match Remote::of(alias)? {
+            Remote::Socket(socket) => Some(socket),
+            Remote::AtHub(..) => None,
+        },
         _ => None,
     }
 }

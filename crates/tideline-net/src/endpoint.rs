@@ -22,13 +22,14 @@ use tokio::{
 };
 
 use crate::{
-    BindError, Change, Connection, DialError, Discovery, Hub, HubState, Key, Question,
+    BindError, Budget, Change, Connection, DialError, Discovery, Hub, HubState, Key, Question,
     addressee::{self, Addressee},
+    aliases::Remote,
     changes, ciphers,
     hubs::{self, Hubs},
     limits, lobby,
     lost_handshake::HandshakeWatch,
-    pinned::{self, PinnedSocket},
+    pinned::PinnedSocket,
     port_mapping,
     question::Asked,
 };
@@ -55,6 +56,8 @@ pub struct Config {
     pub port_mapping: bool,
     /// The first congestion window towards a caller: what is sent to them before anything is confirmed.
     pub first_flight_bytes: u32,
+    /// What its connections are charged to, with whatever else the process holds for remote parties.
+    pub budget: Budget,
 }
 
 impl Config {
@@ -67,6 +70,7 @@ impl Config {
             discovery: false,
             port_mapping: false,
             first_flight_bytes: limits::FIRST_CONGESTION_WINDOW_BYTES,
+            budget: Budget::new(limits::BUDGET_BYTES),
         }
     }
 
@@ -94,6 +98,7 @@ struct Shared {
     hubs: Arc<Hubs>,
     changes: broadcast::Sender<Change>,
     discovers: bool,
+    budget: Budget,
     handshakes: HandshakeWatch,
     arrivals: Mutex<mpsc::Receiver<Connection>>,
     questions: Mutex<mpsc::Receiver<Question>>,
@@ -120,7 +125,8 @@ impl Endpoint {
                 limits::transport_config(limits::NARROW_WINDOW_BYTES, config.first_flight_bytes),
             );
         let own = Addressee { quic: quic.clone(), listen, advertise: config.advertise };
-        tasks.spawn(lobby::run(own, hubs.clone(), Arc::new(narrow.build()), arrived, asked));
+        let (narrow, budget) = (Arc::new(narrow.build()), config.budget.clone());
+        tasks.spawn(lobby::run(own, hubs.clone(), narrow, budget, arrived, asked));
         if config.advertise.is_none() {
             tasks.spawn(hubs.clone().help_to_punch_holes(quic.clone()));
         }
@@ -139,6 +145,7 @@ impl Endpoint {
         }
         let shared = Shared {
             discovers: config.discovers(),
+            budget: config.budget,
             handshakes: HandshakeWatch::default(),
             quic,
             listen,
@@ -329,7 +336,7 @@ impl Endpoint {
                 Err(error) => return Err(DialError::Failed(error.into())),
                 Ok(quic) => {
                     self.shared.hubs.leave_once_direct(&quic);
-                    let mut connection = Connection::new(quic, Arc::default());
+                    let mut connection = Connection::new(quic, Arc::default(), &self.shared.budget);
                     connection.asked = asked.map(Arc::new);
                     connection.admit();
                     return Ok(connection);
@@ -340,7 +347,7 @@ impl Endpoint {
 
     fn direct_routes(&self, addresses: &[SocketAddr]) -> Vec<TransportAddr> {
         let route_to = |&address| match self.shared.advertise {
-            Some(_) => TransportAddr::Custom(pinned::encode(address)),
+            Some(_) => TransportAddr::Custom(Remote::Socket(address).alias()),
             None => TransportAddr::Ip(address),
         };
         addresses.iter().map(route_to).collect()

@@ -1,21 +1,40 @@
 //! The two halves of a stream. On the wire a frame is a little-endian `u32` length, then its bytes.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use bytes::Bytes;
 use iroh::endpoint::{RecvStream, SendStream};
 use tokio::sync::Notify;
 
-use crate::StreamError;
+use crate::{Account, Charge, StreamError, limits};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
+
+/// What all the streams of one connection are charged to, and how much of them has been read.
+#[derive(Clone, Debug)]
+pub(crate) struct Meter {
+    pub account: Account,
+    pub read_bytes: Arc<AtomicU64>,
+}
+
+impl Meter {
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Ordering::Relaxed)
+    }
+}
 
 /// `has_sent` is told of each frame that is sent.
 pub(crate) fn framed(
     (send, receive): (SendStream, RecvStream),
     has_sent: Arc<Notify>,
+    meter: Meter,
 ) -> (FrameSender, FrameReceiver) {
-    let receiver = FrameReceiver { stream: receive, prefix: Vec::new(), frame: Vec::new() };
+    let charge = meter.account.charge(0);
+    let (prefix, frame, read_bytes) = (Vec::new(), Vec::new(), meter.read_bytes);
+    let receiver = FrameReceiver { stream: receive, prefix, frame, charge, read_bytes };
     (FrameSender { stream: send, has_sent }, receiver)
 }
 
@@ -70,12 +89,15 @@ pub struct FrameReceiver {
     stream: RecvStream,
     prefix: Vec<u8>,
     frame: Vec<u8>,
+    /// For the frame that is partly read.
+    charge: Charge,
+    read_bytes: Arc<AtomicU64>,
 }
 
 impl FrameReceiver {
     /// Waits for the next frame, or returns `None` if the peer ended the stream between frames.
     ///
-    /// Memory grows with the bytes that arrive, not with the length that the peer claims.
+    /// The connection is [charged](crate::Budget) for the frame until it has come.
     /// Cancel-safe: a partial frame is kept for the next call.
     pub async fn receive(&mut self, limit_bytes: usize) -> Result<Option<Vec<u8>>, StreamError> {
         self.receive_reporting(limit_bytes, |_| {}).await
@@ -93,12 +115,13 @@ impl FrameReceiver {
             return Err(StreamError::TooLarge { length_bytes, limit_bytes });
         }
         while self.frame.len() < length_bytes {
-            let count_bytes = read_some(&mut self.stream, &mut self.frame, length_bytes).await?;
+            let count_bytes = self.read_towards(length_bytes).await?;
             if self.frame.len() < length_bytes {
                 report(count_bytes);
             }
         }
         self.prefix.clear();
+        self.charge.set(0);
         Ok(Some(std::mem::take(&mut self.frame)))
     }
 
@@ -111,13 +134,26 @@ impl FrameReceiver {
         if self.next_length().await?.is_none_or(|length_bytes| length_bytes <= count_bytes) {
             return Ok(None);
         }
-        fill(&mut self.stream, &mut self.frame, count_bytes).await?;
+        while self.frame.len() < count_bytes {
+            self.read_towards(count_bytes).await?;
+        }
         Ok(Some(&self.frame))
     }
 
     /// The stream's number within its connection, which is the same at both ends.
     pub fn stream_number(&self) -> u64 {
         self.stream.id().into()
+    }
+
+    /// Reads more of a frame of which `length_bytes` are wanted, and says how many bytes came.
+    async fn read_towards(&mut self, length_bytes: usize) -> Result<usize, StreamError> {
+        if length_bytes > limits::UNCHARGED_FRAME_BYTES {
+            self.charge.set(length_bytes);
+        }
+        self.frame.reserve_exact(length_bytes - self.frame.len());
+        let count_bytes = read_some(&mut self.stream, &mut self.frame, length_bytes).await?;
+        self.read_bytes.fetch_add(count_bytes as u64, Ordering::Relaxed);
+        Ok(count_bytes)
     }
 
     async fn next_length(&mut self) -> Result<Option<usize>, StreamError> {

@@ -30,13 +30,16 @@
 //! 1. Packets go only to addresses that were dialled or that dialled us, to the hubs that were set,
 //!    or the proxy that leads to them, and, with discovery or port mapping on, to the local network.
 //! 2. Whoever dials us is a stranger until [`Connection::admit`]. Strangers share a bounded lobby
-//!    and get small windows, so that all of them together can pin only a few tens of MiB.
+//!    and get small windows. Every frame that is partly read, whoever sends it, is charged to one
+//!    [`Budget`], and when that runs out the connection of whoever holds most is closed.
 //! 3. A peer that dies, or restarts, is noticed within seven seconds. A restarted peer may dial
 //!    sooner than that: the newer of two connections from one key is the one to believe. To dial
 //!    it at a new address, first close the old connection, whose route would be reused. If
 //!    something with its key may still answer at the old address, use [`Endpoint::dial_exactly`].
 
 mod addressee;
+mod aliases;
+mod budget;
 mod changes;
 mod ciphers;
 mod congestion;
@@ -56,6 +59,7 @@ mod received;
 mod stall;
 mod throttle;
 
+pub use budget::{Account, Budget, Charge, Origin};
 pub use changes::Change;
 pub use connection::{Connection, Traffic};
 pub use discovery::{Circle, Discovery, Neighbour};

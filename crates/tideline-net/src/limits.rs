@@ -50,6 +50,21 @@ pub(crate) const FIRST_CONGESTION_WINDOW_BYTES: u32 = 256 * KIB;
 /// connection that outlived an outage slower than a new one. After this many, a distant one has ended.
 const OUTAGE_PROBE_TIMEOUTS: u32 = 100;
 
+/// What a laptop holds for all its connections together, in frames that are partly read. That is a
+/// dozen of the largest, and only one partner at a time is cleared to send a dossier's bulk.
+pub(crate) const BUDGET_BYTES: usize = 48 * MIB as usize;
+/// A frame of at most this size is not charged to that, so a keystroke takes no lock.
+pub(crate) const UNCHARGED_FRAME_BYTES: usize = 2 * KIB as usize;
+/// How often a metered connection is charged for what it has sent and nobody has read.
+pub(crate) const METER_PERIOD: Duration = Duration::from_millis(100);
+/// How many sources of packets iroh is told of, which take some 10 MB. A hub's budget has room for
+/// fewer connections than this.
+pub(crate) const ALIASES: usize = 32_768;
+/// How many of those are looked at to find one for a new source.
+pub(crate) const ALIASES_SEARCHED: usize = 64;
+/// One that has been sent nothing for this long has no connection, since all of those are pinged.
+pub(crate) const ALIAS_KEPT: Duration = Duration::from_secs(30);
+
 /// How far the time in a dial's question may be from this peer's clock.
 pub(crate) const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
 /// How many such questions may wait for the host. Any more go unanswered.

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    Connection, Key, Question,
+    Budget, Connection, Key, Question,
     addressee::Addressee,
     connection::socket_address,
     hubs::{self, Hubs},
@@ -36,6 +36,7 @@ pub(crate) async fn run(
     own: Addressee,
     hubs: Arc<Hubs>,
     narrow: Arc<ServerConfig>,
+    budget: Budget,
     arrivals: mpsc::Sender<Connection>,
     questions: mpsc::Sender<Question>,
 ) {
@@ -71,8 +72,8 @@ pub(crate) async fn run(
         if let Ok(handshake) = handshake {
             let answer =
                 question.and_then(|(it, answer)| questions.try_send(it).ok().map(|()| answer));
-            let visit =
-                attend(shake_hands(handshake, answer), lobby.enter(source), arrivals.clone());
+            let handshake = shake_hands(handshake, answer);
+            let visit = attend(handshake, lobby.enter(source), budget.clone(), arrivals.clone());
             visits.spawn(async move { settle(visit.await, source, wide_window) });
         }
     }
@@ -124,6 +125,7 @@ async fn shake_hands(
 async fn attend(
     handshake: impl Future<Output = Result<endpoint::Connection, ConnectingError>>,
     mut eviction: Eviction,
+    budget: Budget,
     arrivals: mpsc::Sender<Connection>,
 ) -> Departure {
     let quic = tokio::select! {
@@ -140,7 +142,7 @@ async fn attend(
     let closed = handle.closed();
     let admitted = Arc::new(Notify::new());
     let admission = async {
-        if arrivals.send(Connection::new(quic, admitted.clone())).await.is_ok() {
+        if arrivals.send(Connection::new(quic, admitted.clone(), &budget)).await.is_ok() {
             admitted.notified().await;
         }
     };

@@ -7,7 +7,7 @@
 
 use std::{
     io::{self, IoSliceMut},
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     num::NonZeroUsize,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -21,30 +21,13 @@ use n0_watcher::Watchable;
 use noq_udp::{RecvMeta, UdpSocketState};
 use tokio::{io::Interest, net::UdpSocket};
 
-use crate::{limits, received};
+use crate::{
+    aliases::{self, Remote},
+    limits, received,
+};
 
-/// Tells this transport's addresses from those of others. It never leaves the process.
-const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"tideline");
 /// The most that the kernel hands over in one read, when it joins datagrams together.
 const BATCH_BYTES: usize = 64 * 1024;
-
-pub(crate) fn encode(address: SocketAddr) -> CustomAddr {
-    let ip = match address.ip() {
-        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-        IpAddr::V6(ip) => ip,
-    };
-    let mut bytes = [0; 18];
-    bytes[..16].copy_from_slice(&ip.octets());
-    bytes[16..].copy_from_slice(&address.port().to_be_bytes());
-    CustomAddr::from_parts(TRANSPORT_ID, &bytes)
-}
-
-pub(crate) fn decode(address: &CustomAddr) -> Option<SocketAddr> {
-    let (ip, port) =
-        address.data().split_first_chunk::<16>().filter(|_| address.id() == TRANSPORT_ID)?;
-    let port = u16::from_be_bytes(port.try_into().ok()?);
-    Some(SocketAddr::new(IpAddr::from(*ip).to_canonical(), port))
-}
 
 /// A bound socket. Clones share it.
 #[derive(Clone, Debug)]
@@ -71,7 +54,7 @@ impl PinnedSocket {
 impl CustomTransport for PinnedSocket {
     fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
         Ok(Box::new(Reader {
-            addresses: Watchable::new(vec![encode(self.local_address()?)]),
+            addresses: Watchable::new(vec![Remote::Socket(self.local_address()?).alias()]),
             pinned: self.clone(),
             batch: vec![0; BATCH_BYTES],
             meta: RecvMeta::default(),
@@ -82,7 +65,7 @@ impl CustomTransport for PinnedSocket {
 
 impl CustomSender for PinnedSocket {
     fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
-        address.id() == TRANSPORT_ID
+        aliases::is_socket(address)
     }
 
     /// A packet that the kernel will not take is lost, as in any full queue, and QUIC repairs that.
@@ -93,8 +76,11 @@ impl CustomSender for PinnedSocket {
         _source: Option<&CustomAddr>,
         transmit: &Transmit<'_>,
     ) -> Poll<io::Result<()>> {
+        let Some(Remote::Socket(destination)) = Remote::destination(destination) else {
+            return Poll::Ready(Ok(()));
+        };
         let datagrams = noq_udp::Transmit {
-            destination: decode(destination).ok_or(io::ErrorKind::InvalidInput)?,
+            destination,
             ecn: None,
             contents: transmit.contents,
             segment_size: transmit.segment_size,
@@ -155,7 +141,8 @@ impl CustomEndpoint for Reader {
         ready!(self.poll_batch(context))?;
         let RecvMeta { addr: source, len: length, stride, .. } = self.meta;
         let datagrams = self.batch[self.consumed_bytes..length].chunks(stride);
-        let count = received::fill(buffers, metas, infos, datagrams.map(|it| (encode(source), it)));
+        let source = Remote::Socket(source).alias();
+        let count = received::fill(buffers, metas, infos, datagrams.map(|it| (source.clone(), it)));
         self.consumed_bytes += count * stride;
         Poll::Ready(Ok(count))
     }

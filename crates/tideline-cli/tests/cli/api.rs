@@ -54,6 +54,30 @@ fn only_a_local_caller_with_the_token_is_served() -> Result<()> {
 }
 
 #[test]
+fn silent_connections_push_out_each_other_but_none_that_has_shown_the_token() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    ann.up()?;
+    let api = ann.process()?.api();
+    let request = format!("GET /api/dossiers HTTP/1.1\r\n{}\r\n", credentials(api).join("\r\n"));
+    let mut owners = TcpStream::connect(api.host())?;
+    write!(owners, "{request}\r\n")?;
+    owners.read_exact(&mut [0])?;
+
+    let silent = (0..120).map(|_| TcpStream::connect(api.host())).collect::<Result<Vec<_>, _>>()?;
+    ann.run("edit d notes --at 0 --insert x")?;
+    for mut pushed_out in &silent[..60] {
+        pushed_out.set_read_timeout(Some(Duration::from_secs(20)))?;
+        assert_eq!(pushed_out.read(&mut [0])?, 0);
+    }
+    let mut answers = String::new();
+    write!(owners, "{request}Connection: close\r\n\r\n")?;
+    owners.read_to_string(&mut answers)?;
+    assert_eq!(answers.matches("200 OK").count(), 2);
+    Ok(())
+}
+
+#[test]
 fn a_connection_outlives_a_late_body_that_the_route_has_no_use_for() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

@@ -46,6 +46,7 @@ impl Service {
         let advertise = address.mailbox_sockets().first().copied();
         let config = |listen| Config {
             first_flight_bytes: limits::MAILBOX_FIRST_FLIGHT_BYTES,
+            budget: metrics.clients.budget.clone(),
             ..Config::new(identity.secret, listen)
         };
         let endpoint = match Endpoint::bind(Config { advertise, ..config(beside) }).await {
@@ -67,7 +68,13 @@ impl Service {
     pub async fn serve(self: Arc<Self>) {
         let requests = async {
             while let Some(connection) = self.endpoint.accept().await {
-                tokio::spawn(self.clone().serve_caller(connection));
+                let serving = self.clone().serve_caller(connection.clone());
+                tokio::spawn(async move {
+                    tokio::select! {
+                        () = serving => {}
+                        never = connection.charge_for_unread() => match never {},
+                    }
+                });
             }
         };
         tokio::join!(requests, self.tell_alarms());
@@ -145,7 +152,7 @@ impl Service {
             self.clone().with_store(move |store| store.answer(caller, &request, unix_seconds()));
         let reply = reply.await?.encode();
         self.metrics.mailbox_requests.inc();
-        sender.send(reply).await.ok()
+        sender.send(connection.account().charged(reply)).await.ok()
     }
 
     async fn with_store<T: Send + 'static>(

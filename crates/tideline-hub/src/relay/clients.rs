@@ -1,7 +1,8 @@
 //! Who is connected to the relay, and from where.
 //!
 //! A full hub does not turn a newcomer away while some other host has more clients than theirs. It
-//! disconnects the newest client of the host that has the most.
+//! disconnects the newest client of the host that has the most. Each client is also charged to the hub's
+//! [`Budget`] for what waits for it, and is disconnected if it holds the most when that runs out.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -12,7 +13,7 @@ use iroh_base::PublicKey;
 use iroh_relay::protos::relay::RelayToClientMsg;
 use prometheus_client::metrics::counter::Counter;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tideline_net::Key;
+use tideline_net::{Account, Budget, Charge, Key, Origin};
 use tokio::sync::Notify;
 
 use super::fair_queue::FairQueue;
@@ -25,6 +26,8 @@ pub(crate) struct Clients {
     pub admitted: Counter,
     /// How many messages found no room in a queue.
     pub dropped: Counter,
+    /// What they share with the callers of the mailboxes.
+    pub budget: Budget,
     /// The key of the hub's own mailboxes, which connect like a client but are not counted as one.
     own_key: Key,
     table: Mutex<Table>,
@@ -44,11 +47,12 @@ pub(super) struct Client {
     pub key: PublicKey,
     host: Host,
     number: u64,
-    queue: Mutex<FairQueue<RelayToClientMsg>>,
+    pub account: Account,
+    queue: Mutex<(FairQueue<RelayToClientMsg>, Charge)>,
     /// Says that the queue has grown.
     pub has_queued: Notify,
     /// Says that the client's place has gone to another.
-    pub is_evicted: Notify,
+    pub is_evicted: Arc<Notify>,
 }
 
 /// A client's place, which is given up when this is dropped.
@@ -59,7 +63,7 @@ pub(super) struct Registration {
 
 impl Clients {
     /// Raises this process's limit on open files as far as it may, since each client takes one.
-    pub fn new(own_key: Key) -> Self {
+    pub fn new(own_key: Key, budget: Budget) -> Self {
         let maximum = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
@@ -68,6 +72,7 @@ impl Clients {
             capacity: capacity.min(limits::CLIENTS),
             admitted: Counter::default(),
             dropped: Counter::default(),
+            budget,
             own_key,
             table: Mutex::default(),
         }
@@ -87,13 +92,20 @@ impl Clients {
         if is_counted && table.count >= self.capacity {
             table.evict_in_favour_of(host)?;
         }
+        // The mailboxes' own connection carries all their relayed callers, so it is never evicted.
+        let budget = if is_counted { &self.budget } else { &Budget::new(usize::MAX) };
+        let is_evicted = Arc::new(Notify::new());
+        let eviction = is_evicted.clone();
+        let account =
+            budget.open(Origin::Host(host.0), *key.as_bytes(), move || eviction.notify_one());
         let client = Arc::new(Client {
             key,
             host,
             number: if is_counted { self.admitted.inc() } else { u64::MAX },
-            queue: Mutex::new(FairQueue::new()),
+            queue: Mutex::new((FairQueue::new(), account.charge(0))),
+            account,
             has_queued: Notify::new(),
-            is_evicted: Notify::new(),
+            is_evicted,
         });
         table.by_key.entry(key).or_default().push(client.clone());
         if is_counted {
@@ -142,11 +154,14 @@ impl Table {
 impl Client {
     /// The next message to send this client.
     pub fn dequeue(&self) -> Option<RelayToClientMsg> {
-        self.queue().pop()
+        self.with_queue(FairQueue::pop)
     }
 
-    fn queue(&self) -> MutexGuard<'_, FairQueue<RelayToClientMsg>> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    fn with_queue<T>(&self, change: impl FnOnce(&mut FairQueue<RelayToClientMsg>) -> T) -> T {
+        let (queue, charge) = &mut *self.queue.lock().unwrap_or_else(PoisonError::into_inner);
+        let outcome = change(queue);
+        charge.set(queue.size_bytes());
+        outcome
     }
 }
 
@@ -177,7 +192,8 @@ impl Registration {
             };
         let limit_bytes = limits::queue_bytes(self.clients.count_at(receiver.host));
         let sender = (self.client.host, *self.client.key.as_bytes());
-        self.clients.dropped.inc_by(receiver.queue().push(sender, message, bytes, limit_bytes));
+        let dropped = receiver.with_queue(|queue| queue.push(sender, message, bytes, limit_bytes));
+        self.clients.dropped.inc_by(dropped);
         receiver.has_queued.notify_one();
     }
 }
@@ -197,7 +213,7 @@ mod tests {
 
     #[test]
     fn a_host_that_has_filled_the_hub_gives_way_until_it_has_only_its_share() {
-        let clients = Arc::new(Clients { capacity: 10, ..Clients::new([0; 32]) });
+        let clients = Arc::new(Clients { capacity: 10, ..Clients::new([0; 32], Budget::new(0)) });
         let fill = |host: u8| {
             let key = || SecretKey::from_bytes(&rand::random()).public();
             let register = || clients.register(key(), Host([192, 0, 2, host].into()));

@@ -58,6 +58,10 @@ impl<T> FairQueue<T> {
         dropped
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         let ((end, _), Entry { item, sender: (host, key), bytes, .. }) = self.items.pop_first()?;
         self.clock = end;

@@ -128,7 +128,11 @@ impl Relay {
             None => Access::Deny { reason: Some("the hub is full".into()) },
         };
         proven.authorize_if(access, &mut socket).await?;
-        Ok((registration.ok_or("the hub is full")?, Box::new(socket)))
+        let registration = registration.ok_or("the hub is full")?;
+        if self.metrics.clients.count_at(host) > limits::UNCHARGED_CLIENTS {
+            socket.charge_to(&registration.client.account);
+        }
+        Ok((registration, Box::new(socket)))
     }
 }
 

@@ -40,7 +40,14 @@ impl Throttles {
         let new = || Arc::new(Semaphore::new(limits::ROUND_BYTES));
         let turns = self.0.entry(host).or_insert_with(new).clone();
         let turn = Some(next_turn(turns.clone(), 0, None));
-        Throttled { stream, turns, turn, refilled_at: Instant::now(), slowed: Some(slowed) }
+        Throttled {
+            stream,
+            turns,
+            turn,
+            refilled_at: Instant::now(),
+            slowed: Some(slowed),
+            read_bytes: 0,
+        }
     }
 }
 
@@ -53,6 +60,8 @@ pub(super) struct Throttled {
     /// When the connection's token bucket will be full again.
     refilled_at: Instant,
     slowed: Option<Counter>,
+    /// All that has been read.
+    pub read_bytes: u64,
 }
 
 impl Throttled {
@@ -96,6 +105,7 @@ impl AsyncRead for Throttled {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
+        self.read_bytes += bytes as u64;
         let not_before = self.spend(bytes);
         self.turn = Some(next_turn(self.turns.clone(), bytes, not_before));
         Poll::Ready(Ok(()))

@@ -16,8 +16,7 @@ use iroh::{
 };
 use tokio::time::sleep;
 
-use super::transport::is_hub;
-use crate::{Key, limits};
+use crate::{Key, aliases::is_hub, limits};
 
 /// The bit of a QUIC packet's first byte that is set only during a handshake.
 const LONG_HEADER: u8 = 0x80;

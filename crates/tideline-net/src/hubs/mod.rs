@@ -36,9 +36,10 @@ use tokio::{
     sync::{broadcast, mpsc, watch},
     task::JoinSet,
 };
-use transport::{Arrival, HubId, Links, Transport};
+pub(crate) use transport::HubId;
+use transport::{Arrival, Links, Transport};
 
-use crate::{Change, Key, limits};
+use crate::{Change, Key, aliases::Remote, limits};
 
 /// The hubs that one endpoint uses.
 #[derive(Debug)]
@@ -142,7 +143,7 @@ impl Hubs {
     pub fn routes_to(&self, key: Key) -> Vec<TransportAddr> {
         let links = self.links.borrow();
         let present = links.iter().filter(|(_, link)| link.is_present(&key));
-        present.map(|(&id, _)| TransportAddr::Custom(transport::encode(id, key))).collect()
+        present.map(|(&id, _)| TransportAddr::Custom(Remote::AtHub(id, key).alias())).collect()
     }
 
     /// Takes a peer for absent until it answers, at each hub where it is sought.
@@ -152,8 +153,7 @@ impl Hubs {
 
     /// Whether a route goes through a hub that has failed, or is no longer used.
     pub fn is_lost(&self, route: &TransportAddr) -> bool {
-        let TransportAddr::Custom(address) = route else { return false };
-        transport::decode(address).is_some_and(|(id, _)| {
+        hub_and_peer(route).is_some_and(|(id, _)| {
             let state = self.links.borrow().get(&id).map(|link| link.state());
             matches!(state, None | Some(HubState::Unreachable(_)))
         })
@@ -177,6 +177,11 @@ impl Hubs {
 
 /// The key to which a route leads, if it goes through a hub.
 pub(crate) fn peer_at(route: &TransportAddr) -> Option<Key> {
-    let TransportAddr::Custom(address) = route else { return None };
-    transport::decode(address).map(|(_, peer)| peer)
+    hub_and_peer(route).map(|(_, peer)| peer)
+}
+
+fn hub_and_peer(route: &TransportAddr) -> Option<(HubId, Key)> {
+    let TransportAddr::Custom(alias) = route else { return None };
+    let Remote::AtHub(hub, peer) = Remote::of(alias)? else { return None };
+    Some((hub, peer))
 }

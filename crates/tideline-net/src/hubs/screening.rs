@@ -1,8 +1,8 @@
 //! Dropping what would make a flood through a hub dearer for a laptop than for its sender.
 //!
 //! A hub shares a laptop's inward line fairly, but cannot see what a packet costs there. A roll call
-//! costs an answer on the slower outward line, a batch is looked at packet by packet, and iroh remembers
-//! every source for as long as it runs.
+//! costs an answer on the slower outward line, a batch is looked at packet by packet, and each new source
+//! takes an [alias](crate::aliases).
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -20,14 +20,15 @@ use noq_udp::RecvMeta;
 use tokio::sync::{mpsc, watch};
 
 use super::{Hub, leaving::Leaving, link::Link};
-use crate::{Key, limits, received};
-
-/// Tells this transport's addresses from those of others. It never leaves the process.
-const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"tide-hub");
+use crate::{
+    Key,
+    aliases::{Remote, is_hub},
+    limits, received,
+};
 
 /// A digest of a hub's address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct HubId([u8; 32]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct HubId([u8; 32]);
 
 impl HubId {
     pub fn of(hub: &Hub) -> Self {
@@ -36,20 +37,6 @@ impl HubId {
 }
 
 pub(super) type Links = BTreeMap<HubId, Arc<Link>>;
-
-pub(super) fn encode(hub: HubId, peer: Key) -> CustomAddr {
-    CustomAddr::from_parts(TRANSPORT_ID, [hub.0, peer].as_flattened())
-}
-
-pub(super) fn decode(address: &CustomAddr) -> Option<(HubId, Key)> {
-    let (hub, peer) = address.data().split_first_chunk().filter(|_| is_hub(address))?;
-    Some((HubId(*hub), peer.try_into().ok()?))
-}
-
-/// Whether packets to this address go through a hub.
-pub(crate) fn is_hub(address: &CustomAddr) -> bool {
-    address.id() == TRANSPORT_ID
-}
 
 /// Packets that a hub says came from a peer. Only QUIC can tell whether they did.
 #[derive(Debug)]
@@ -97,7 +84,7 @@ impl CustomSender for Sender {
         _source: Option<&CustomAddr>,
         transmit: &Transmit<'_>,
     ) -> Poll<io::Result<()>> {
-        if let Some((hub, peer)) = decode(destination)
+        if let Some(Remote::AtHub(hub, peer)) = Remote::destination(destination)
             && self.leaving.lets_pass(peer, transmit.contents)
             && let Some(link) = self.links.borrow().get(&hub)
             && let Ok(peer) = PublicKey::from_bytes(&peer)
@@ -127,7 +114,10 @@ impl Reader {
             if let Some(Arrival { hub, from, datagrams }) = &mut self.unread
                 && !datagrams.contents.is_empty()
             {
-                return Some((encode(*hub, *from), datagrams.take_segments(1).contents));
+                return Some((
+                    Remote::AtHub(*hub, *from).alias(),
+                    datagrams.take_segments(1).contents,
+                ));
             }
             let Poll::Ready(arrival) = self.arrivals.poll_recv(context) else { return None };
             self.unread = Some(arrival?);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tideline_net::{Connection, Disconnected, Endpoint, FrameSender, StreamError};
+use tideline_net::{Budget, Config, Connection, Disconnected, Endpoint, FrameSender, StreamError};
 use tokio::time::timeout;
 
 use crate::{carries_a_frame, connect, loopback};
@@ -50,6 +50,26 @@ async fn frames_arrive_whole_and_in_order_even_if_reads_are_cancelled() -> Resul
     }
     assert!(received == frames);
     Ok(sending.await??)
+}
+
+#[tokio::test]
+async fn unfinished_frames_that_exceed_the_budget_end_their_connection_and_no_other() -> Result<()>
+{
+    let ben = Endpoint::bind(Config { budget: Budget::new(5 * MIB / 2), ..loopback(2) }).await?;
+    let (ana, mal) = (Endpoint::bind(loopback(1)).await?, Endpoint::bind(loopback(3)).await?);
+    let ((anas, from_ana), (mals, from_mal)) =
+        (connect(&ana, &ben).await?, connect(&mal, &ben).await?);
+    let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+    for _ in 0..3 {
+        let (mut sender, _) = mals.open_stream().await?;
+        senders.push(tokio::spawn(async move { sender.send(vec![1; MIB]).await }));
+        let mut receiver = from_mal.accept_stream().await?.1;
+        // Each frame is read no further than this, and so stays unfinished.
+        _ = receiver.peek_if_longer(MIB - 1).await;
+        receivers.push(receiver);
+    }
+    assert!(matches!(timeout(40 * MOMENT, mals.closed()).await?, Disconnected::ByPeer(_)));
+    carries_a_frame(&anas, &from_ana).await
 }
 
 #[tokio::test]

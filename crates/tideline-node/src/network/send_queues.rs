@@ -9,7 +9,7 @@ use std::{
 };
 
 use tideline_net::FrameSender;
-use tideline_sync::Message;
+use tideline_sync::{Message, Notice, Tips};
 use tokio::sync::{Notify, mpsc};
 
 use crate::limits;
@@ -20,12 +20,18 @@ enum Item {
 }
 
 impl Item {
+    /// What it holds in memory, but no less than a share of the queue, so that few items wait.
     fn size_bytes(&self) -> usize {
         match self {
             Self::Message(Message::Pack { bytes, .. }) | Self::Frame(bytes) => bytes.len(),
-            // Counting a list of names exactly would mean encoding it twice.
-            Self::Message(Message::Tips(_) | Message::Probe(_) | Message::Notices(_)) => {
-                limits::QUEUED_BYTES / 8
+            Self::Message(Message::Notices(notices)) => {
+                notices.iter().map(Notice::size_bytes).sum::<usize>().max(limits::QUEUED_BYTES / 8)
+            }
+            Self::Message(
+                Message::Tips(Tips { names: Some(query), .. }) | Message::Probe(query),
+            ) => size_of_val(&query.names[..]).max(limits::QUEUED_BYTES / 8),
+            Self::Message(Message::Got(names) | Message::Pull(names)) => {
+                size_of_val(&names[..]).max(limits::QUEUED_BYTES / 64)
             }
             Self::Message(_) => limits::QUEUED_BYTES / 64,
         }
