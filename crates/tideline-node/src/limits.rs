@@ -141,6 +141,8 @@ pub const ROTATION_OPEN: Duration = Duration::from_secs(8);
 pub const ROTATION_CLOSED: Duration = Duration::from_secs(120);
 /// How often a partner is replaced with no sign of trouble. This ends a siege by partners that withhold.
 pub const SHUFFLE: Duration = Duration::from_secs(90);
+/// A connection that is needed for this long is given a stream for every dossier that its ends share.
+pub const LASTING_CONNECTION: Duration = Duration::from_secs(2);
 /// A connection with no stream for this long is closed.
 pub const UNUSED_CONNECTION: Duration = Duration::from_secs(5);
 

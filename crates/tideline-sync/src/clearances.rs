@@ -3,6 +3,7 @@
 //! One partner is cleared at a time. Another is cleared beside it as soon as waiting is seen to be
 //! pointless: the first has fallen silent, or is bringing something else, or is slower than our line.
 //! A clock cannot tell a slow partner from a thin line, so a waiting partner is pinged for that.
+//! If none of those is seen, the [backstop](crate::backstop) ends the wait.
 
 use tideline_core::Key;
 
@@ -17,6 +18,9 @@ impl<D: Disk> Replica<D> {
     pub fn handle_arrival(&mut self, peer: Key, bytes: usize, now: Millis) {
         if let Some(session) = self.sessions.get_mut(&peer) {
             session.download.on_bytes(bytes, now);
+        }
+        if self.senders(now).any(|(sender, _)| sender.peer == peer) {
+            self.excuse_waits(bytes, now);
         }
     }
 
@@ -48,9 +52,9 @@ impl<D: Disk> Replica<D> {
 
     /// When [`Replica::clear_senders`] may next have something to do.
     pub(crate) fn next_clearance(&self, now: Millis) -> Option<Millis> {
-        let longest = self.waiters().map(|(_, it)| self.waiting_since(it, now)).min()?;
+        self.waiters().next()?;
         let silences = self.transfers(now).map(|transfer| transfer.due);
-        silences.chain(self.ping_due(now)).chain([longest + limits::LONGEST_WAIT]).min()
+        silences.chain(self.ping_due(now)).min()
     }
 
     /// Whether some partner is known to be bringing a bulk, or probably is because we have been away.
@@ -69,7 +73,7 @@ impl<D: Disk> Replica<D> {
                 && !may_bring_mark
                 && !self.holds_mark(waiter)
         };
-        self.senders(now).all(brings_other_work) || now >= since + limits::LONGEST_WAIT
+        self.senders(now).all(brings_other_work)
     }
 
     /// Whoever was cleared last may be bringing the waiter's bulk, so its wait begins again then.
@@ -83,7 +87,8 @@ impl<D: Disk> Replica<D> {
 
     fn ping_due(&self, now: Millis) -> Option<Millis> {
         self.waiters().next()?;
-        let measured = self.transfers(now).map(|transfer| transfer.measured_from).max()?;
+        // The oldest measure counts, or a partner could put off every ping by being cleared afresh.
+        let measured = self.transfers(now).map(|transfer| transfer.measured_from).min()?;
         Some((measured + limits::PING_MEASURE).max(self.next_ping))
     }
 
@@ -109,7 +114,7 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    fn waiters(&self) -> impl Iterator<Item = (&Session, &Waiter)> {
+    pub(crate) fn waiters(&self) -> impl Iterator<Item = (&Session, &Waiter)> {
         self.sessions.values().filter_map(|session| Some((session, session.download.waiter()?)))
     }
 

@@ -197,8 +197,9 @@ impl<D: Disk> Replica<D> {
                     self.handle_pack(Arrival { peer, epoch, spare, pack }, is_interrupted, now);
                 if let Some(session) = self.sessions.get_mut(&peer)
                     && !matches!(handled, Ok(Handled::PutAside(_)))
+                    && session.download.on_pack(work, now)
                 {
-                    session.download.on_pack(work, now);
+                    self.sessions.values_mut().for_each(|it| it.download.end_excuses());
                 }
                 handled
             }
@@ -284,7 +285,7 @@ impl<D: Disk> Replica<D> {
     /// Whoever was ever an admin can make any number of keys that are heard.
     fn is_one_guest_too_many(&self, peer: Key, introducer: Option<Key>) -> bool {
         let is_guest = |who| self.dossier.permissions().roster.standing(who).is_none();
-        let sponsor = self.sponsor(peer).or(introducer);
+        let sponsor = self.sponsor_given(peer, introducer);
         let heard = self.sessions.values().filter(|other| other.is_heard() && is_guest(other.peer));
         is_guest(peer)
             && heard.filter(|other| self.sponsor(other.peer) == sponsor).count() >= limits::GUESTS
@@ -440,7 +441,7 @@ impl<D: Disk> Replica<D> {
             .accounts
             .values()
             .filter_map(|account| account.served.empty_until(limits::SERVED, now));
-        ticks.chain(refills).chain(self.next_clearance(now)).min()
+        ticks.chain(refills).chain(self.next_clearance(now)).chain(self.next_overdue(now)).min()
     }
 
     /// Does whatever has fallen due.

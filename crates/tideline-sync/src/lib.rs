@@ -20,6 +20,7 @@
 
 mod access;
 mod admission;
+mod backstop;
 mod blocks;
 mod bucket;
 mod clearances;

@@ -12,6 +12,8 @@ const MIB: u64 = 1 << 20;
 pub const HELLO_BYTES: usize = 80 << 10;
 /// The longest first frame whose beginning is a genuine chain of grants. It holds some 20,000.
 pub const LONG_HELLO_BYTES: usize = 4 << 20;
+/// How many of someone's seats are tried for a chain of grants that fits a hello.
+pub(crate) const CHAINS_TRIED: usize = 8;
 /// The longest frame on a lane.
 pub const LANE_FRAME_BYTES: usize = 2 * NOTICES_BYTES;
 /// The longest frame on a lane that has anything but notices. A pack is no longer than its size.
@@ -50,6 +52,8 @@ pub(crate) const NOTICES: usize = 4096;
 pub(crate) const NOTICES_BYTES: usize = MIB as usize;
 /// The same for the first frame to a member who takes us for none. Each is eight times the last.
 pub(crate) const FIRST_STANDING_BYTES: usize = 16 << 10;
+/// How many notices that are not held a session remembers its peer to have. Then all those are forgotten.
+pub(crate) const REMEMBERED_UNHELD_NOTICES: usize = 2 * NOTICES;
 /// How many notices have their signatures checked together.
 pub(crate) const NOTICES_A_BATCH: usize = 256;
 /// The most signatures of notices that are remembered to be good, in some 3 MB. Then all are forgotten.
@@ -173,8 +177,12 @@ pub(crate) const NEWS_PERIOD: Millis = 5000;
 /// How long others wait, besides two round trips, for a partner that has been asked for everything,
 /// or for the next bytes from one that has been cleared to send a bulk.
 pub(crate) const CATCH_UP_PATIENCE: Millis = 1000;
-/// The longest that a partner waits to be cleared while nothing of its bulk comes from elsewhere. A
-/// full pack of pasted text takes half of this at 0.5 Mbit/s.
+/// What a partner offers is fetched from it once that has made no progress for this long.
+pub(crate) const BACKSTOP: Millis = 3000;
+/// Half of what the field link carries. Bytes that come more slowly do not explain a wait.
+pub(crate) const THINNEST_LINE_BYTES_A_SECOND: u64 = 32_000;
+/// The longest that a partner waits to be cleared while one long frame fills our line. A full pack of
+/// pasted text takes half of this at 0.5 Mbit/s.
 pub(crate) const LONGEST_WAIT: Millis = 20_000;
 /// How long the speed of a bulk is measured before a partner that waits is pinged.
 pub(crate) const PING_MEASURE: Millis = 1000;

@@ -10,6 +10,7 @@ use tideline_core::{
 use crate::{
     Access, CopyState, Decline, Disk, Hello, Loader, Millis,
     access::credentials,
+    access::is_invited,
     admission::{Account, Offer, Quotas, own_charge, sponsor_of},
     blocks::BlockIndex,
     damage::Loss,
@@ -226,8 +227,14 @@ impl<D: Disk> Replica<D> {
     }
 
     pub(crate) fn sponsor(&self, peer: Key) -> Option<Key> {
+        self.sponsor_given(peer, self.sessions.get(&peer).and_then(|session| session.introducer))
+    }
+
+    /// A sitting admin's invitation outweighs the void grants that anyone can make to anyone.
+    pub(crate) fn sponsor_given(&self, peer: Key, introducer: Option<Key>) -> Option<Key> {
         let Permissions { ledger, roster, .. } = self.dossier.permissions();
-        sponsor_of(ledger, roster, peer).or_else(|| self.sessions.get(&peer)?.introducer)
+        let inviter = introducer.filter(|&it| is_invited(roster, peer, it));
+        inviter.or_else(|| sponsor_of(ledger, roster, peer)).or(introducer)
     }
 }
 

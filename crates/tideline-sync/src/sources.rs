@@ -13,6 +13,7 @@ impl<D: Disk> Replica<D> {
         self.clear_senders(now);
         self.review_tree(now);
         self.sessions.values_mut().for_each(|session| session.watch_offers(&mut self.load, now));
+        self.fetch_overdue(now);
         // Only asking for everything can complete a copy, or end a sync. An outsider offers nothing
         // unasked.
         let must_be_asked = |session: &&Session| {

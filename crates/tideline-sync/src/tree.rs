@@ -44,12 +44,11 @@ impl<D: Disk> Replica<D> {
 
     /// The tree has failed to bring something that has been on offer `since` then. If our parent has
     /// relayed nothing else either, it is gone or withholding, or has lost its own way to the root.
-    /// Others are then probably cut off too, and are offered it without waiting for their turns.
+    /// Even if it has, others probably lack this too, and are offered it without waiting for their turns.
     pub(crate) fn blame_parent(&mut self, since: Millis) {
         let parent = self.sessions.values_mut().find(|session| session.is_parent());
-        if parent.is_none_or(|parent| parent.fetch.doubt_if_silent(since)) {
-            self.sessions.values_mut().for_each(Session::hurry_news);
-        }
+        parent.into_iter().for_each(|parent| parent.fetch.doubt_if_silent(since));
+        self.sessions.values_mut().for_each(Session::hurry_news);
     }
 
     /// There is none if our own key is the lowest that is in reach.

@@ -13,7 +13,8 @@ use iroh::{
 use iroh_relay::RelayQuicConfig;
 use tokio::sync::watch;
 
-use super::{Hub, address::Kind, transport::is_hub};
+use super::{Hub, address::Kind};
+use crate::aliases::is_hub;
 use crate::limits;
 
 /// Keeps iroh's list of whom to ask equal to the connected hubs. iroh waits seconds for every one

@@ -6,6 +6,7 @@ pub(crate) mod connections;
 mod gossip;
 mod greeting;
 mod hubs;
+mod incidental;
 mod lane;
 mod neighbours;
 pub(crate) mod partners;

@@ -6,7 +6,7 @@
 //! roster, where nobody can bias the draw. [`Rotation`] says when one of them is replaced.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     time::{Duration, Instant},
 };
 
@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     connections::{Contact, Link},
+    incidental::{IncidentalStreams, needed_links},
     rotation::Rotation,
     search::Search,
     stream::{self, Stream},
@@ -72,6 +73,7 @@ struct Review<'a> {
 /// Runs until the peer shuts down.
 pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
     let mut company = Company::default();
+    let mut incidental = IncidentalStreams::default();
     let mut next_announcement = Instant::now();
     let mut next_save = Instant::now();
     while !peer.state().is_shutting_down {
@@ -99,6 +101,7 @@ pub(crate) async fn keep_company(peer: Peer, endpoint: Endpoint) {
         for (key, errand) in chosen {
             tokio::spawn(visit(peer.clone(), key, errand));
         }
+        incidental.review(&peer);
         if let Some(id) = unloaded {
             _ = peer.background_worker(id).await;
         }
@@ -254,16 +257,18 @@ fn is_lonely(state: &State, summary: &Summary, review: &Review) -> bool {
 fn missing_partners(slot: &Slot, summary: &Summary) -> usize {
     let (enough, room) = (limits::partners(summary.members.len()), limits::ENOUGH_STREAMS);
     let missing = enough.saturating_sub(chosen_streams(slot, summary).count());
-    missing.min(room.saturating_sub(slot.streams.len()))
+    let streams = slot.streams.values().filter(|stream| !stream.is_incidental);
+    missing.min(room.saturating_sub(streams.count()))
 }
 
-/// The streams that we opened to members.
+/// The streams that we opened to members, for this dossier's sake.
 fn chosen_streams<'a>(
     slot: &'a Slot,
     summary: &Summary,
 ) -> impl Iterator<Item = (Key, &'a Stream)> {
     let streams = slot.streams.iter().map(|(&key, stream)| (key, stream));
-    streams.filter(|(key, stream)| stream.is_ours && summary.is_member(*key))
+    streams
+        .filter(|(key, stream)| stream.is_ours && !stream.is_incidental && summary.is_member(*key))
 }
 
 /// Drops a partner, but only once its replacement has had time to prove itself. An admin goes first,
@@ -300,9 +305,7 @@ fn is_due(contact: Option<&Contact>, is_member: bool) -> bool {
 }
 
 fn close_unused_connections(state: &mut State) {
-    let used = BTreeSet::from_iter(
-        state.dossiers.values().flat_map(|slot| slot.streams.values().map(|stream| stream.link)),
-    );
+    let used = needed_links(state);
     for contact in state.contacts.values_mut().filter(|contact| !contact.is_busy()) {
         contact.close("unused", |link| {
             !used.contains(&link.since) && link.since.elapsed() > limits::UNUSED_CONNECTION
@@ -388,6 +391,8 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use tideline_sync::Hello;
 
     use super::*;

@@ -19,6 +19,7 @@ use super::{
     connections::Link,
     gossip::Gossip,
     greeting::{first_frame, is_heard},
+    incidental,
     lane::{IncomingLane, LaneHeader},
     preview,
     send_queues::SendQueues,
@@ -42,6 +43,8 @@ pub(crate) struct Stream {
     queues: SendQueues,
     /// Whether we opened it.
     pub is_ours: bool,
+    /// Whether it is there only because its connection is. See [`incidental`].
+    pub is_incidental: bool,
     pub since: Instant,
     /// The identity of its connection.
     pub link: Instant,
@@ -73,7 +76,18 @@ pub(crate) enum Ending {
 /// Opens a stream, and runs it to its end.
 pub(crate) async fn open(peer: Peer, link: Link, dossier: OpId, opening: Opening) -> Ending {
     let Ok((sender, receiver)) = link.connection.open_stream().await else { return Ending::Other };
-    Task::run(peer, link, dossier, (sender, receiver), opening, None).await
+    Task::run(peer, link, dossier, (sender, receiver), opening, None, false).await
+}
+
+/// The same, for a stream that is [`incidental`].
+pub(super) async fn open_incidental(peer: Peer, link: Link, dossier: OpId) -> Ending {
+    let Ok((mut sender, receiver)) = link.connection.open_stream().await else {
+        return Ending::Other;
+    };
+    if sender.send(incidental::MARK).await.is_err() {
+        return Ending::Other;
+    }
+    Task::run(peer, link, dossier, (sender, receiver), Opening::Chosen, None, true).await
 }
 
 /// Answers a stream that a peer opened, and runs it to its end.
@@ -82,8 +96,14 @@ pub(crate) async fn answer(
     link: Link,
     (mut sender, mut receiver): (FrameSender, FrameReceiver),
 ) {
-    let Ok(Some(frame)) = timeout(limits::HELLO_PATIENCE, first_frame(&peer, &mut receiver)).await
-    else {
+    let opening = async {
+        let frame = first_frame(&peer, &mut receiver).await?;
+        match frame == incidental::MARK {
+            true => Some((first_frame(&peer, &mut receiver).await?, true)),
+            false => Some((frame, false)),
+        }
+    };
+    let Ok(Some((frame, is_incidental))) = timeout(limits::HELLO_PATIENCE, opening).await else {
         return;
     };
     if let Some(header) = LaneHeader::decode(&frame) {
@@ -109,6 +129,7 @@ pub(crate) async fn answer(
                 (sender, receiver),
                 Opening::Accepted,
                 Some(frame),
+                is_incidental,
             )
             .await;
         }
@@ -150,6 +171,7 @@ impl Task {
         (sender, receiver): (FrameSender, FrameReceiver),
         opening: Opening,
         hello: Option<Vec<u8>>,
+        is_incidental: bool,
     ) -> Ending {
         sender.set_priority(
             (opening == Opening::Requested || peer.state().focus == Some(dossier)).into(),
@@ -171,7 +193,7 @@ impl Task {
             remote,
             receiver,
         };
-        if task.register(&link, opening != Opening::Accepted, lane_sender) {
+        if task.register(&link, opening != Opening::Accepted, is_incidental, lane_sender) {
             // The reader learns how the peer ended the stream, so a failed write does not end it.
             let writing = async {
                 writing.await;
@@ -187,7 +209,13 @@ impl Task {
     }
 
     /// Makes this the one stream to its peer about its dossier, unless another has the better claim.
-    fn register(&self, link: &Link, is_ours: bool, lane: oneshot::Sender<FrameReceiver>) -> bool {
+    fn register(
+        &self,
+        link: &Link,
+        is_ours: bool,
+        is_incidental: bool,
+        lane: oneshot::Sender<FrameReceiver>,
+    ) -> bool {
         let mut state = self.peer.state();
         let Some(slot) = state.dossiers.get_mut(&self.dossier) else { return false };
         if let Some(other) = slot.streams.get(&self.remote) {
@@ -204,6 +232,7 @@ impl Task {
         let stream = Stream {
             queues: self.queues.clone(),
             is_ours,
+            is_incidental,
             since: Instant::now(),
             link: link.since,
             number: self.receiver.stream_number(),

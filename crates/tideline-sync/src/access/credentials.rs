@@ -8,23 +8,43 @@ use tideline_core::{
     rule::{Roster, Seat},
 };
 
-use crate::Notice;
+use crate::{Notice, limits};
 
-/// The chain that leads to `who`, however long. It is empty if they were never named.
+/// More than a hello takes besides its chain.
+const HELLO_HEADER_BYTES: usize = 128;
+
+/// A chain that leads to `who`, and that a hello can hold. It is empty if there is none, which does
+/// for every peer that has heard of them.
+///
+/// Any admin can give anyone a further seat, of a low rank and at the end of a very long chain. So
+/// several seats are tried, and a chain that even a stranger may send is preferred.
 pub fn credentials(dossier: &Dossier, who: Key) -> Vec<Notice> {
+    let seats = dossier.graph().ledger().seats_of(who);
+    let mut tried = Vec::from_iter(seats.iter().filter(|it| dossier.roster().passed(it.grant)));
+    tried.sort_by_key(|seat| seat.rank);
+    tried.truncate(limits::CHAINS_TRIED);
+    tried.extend(seats.first().filter(|_| tried.is_empty() || seats.len() > limits::CHAINS_TRIED));
+    let within = |bytes| tried.iter().find_map(|seat| chain_to(dossier, seat, bytes));
+    within(limits::HELLO_BYTES).or_else(|| within(limits::LONG_HELLO_BYTES)).unwrap_or_default()
+}
+
+/// The chain that ends in a seat, unless it would make a hello longer than `hello_bytes`.
+fn chain_to(dossier: &Dossier, seat: &Seat, hello_bytes: usize) -> Option<Vec<Notice>> {
     let (graph, ledger) = (dossier.graph(), dossier.graph().ledger());
-    let passed = ledger.seats_of(who).iter().filter(|seat| dossier.roster().passed(seat.grant));
-    let seat = passed.min_by_key(|seat| seat.rank).or(ledger.seats_of(who).first());
     let grantors_seat = |seat: &&Seat| {
         let seats = ledger.seats_of(ledger.get(seat.grant).author).iter();
         seats
             .filter(|held| held.role == Role::Admin && ledger.in_past(held.grant, seat.grant))
             .min_by_key(|held| held.rank)
     };
-    let seats = std::iter::successors(seat, grantors_seat);
-    let mut chain = Vec::from_iter(seats.filter_map(|seat| Notice::of(graph, seat.grant)));
+    let (mut chain, mut room) = (Vec::new(), hello_bytes - HELLO_HEADER_BYTES);
+    for seat in std::iter::successors(Some(seat), grantors_seat) {
+        let Some(link) = Notice::of(graph, seat.grant) else { continue };
+        room = room.checked_sub(link.size_bytes())?;
+        chain.push(link);
+    }
     chain.reverse();
-    chain
+    Some(chain)
 }
 
 /// Whether `chain` is a chain of `dossier` with good signatures, which leads to `who` if that is
@@ -60,4 +80,9 @@ pub(crate) fn introducer(roster: &Roster, chain: &[Notice], peer: Key) -> Key {
     let mut grantors = chain.iter().rev().map(|notice| notice.permission.author);
     let first_named = || chain.get(1).and_then(|grant| grant.permission.who()).unwrap_or(peer);
     grantors.find(|&who| roster.standing(who).is_some()).unwrap_or_else(first_named)
+}
+
+/// Whether `peer`, to whom no grant has passed, has shown one by an `introducer` who is a sitting admin.
+pub(crate) fn is_invited(roster: &Roster, peer: Key, introducer: Key) -> bool {
+    roster.standing(peer).is_none() && roster.role(introducer) == Some(Role::Admin)
 }

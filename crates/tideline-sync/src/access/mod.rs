@@ -6,7 +6,7 @@ mod deciding;
 mod line_needed;
 mod readable;
 
-pub(crate) use credentials::{chain_leads_to, introducer};
+pub(crate) use credentials::{chain_leads_to, introducer, is_invited};
 pub use credentials::{credentials, is_genuine_chain};
 pub(crate) use deciding::{could_clear_someone, deciding};
 pub(crate) use readable::ReadablePast;

@@ -33,8 +33,13 @@ impl NoticeOutbox {
         !self.is_current || !self.queue.is_empty()
     }
 
-    /// Notes that the peer has these notices.
-    pub fn note_known(&mut self, ids: impl IntoIterator<Item = OpId>) {
+    /// Notes that the peer has these notices. A peer can make up any number that are never held, and
+    /// forgetting one costs no more than telling it back.
+    pub fn note_known(&mut self, permissions: Permissions, ids: impl IntoIterator<Item = OpId>) {
+        let ledger = permissions.ledger;
+        if self.told.len() > ledger.len() + limits::REMEMBERED_UNHELD_NOTICES {
+            self.told.retain(|&id| ledger.find(id).is_some());
+        }
         self.told.extend(ids);
     }
 

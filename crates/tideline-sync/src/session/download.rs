@@ -25,6 +25,13 @@ pub(crate) struct Waiter {
     /// When it first asked, or was last pinged. Waiters are served and pinged in this order.
     pub place: Millis,
     pub pong: Option<Pong>,
+    /// When the [backstop](crate::backstop) clears it, unless it names its bulk afresh. It does that
+    /// whenever it hears that a part has come from elsewhere.
+    pub due: Millis,
+    /// How late `due` may become while another partner's frame fills our line.
+    latest_due: Millis,
+    /// Whether it has already waited to see what another overdue partner brings.
+    has_given_way: bool,
 }
 
 /// The answer to our ping which would show that our line has room for a waiter's bulk too.
@@ -69,10 +76,18 @@ impl Download {
     }
 
     /// The peer asks to send a bulk, or names the one that waits afresh.
-    pub fn on_request(&mut self, mark: Option<Name>, now: Millis) {
-        let fresh = Waiter { mark, marked_at: now, place: now, pong: None };
+    pub fn on_request(&mut self, mark: Option<Name>, round_trip: Millis, now: Millis) {
+        let fresh = Waiter {
+            mark,
+            marked_at: now,
+            place: now,
+            pong: None,
+            due: now + limits::BACKSTOP + round_trip,
+            latest_due: now + limits::LONGEST_WAIT,
+            has_given_way: false,
+        };
         *self = Self::Requested(match *self {
-            Self::Requested(waiter) => Waiter { mark, marked_at: now, ..waiter },
+            Self::Requested(Waiter { place, pong, .. }) => Waiter { place, pong, ..fresh },
             Self::Idle | Self::Cleared(_) => fresh,
         });
     }
@@ -85,13 +100,40 @@ impl Download {
         }
     }
 
-    /// A pack of this much work has come.
-    pub fn on_pack(&mut self, work: u64, now: Millis) {
-        let Self::Cleared(transfer) = self else { return };
+    /// A pack of this much work has come. Says whether the packs have now added up to a bulk.
+    pub fn on_pack(&mut self, work: u64, now: Millis) -> bool {
+        let Self::Cleared(transfer) = self else { return false };
         transfer.work += work;
-        if transfer.work > limits::LIVE_SIZE {
+        let is_bulk = transfer.work > limits::LIVE_SIZE;
+        if is_bulk {
             (transfer.work, transfer.pack_at) = (0, Some(now));
             self.on_bytes(0, now);
+        }
+        is_bulk
+    }
+
+    /// Another partner's frame has filled our line for so long, which does not count as waiting.
+    pub fn excuse(&mut self, filled: Millis, now: Millis) {
+        if let Self::Requested(waiter) = self {
+            let later = (waiter.due + filled).min(now + limits::BACKSTOP).min(waiter.latest_due);
+            waiter.due = waiter.due.max(later);
+        }
+    }
+
+    /// Another partner's long frame has ended. If it was any of this one's bulk, we shall hear so.
+    pub fn end_excuses(&mut self) {
+        if let Self::Requested(waiter) = self {
+            waiter.latest_due = waiter.due;
+        }
+    }
+
+    /// Another overdue partner has been cleared, and has time to begin. Only the first does.
+    pub fn give_way(&mut self, now: Millis) {
+        if let Self::Requested(waiter) = self
+            && !std::mem::replace(&mut waiter.has_given_way, true)
+        {
+            waiter.due = waiter.due.max(now + limits::BACKSTOP);
+            waiter.latest_due = waiter.latest_due.max(now + limits::LONGEST_WAIT / 2);
         }
     }
 

@@ -35,6 +35,8 @@ struct Watch {
 pub(crate) struct Fetch {
     awaited: Awaited,
     watch: Option<Watch>,
+    /// The oldest offers that nobody has made good, and when the [backstop](crate::backstop) pulls them.
+    oldest_offers: Option<(Vec<Name>, Millis)>,
     round_trip: Millis,
     /// When it last brought news of someone else's, or else when the session began.
     relayed_at: Millis,
@@ -44,13 +46,20 @@ pub(crate) struct Fetch {
 
 impl Fetch {
     pub fn new(round_trip: Millis, now: Millis) -> Self {
-        Self { awaited: Awaited::Nothing, watch: None, round_trip, relayed_at: now, is_slow: false }
+        Self {
+            awaited: Awaited::Nothing,
+            watch: None,
+            oldest_offers: None,
+            round_trip,
+            relayed_at: now,
+            is_slow: false,
+        }
     }
 
     /// Beginning again earns no more time, or a peer could keep others waiting for ever.
     pub fn await_catch_up(&mut self, now: Millis) {
         let due = self.due().unwrap_or(now + limits::CATCH_UP_PATIENCE + 2 * self.round_trip);
-        self.awaited = Awaited::CatchUp { due };
+        (self.awaited, self.oldest_offers) = (Awaited::CatchUp { due }, None);
     }
 
     pub fn await_pull(&mut self, patience: Millis, now: Millis) {
@@ -72,10 +81,9 @@ impl Fetch {
         self.relayed_at = now;
     }
 
-    /// Takes the peer for slow if it has brought nothing since then, and says whether it is.
-    pub fn doubt_if_silent(&mut self, since: Millis) -> bool {
+    /// Takes the peer for slow if it has brought nothing since then.
+    pub fn doubt_if_silent(&mut self, since: Millis) {
         self.is_slow |= self.relayed_at < since;
-        self.is_slow
     }
 
     /// Follows the offers that are left to the tree, if there are any, and notes how long it takes.
@@ -92,6 +100,23 @@ impl Fetch {
         let due = Some(now + load.patience(now) + self.round_trip);
         let names = Vec::from_iter(offers.iter().copied());
         self.watch = (!names.is_empty()).then_some(Watch { names, since: now, due });
+    }
+
+    /// Times the oldest of the peer's offers. Newer ones that are made good meanwhile earn no more time.
+    pub fn time_offers(&mut self, offers: &BTreeSet<Name>, now: Millis) {
+        if let Some((oldest, _)) = &mut self.oldest_offers {
+            while oldest.pop_if(|name| !offers.contains(name)).is_some() {}
+            if !oldest.is_empty() {
+                return;
+            }
+        }
+        let timed = || (offers.iter().copied().collect(), now + limits::BACKSTOP);
+        self.oldest_offers = (!offers.is_empty()).then(timed);
+    }
+
+    /// When the peer's offers are overdue, if there are any.
+    pub fn offers_due(&self) -> Option<Millis> {
+        self.oldest_offers.as_ref().map(|&(_, due)| due)
     }
 
     pub fn next_tick(&self) -> Option<Millis> {

@@ -318,7 +318,7 @@ impl Session {
         let dossier = local.permissions.ledger.dossier();
         let ids = Vec::from_iter(notices.iter().map(|notice| notice.permission.id(dossier)));
         if let Treatment::Member(member) = &mut self.treatment {
-            member.on_notices(&ids);
+            member.on_notices(local, &ids);
         }
         ids.into_iter().zip(notices).for_each(|(id, notice)| self.notices.insert(id, notice));
     }
@@ -354,7 +354,7 @@ impl Session {
                 conversation.say(Message::ClearToSend);
             }
             (Message::RequestToSend(mark), _) => {
-                self.download.on_request(mark.filter(|_| is_member), local.now);
+                self.download.on_request(mark.filter(|_| is_member), self.round_trip, local.now);
             }
             (Message::Ping { answer: 0, .. }, _) => conversation.say(Message::Pong(0)),
             (other, Treatment::Member(member)) => member.on_message(conversation, local, other),
@@ -449,6 +449,7 @@ impl Session {
         if let Treatment::Member(member) = &self.treatment {
             let offers = (member.path() == Path::Tree).then_some(&member.holdings().offered);
             self.fetch.watch(offers, load, now);
+            self.fetch.time_offers(&member.holdings().offered, now);
         }
     }
 

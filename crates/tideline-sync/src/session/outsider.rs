@@ -6,13 +6,13 @@
 //! is treated exactly like one that does not exist. Nothing here is told of new operations, only of
 //! new permissions, and it looks at those only through [`deciding`].
 //!
-//! The one exception is a *newcomer*: someone unheard of here, whom a sitting admin has invited. Their
+//! The one exception is a *newcomer*: someone to whom no grant has passed here, and whom a sitting admin has invited. Their
 //! grant is joined to the permission operations that are held, and makes them a member.
 
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Op, OpId, Pack, Role,
+    Key, Op, OpId, Pack,
     graph::{Cut, Graph, Name},
     rule::{Entry, Removal, Standing},
 };
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Message, Notice, Query, Tips,
-    access::{ReadablePast, could_clear_someone, deciding},
+    access::{ReadablePast, could_clear_someone, deciding, is_invited},
     fair_share::served_bytes,
     notice::{NoticeInbox, NoticeOutbox, NoticePacer},
 };
@@ -100,8 +100,7 @@ impl Outsider {
     }
 
     fn is_newcomer(&self, local: Local) -> bool {
-        let is_admin = |who| local.permissions.roster.role(who) == Some(Role::Admin);
-        !local.permissions.ledger.names(self.peer) && self.introducer.is_some_and(is_admin)
+        self.introducer.is_some_and(|it| is_invited(local.permissions.roster, self.peer, it))
     }
 
     fn entitlement(&mut self, local: Local) -> &Entitlement {

@@ -3,7 +3,7 @@
 use tideline_core::graph::{Cut, Name};
 
 use super::{Local, Opening, Phase, Request, Session, Treatment};
-use crate::{Access, LeftBehind, Obstacle, Outcome, Place, Progress, Tie};
+use crate::{Access, LeftBehind, Millis, Obstacle, Outcome, Place, Progress, Tie};
 
 /// Figures for people to read. The protocol never looks at them.
 #[derive(Debug, Default)]
@@ -122,6 +122,13 @@ impl Session {
     pub fn is_worth_asking(&self) -> bool {
         self.on_offer().next().is_some()
             && !self.fetch.is_left_to_tree()
+            && !self.conversation.is_backed_up()
+    }
+
+    /// Whether the [backstop](crate::backstop) must pull from the peer now.
+    pub fn has_overdue_offers(&self, now: Millis) -> bool {
+        self.fetch.offers_due().is_some_and(|due| due <= now)
+            && self.on_offer().next().is_some()
             && !self.conversation.is_backed_up()
     }
 

@@ -269,9 +269,9 @@ impl Member {
     }
 
     /// They need not be sent back the notices that they brought.
-    pub fn on_notices(&mut self, ids: &[OpId]) {
+    pub fn on_notices(&mut self, local: Local, ids: &[OpId]) {
         if let Some(outbox) = self.lane.outbox() {
-            outbox.note_known(ids.iter().copied());
+            outbox.note_known(local.permissions, ids.iter().copied());
         }
     }
 

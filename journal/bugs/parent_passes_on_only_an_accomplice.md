@@ -1,0 +1,11 @@
+# A parent who passed on only an accomplice delayed a crowd's edits by 11 s
+
+**How it showed.** `sync parents::a_parent_who_passes_on_only_an_accomplice…`, among 300.
+
+**Cause.** A peer that had to pull an edit offered it to the others at once only if its parent had been silent. Otherwise each hop waited up to five seconds for its turn.
+
+**Fix.** It does so after every such pull.
+
+**Cost.** More offers while the tree is failing.
+
+**Test.** The one that showed it.

@@ -1,0 +1,11 @@
+# A reader who held the clearance kept a colleague's paste away
+
+**How it showed.** `protocol::a_reader_cannot_keep_a_colleagues_paste_from_a_peer`: 40 kB had not come in 60 s.
+
+**Cause.** Each new epoch cleared him afresh, which began every other partner's wait again and put off their pings.
+
+**Fix.** One backstop (`tideline-sync/src/backstop.rs`): what a partner has offered, or has asked to send, is fetched from it once it has made no progress for three seconds, whoever holds the turn. The clock is in the session with the partner who waits, so nobody else can set it back. Another partner's long frame holds the clock only while it would fill the thinnest line, for one pack, and for 20 s at most. A fresh clearance no longer puts off a ping.
+
+**Cost.** A part of a bulk may come twice when partners hold different parts of it.
+
+**Test.** The one that showed it.
