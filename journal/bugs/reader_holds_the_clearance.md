@@ -4,7 +4,7 @@
 
 **Cause.** Each new epoch cleared him afresh, which began every other partner's wait again and put off their pings.
 
-**Fix.** One backstop (`tideline-sync/src/backstop.rs`): what a partner has offered, or has asked to send, is fetched from it once it has made no progress for three seconds, whoever holds the turn. The clock is in the session with the partner who waits, so nobody else can set it back. Another partner's long frame holds the clock only while it would fill the thinnest line, for one pack, and for 20 s at most. A fresh clearance no longer puts off a ping.
+**Fix.** One backstop (`tideline-sync/src/backstop.rs`): what a partner has offered, or has asked to send, is fetched from it once it has made no progress for three seconds, whoever holds the turn. The clock is in the session with the partner who waits, so nobody else can set it back. Another partner's long frame holds the clock only while it would fill the thinnest line, for one pack, and for 20 s at most. A fresh clearance puts off a ping by three seconds at most. (Not letting it do so at all was tried first. That changed the order of honest transfers, and `large_work::different_junk_for_every_peer…` then found its peers agreeing before one of them had taken 128 MiB.)
 
 **Cost.** A part of a bulk may come twice when partners hold different parts of it.
 

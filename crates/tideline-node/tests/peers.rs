@@ -498,3 +498,25 @@ async fn a_dossier_that_is_never_left_alone_still_gets_a_snapshot() {
     timeout(PATIENCE, keep_busy).await.unwrap();
     ann.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_who_are_connected_for_one_dossier_agree_in_another_that_has_partners_enough() {
+    let (_homes, id, laptops) = newsroom(6, false).await;
+    let [ann, bob, partners @ ..] = &laptops[..] else { unreachable!() };
+    let admins = vec![ann.peer.key(), bob.peer.key()];
+    let founding = Founding { admins, ..Founding::sole(ann.peer.key(), [2; 32]) };
+    let memo = ann.peer.create(founding, Vec::new()).await.unwrap();
+    bob.peer.join(&ann.peer.ticket(memo), |_| {}).await.unwrap();
+    laptops.iter().for_each(|laptop| laptop.peer.disconnect_all());
+    while !ann.peer.connected().is_empty() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    for partner in partners {
+        ann.sync_with(id, partner).await.unwrap();
+    }
+
+    // Nobody else dials, and only the memo lacks partners.
+    ann.append(id, " news").await;
+    ann.peer.set_roaming(true);
+    bob.comes_to_show(id, "news").await;
+}

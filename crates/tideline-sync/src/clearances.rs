@@ -87,8 +87,9 @@ impl<D: Disk> Replica<D> {
 
     fn ping_due(&self, now: Millis) -> Option<Millis> {
         self.waiters().next()?;
-        // The oldest measure counts, or a partner could put off every ping by being cleared afresh.
-        let measured = self.transfers(now).map(|transfer| transfer.measured_from).min()?;
+        let starts = || self.transfers(now).map(|transfer| transfer.measured_from);
+        // The newest transfer is measured too, but being cleared afresh must not put off every ping.
+        let measured = starts().max()?.min(starts().min()? + limits::BACKSTOP);
         Some((measured + limits::PING_MEASURE).max(self.next_ping))
     }
 
