@@ -8,4 +8,4 @@
 
 **Cost.** A frame is added to the protocol. A dossier has one more stream for each member who is connected for another's sake, on which offers go every few seconds while it is busy.
 
-**Test.** `peers::members_who_are_connected_for_one_dossier_agree_in_another_that_has_partners_enough`.
+**Test.** `peers::members_who_are_connected_for_one_dossier_agree_in_another_that_has_partners_enough`. Only the story was seen to fail without the fix.

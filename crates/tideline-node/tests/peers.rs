@@ -518,5 +518,6 @@ async fn members_who_are_connected_for_one_dossier_agree_in_another_that_has_par
     // Nobody else dials, and only the memo lacks partners.
     ann.append(id, " news").await;
     ann.peer.set_roaming(true);
-    bob.comes_to_show(id, "news").await;
+    let before_any_shuffle = Duration::from_secs(40);
+    timeout(before_any_shuffle, bob.comes_to_show(id, "news")).await.unwrap();
 }
