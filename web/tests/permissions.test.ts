@@ -201,7 +201,7 @@ test("a removal that would no longer do what was shown is not signed", async ({ 
   await manage(page, "Dee", "Remove…");
   await expect(dialog(page)).toContainText("removes Dee for good");
   // Just as the button is pressed, news comes that Dee is now senior to Ben.
-  await page.route("**/revoke?*", async (route) => {
+  await page.route("**/sign", async (route) => {
     await office.ask(ann, "grant", { who: dee.key, role: "admin" });
     await office.ask(ann, "grant", { who: ben.key, role: "editor" });
     await office.ask(ann, "grant", { who: ben.key, role: "admin" });
@@ -291,4 +291,21 @@ test("an editor whose work is beyond the quota is told so, and an admin can end 
   await press(anns, "Remove…");
   await agree(anns, "Remove");
   await expect.poll(async () => (await office.ask(ann, "status")).alerts).toEqual([]);
+});
+
+test("a removal keeps nothing that its subject signs while the preview is read", async ({
+  office,
+}) => {
+  const [ann, mal] = await office.found("Text.", { Mal: "admin" });
+  const [page, puppet] = [await office.open(ann), await office.laptop("Puppet")];
+  await manage(page, "Mal", "Remove…");
+  await expect(dialog(page)).toContainText("removes Mal for good");
+  await office.ask(mal, "grant", { who: puppet.key, role: "admin" });
+  await office.sync(ann, mal);
+  await expect(dialog(page)).toContainText("More has arrived since this was worked out");
+  await agree(page, "Remove");
+  await expect(page.getByRole("status", { name: "Notices" })).toContainText(
+    "You signed only what you were shown",
+  );
+  expect(Object.keys((await office.ask(ann, "members")).members)).toEqual([ann.key]);
 });

@@ -70,7 +70,7 @@ pub use hubs::{ChangeHubs, Hubs, parse_hub};
 pub use moving::{Follow, Move, MovePreview, Moved};
 pub use network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced};
 pub use permissions::{
-    acts::{Acted, Granted},
+    acts::{Acted, Consent, Granted},
     alerts::{Alert, Concern},
     charters::{Charter, Charters, Proposal, Trustees},
     consequences::{Change, Consequences, Effects, LastSeen, Work},

@@ -15,6 +15,9 @@ use crate::{
     keychain,
 };
 
+/// Anything shorter could be guessed by someone who has seized the disk.
+const SHORTEST_PASSPHRASE: usize = 12;
+
 /// Seals a home, or changes its passphrase.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -82,13 +85,18 @@ impl RecoveryPhrase {
     }
 }
 
-/// Fails if a passphrase is no passphrase at all.
+/// Fails unless a passphrase is fit to be set. One that is already set is never held to this.
 pub fn check_passphrase(passphrase: &str) -> Result<(), Problem> {
-    if passphrase.trim().is_empty() {
-        let hint = "choose one of four or five unrelated words";
-        return Err(Kind::Invalid.because("the passphrase is empty", hint));
-    }
-    Ok(())
+    let cause = match passphrase.trim().chars().count() {
+        0 => "the passphrase is empty".into(),
+        1..SHORTEST_PASSPHRASE => {
+            format!(
+                "the passphrase has under {SHORTEST_PASSPHRASE} characters, so it could be guessed"
+            )
+        }
+        _ => return Ok(()),
+    };
+    Err(Kind::Invalid.because(cause, "choose one of four or five unrelated words"))
 }
 
 /// Puts this home under a passphrase or the keychain, and answers with the phrase that recovers it.

@@ -82,6 +82,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(invitations::requests))
         .routes(routes!(invitations::approve))
         .routes(routes!(acts::preview))
+        .routes(routes!(acts::sign))
         .routes(routes!(acts::grant))
         .routes(routes!(acts::revoke))
         .routes(routes!(acts::confirm))

@@ -32,13 +32,13 @@ impl Console {
         if !self.json {
             return self.say(describe(result));
         }
-        self.write((harmless_json(result).map_err(Problem::unexpected)? + "\n").as_bytes())
+        remark((harmless_json(result).map_err(Problem::unexpected)? + "\n").as_bytes())
     }
 
     /// Prints lines that are for people only. Each stays one line, whatever is in it.
     pub fn say(self, lines: impl IntoIterator<Item = impl Display>) -> Result<(), Problem> {
         let mut lines = lines.into_iter().filter(|_| !self.json);
-        lines.try_for_each(|line| self.write((harmless(&line) + "\n").as_bytes()))
+        lines.try_for_each(|line| remark((harmless(&line) + "\n").as_bytes()))
     }
 
     /// Prints other people's text: exactly to a file or a pipe, and harmlessly to a terminal.
@@ -51,10 +51,9 @@ impl Console {
         self.write(text.replace(is_unsafe, REPLACEMENT).as_bytes())
     }
 
-    /// Prints the program's own bytes exactly.
+    /// Prints bytes exactly, for a command that does nothing but print them.
     pub fn write(self, bytes: &[u8]) -> Result<(), Problem> {
-        let mut output = io::stdout().lock();
-        match output.write_all(bytes).and_then(|()| output.flush()) {
+        match print(bytes) {
             // The reader, such as `head`, has all that it wants.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
             outcome => outcome.map_err(Problem::unexpected),
@@ -104,13 +103,30 @@ impl Console {
             let cause = format!("{otherwise}, since there is no terminal at which to ask");
             return Err(Kind::Conflict.because(cause, "if that is what you want, add --yes"));
         }
-        self.write(format!("{question} [y/N] ").as_bytes())?;
+        print(format!("{question} [y/N] ").as_bytes()).map_err(|error| {
+            let cause = format!("{otherwise}, since the question could not be shown: {error}");
+            Kind::Conflict.because(cause, "run it again without the pipe, or add --yes")
+        })?;
         let mut answer = String::new();
         io::stdin().read_line(&mut answer).map_err(Problem::unexpected)?;
         match answer.trim().to_lowercase().as_str() {
             "y" | "yes" => Ok(()),
             _ => Err(Kind::Conflict.because(otherwise, "answer y to go ahead")),
         }
+    }
+}
+
+fn print(bytes: &[u8]) -> io::Result<()> {
+    let mut output = io::stdout().lock();
+    output.write_all(bytes).and_then(|()| output.flush())
+}
+
+/// Prints what a command has to say beside its work. If the reader has gone, the work goes on, so
+/// that the exit status still tells whether it was done.
+fn remark(bytes: &[u8]) -> Result<(), Problem> {
+    match print(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.map_err(Problem::unexpected),
     }
 }
 

@@ -37,6 +37,10 @@ pub fn open(path: Option<PathBuf>) -> Result<Home, Problem> {
 /// Unlocks a sealed home by the keychain, with the passphrase that was given, or else with one typed
 /// now. Nothing is asked if a running peer can do the work.
 pub async fn unlock(home: &Home, given: Option<&str>, console: Console) -> Result<(), Problem> {
+    if given.is_some() && !home.is_sealed()? {
+        let warning = "this home has no passphrase, so whoever takes its disk can read it";
+        console.alarm(warning, "`tideline seal` gives it one");
+    }
     unlock_by_keychain(home, given).await?;
     if !home.needs_passphrase()? {
         return Ok(());

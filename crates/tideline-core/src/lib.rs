@@ -89,8 +89,8 @@ mod text;
 pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
     Document, Dossier, Draft, Exhibit, Load, NameChange, NextLinks, Notice, Obstacle, Overtaken,
-    Passage, Permissions, Preview, Proposal, Reason, Recorder, Remark, Restoration, Restore,
-    Reversal, Ruling, Splice, Survey, Thread, Update, View, Voter, Wording,
+    Passage, Permissions, Preview, Proposal, Reason, Recorder, Rehearsal, Remark, Restoration,
+    Restore, Reversal, Ruling, Splice, Survey, Thread, Update, View, Voter, Wording,
 };
 pub use dossier::{Formatting, Replaced, Span, Spans};
 pub use dossier::{Revision, UnfinishedChange};

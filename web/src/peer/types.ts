@@ -1004,6 +1004,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/sign": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Signs exactly the operations that a preview described. Whatever its subject has signed since is not
+         *     kept. If anyone else has changed its effect, nothing is signed.
+         */
+        post: operations["sign"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/status": {
         parameters: {
             query?: never;
@@ -1516,6 +1536,8 @@ export interface components {
         };
         /** @description An act that is durable. */
         Acted: components["schemas"]["Signed"] & {
+            /** @description What it changed, in sentences, if its subject signed more after the preview. */
+            meanwhile?: string[];
             /** @description Whose steps are still missing, in sentences. */
             missing_steps?: string[];
             removal?: components["schemas"]["Removal"] | null;
@@ -1537,6 +1559,7 @@ export interface components {
         Approve: {
             /** @description The whole key of someone who has asked. */
             key: string;
+            shown?: components["schemas"]["JoinRequest"] | null;
         };
         /** @description An approval that is durable. */
         Approved: components["schemas"]["Acted"] & {
@@ -1736,7 +1759,14 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "damaged_exhibit";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "damaged_exhibit";
+        /** @description A yes to a preview. */
+        Consent: {
+            /** @description What was previewed. */
+            act: components["schemas"]["Intention"];
+            /** @description The `outline` of the preview. */
+            shown: string;
+        };
         /** @description What an act would change, as far as this peer knows. */
         Consequences: components["schemas"]["Effects"] & {
             after_votes?: components["schemas"]["Effects"] | null;
@@ -1754,9 +1784,8 @@ export interface components {
             /** @description Risks that come with any act of this kind, in sentences. */
             notes: string[];
             /**
-             * @description Stands for whose standing and whose work would change, and for the charter. Given as `shown`
-             *     with the act, it keeps anything else from being signed. It leaves out how much work, or a
-             *     vandal could put off their removal by typing.
+             * @description The very operations that this describes, unsigned. Given as `shown` with the act, it has
+             *     those signed, or else nothing.
              */
             outline: string;
             /** @description Whom it revokes. Any work of theirs that has not reached this peer will be excluded too. */
@@ -3293,6 +3322,7 @@ export type Commentary = components['schemas']['Commentary'];
 export type Commented = components['schemas']['Commented'];
 export type Comparison = components['schemas']['Comparison'];
 export type Concern = components['schemas']['Concern'];
+export type Consent = components['schemas']['Consent'];
 export type Consequences = components['schemas']['Consequences'];
 export type Contact = components['schemas']['Contact'];
 export type Contacts = components['schemas']['Contacts'];
@@ -4044,7 +4074,7 @@ export interface operations {
     confirm: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -4081,7 +4111,7 @@ export interface operations {
     contest: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -4602,7 +4632,7 @@ export interface operations {
     grant: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -5263,7 +5293,7 @@ export interface operations {
     propose: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -5330,7 +5360,7 @@ export interface operations {
     repair: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -5367,7 +5397,7 @@ export interface operations {
     replace_key: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -5468,7 +5498,7 @@ export interface operations {
     revoke: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -5521,6 +5551,43 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Hit"][];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    sign: {
+        parameters: {
+            query?: {
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
+                shown?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Consent"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Granted"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -6083,7 +6150,7 @@ export interface operations {
     vote: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;
@@ -6120,7 +6187,7 @@ export interface operations {
     vote_out: {
         parameters: {
             query?: {
-                /** @description The `outline` of the preview. If the act would now do something else, it is not signed. */
+                /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
             };
             header?: never;

@@ -10,7 +10,6 @@ import { useAnswer } from "../parts/hooks";
 import { withoutKeys } from "../parts/Name";
 import { post } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import { unhandled } from "../peer/routes";
 import type { Consequences as Foreseen, IdentityCheck, Intention } from "../peer/types";
 import { whatIsLeft, whatIsSo, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
@@ -34,18 +33,10 @@ export function refresh(dossier: string): Promise<unknown> {
   return post("dossiers/{dossier}/refresh", undefined, { dossier });
 }
 
-/** Signs an act, provided that it would still do what the preview with this outline showed. */
-function sign(dossier: Dossier, act: Intention, shown: string): Promise<unknown> {
-  if (act === "contest") return dossier.post("contest", undefined, { shown });
-  if ("grant" in act) return dossier.post("grant", act.grant, { shown });
-  if ("revoke" in act) return dossier.post("revoke", act.revoke, { shown });
-  if ("confirm" in act) return dossier.post("confirm", act.confirm, { shown });
-  if ("vote_out" in act) return dossier.post("vote-out", act.vote_out, { shown });
-  if ("replace_key" in act) return dossier.post("replace-key", act.replace_key, { shown });
-  if ("propose" in act) return dossier.post("propose", act.propose, { shown });
-  if ("vote" in act) return dossier.post("vote", act.vote, { shown });
-  if ("repair" in act) return dossier.post("repair", act.repair, { shown });
-  return unhandled(act);
+/** Signs the very operations of the preview with this outline, and tells what happened meanwhile. */
+async function sign(dossier: Dossier, act: Intention, shown: string) {
+  const { meanwhile } = await dossier.post("sign", { act, shown });
+  if (meanwhile) dossier.notices.message.value = withoutKeys(meanwhile.join(" "));
 }
 
 const TITLES: Record<string, string> = {
@@ -59,7 +50,10 @@ export function takeStep(dossier: Dossier, act: Intention, label: string) {
   openDialog(TITLES[label] ?? label, <Act dossier={dossier} act={act} action={label} />);
 }
 
-/** The preview follows the dossier, and the peer signs nothing but what it showed. */
+/**
+ * The peer signs nothing but what it showed. The preview holds still while it is read, or else a
+ * removal would come to keep whatever its subject signed in that time.
+ */
 export function Act(props: ActProps) {
   const { dossier, action, offersDrops = false, signed = closeDialog, children } = props;
   const { operations } = dossier.status.value!;
@@ -74,8 +68,9 @@ export function Act(props: ActProps) {
   );
   const preview = useAnswer(async () => {
     await refreshing;
-    return { chosen, foreseen: act && (await dossier.post("preview", act)) };
-  }, [chosen, operations, attempts]);
+    const foreseen = act && (await dossier.post("preview", act));
+    return { chosen, foreseen, operations: dossier.status.value!.operations };
+  }, [chosen, attempts]);
   const foreseen = preview.value?.foreseen;
   const isUndecided = foreseen?.droppable.some(({ must_name }) => must_name);
   const toCheck = foreseen?.subjects.filter((subject) => needsChecking(subject, foreseen)) ?? [];
@@ -113,6 +108,14 @@ export function Act(props: ActProps) {
       )}
       <DropChoices drops={drops} droppable={foreseen?.droppable ?? []} offersAll={offersDrops} />
       {!!foreseen?.revoked.length && <UnseenWork dossier={dossier} />}
+      {!!foreseen?.revoked.length && operations !== preview.value?.operations && (
+        <p class="note">
+          More has arrived since this was worked out, and their part of it will not be kept.{" "}
+          <button type="button" onClick={() => setAttempts(attempts + 1)}>
+            Look again
+          </button>
+        </p>
+      )}
       {foreseen && <Particulars voice={voice} foreseen={foreseen} />}
     </Form>
   );

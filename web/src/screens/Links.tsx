@@ -75,7 +75,7 @@ export function JoinRequests({ dossier }: Within) {
 function Approve({ dossier, request }: Within & { request: JoinRequest }) {
   const { key, name, role, words, caution } = request;
   async function approve() {
-    const { caveat } = await dossier.post("approve", { key });
+    const { caveat } = await dossier.post("approve", { key, shown: request });
     if (caveat) dossier.notices.message.value = caveat;
     closeDialog();
   }

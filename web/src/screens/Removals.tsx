@@ -4,13 +4,14 @@ import { useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Failure, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
+import { withoutKeys } from "../parts/Name";
 import { post } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Person } from "../peer/types";
 import { whatIsLeft, whatItDoes } from "../trustees/forecast";
 import { Voice } from "../trustees/sentences";
 import { claimedTime, count, nameOf } from "../words";
-import { Act, refresh } from "./Act";
+import { Act } from "./Act";
 import { Particulars, Warnings } from "./Consequences";
 import type { Within } from "./Shell";
 
@@ -77,14 +78,17 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
   );
   const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
   async function removeAll() {
+    const news: string[] = [];
     try {
-      for (const { dossier, consequences } of possible) {
-        await refresh(dossier.id);
-        const parameters = { dossier: dossier.id, shown: consequences!.outline };
-        await post("dossiers/{dossier}/revoke", { who }, parameters);
+      for (const { dossier: summary, consequences } of possible) {
+        const { id } = summary;
+        const consent = { act, shown: consequences!.outline };
+        const { meanwhile } = await post("dossiers/{dossier}/sign", consent, { dossier: id });
+        news.push(...(meanwhile ?? []));
       }
       closeDialog();
     } finally {
+      if (news.length) dossier.notices.message.value = withoutKeys(news.join(" "));
       setAttempts(attempts + 1);
     }
   }

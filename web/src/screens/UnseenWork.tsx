@@ -18,6 +18,8 @@ export function UnseenWork({ dossier }: Within) {
     );
   }
   return colleagues.some(({ expected }) => expected > KEYSTROKES_IN_FLIGHT) ? (
-    <p class="note warning">Work is still arriving from a colleague. Wait for it if you can.</p>
+    <p class="note warning">
+      Work is still arriving from a colleague. Wait for it if you can, then look again.
+    </p>
   ) : null;
 }

@@ -64,9 +64,13 @@ export function situationOf(dossier: Dossier, alert: Alert): Situation {
     );
   if (concern === "suspended" || concern === "served_on_notice") return halfArrived(dossier, alert);
   const [label, does] =
-    typeof remedy === "object" && remedy && "revoke" in remedy
-      ? ["Remove", `shows what removing ${who} would exclude`]
-      : ["Vote", "lets you check it and add your vote"];
+    concern === "lapsed_demotion"
+      ? ["Demote again", `lowers the role of ${who} on your own authority`]
+      : typeof remedy === "object" && remedy && "revoke" in remedy
+        ? ["Remove", `shows what removing ${who} would exclude`]
+        : typeof remedy === "object" && remedy && "grant" in remedy
+          ? ["Give the role", "shows what that would change"]
+          : ["Vote", "lets you check it and add your vote"];
   return {
     now: withoutKeys(alert.message),
     next: withoutKeys(alert.hint),

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::Dossier;
+use tideline_core::{Dossier, Signer};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -13,6 +13,7 @@ use super::{
     droppable::Droppable,
     finality,
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
+    outline::Outline,
     plan::Plan,
 };
 use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
@@ -21,8 +22,18 @@ use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Agreement {
-    /// The `outline` of the preview. If the act would now do something else, it is not signed.
+    /// The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL.
     shown: Option<String>,
+}
+
+/// A yes to a preview.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Consent {
+    /// What was previewed.
+    pub act: Intention,
+    /// The `outline` of the preview.
+    pub shown: String,
 }
 
 /// An act that is durable.
@@ -38,6 +49,9 @@ pub struct Acted {
     /// Whose steps are still missing, in sentences.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missing_steps: Vec<String>,
+    /// What it changed, in sentences, if its subject signed more after the preview.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub meanwhile: Vec<String>,
 }
 
 /// A grant that is durable.
@@ -59,6 +73,21 @@ pub(crate) async fn preview(
     Json(intention): Json<Intention>,
 ) -> Answer<Consequences> {
     service.foresee(&dossier, intention).await.map(Json)
+}
+
+/// Signs exactly the operations that a preview described. Whatever its subject has signed since is not
+/// kept. If anyone else has changed its effect, nothing is signed.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/sign",
+    params(("dossier" = String, Path), Agreement),
+    request_body = Consent, responses((status = OK, body = Granted)))]
+pub(crate) async fn sign(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(mut agreement): Query<Agreement>,
+    Json(Consent { act, shown }): Json<Consent>,
+) -> Answer<Granted> {
+    agreement.shown = Some(shown);
+    service.act_and_invite(&dossier, act, agreement).await.map(Json)
 }
 
 /// Gives someone a role.
@@ -184,12 +213,23 @@ impl Service {
         dossier: &str,
         intention: Intention,
     ) -> Result<Consequences, Problem> {
-        let (copy, peer) = (self.with(dossier, copy_to_plan_on).await?, self.peer.clone());
-        let foresee = move || Consequences::in_full(&Plan::make(&intention, &copy, peer.signer())?);
+        let copies = |desk: &mut Desk| Ok((copy_to_plan_on(desk)?, desk.open.whole_copy()));
+        let ((copy, whole_copy), peer) = (self.with(dossier, copies).await?, self.peer.clone());
+        let foresee = move || {
+            let plan = Plan::make(&intention, &copy, peer.signer())?;
+            let outline = Outline::of(&plan)?;
+            // Work that is set aside comes back if the revocation behind it falls.
+            let whole = if plan.only_grants() { None } else { whole_copy()? };
+            match &whole {
+                Some(whole) => Consequences::in_full(&plan.with_all_work(whole)?, &outline),
+                None => Consequences::in_full(&plan, &outline),
+            }
+        };
         self.aside(foresee).await?
     }
 
-    /// Plans afresh and signs in one job, so that nothing can arrive between the check and the act.
+    /// Signs what was shown, or if nothing was, plans afresh. That is one job, so that nothing can
+    /// arrive between the check and the act.
     pub(super) async fn act(
         &self,
         dossier: &str,
@@ -199,15 +239,14 @@ impl Service {
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
             let before = copy_to_plan_on(desk)?;
-            let plan = Plan::make(&intention, &before, peer.signer())?;
-            Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
-            agreement.check(&plan)?;
+            let (plan, meanwhile) = agreement.plan(&intention, &before, peer.signer())?;
             desk.sign(|author| plan.sign(author))?;
             let view = desk.dossier().now();
             Ok(Acted {
                 signed: desk.signed(plan.principal()),
                 removal: plan.removed.and_then(|who| finality::removal(&view, who)),
                 missing_steps: plan.missing_steps(),
+                meanwhile,
             })
         };
         self.with(dossier, carry_out).await
@@ -229,18 +268,26 @@ fn copy_to_plan_on(desk: &mut Desk) -> Result<Dossier, Problem> {
 }
 
 impl Agreement {
-    fn check(&self, plan: &Plan) -> Result<(), Problem> {
-        match (&self.shown, &plan.unchecked_promotion) {
-            (Some(shown), _) if *shown != Consequences::of(plan)?.outline => Err(Kind::Conflict
-                .because(
-                    "the dossier has changed, and this would no longer do what you were shown",
-                    "nothing was signed; ask again to see anew",
-                )),
-            (None, Some(person)) => Err(Kind::Conflict.because(
+    /// What is to be signed, and what the person must be told has happened since their preview.
+    fn plan<'a>(
+        &self,
+        intention: &Intention,
+        dossier: &'a Dossier,
+        signer: &'a Signer,
+    ) -> Result<(Plan<'a>, Vec<String>), Problem> {
+        if let Some(shown) = &self.shown {
+            let outline = Outline::parse(shown)?;
+            let plan = outline.plan(dossier, signer)?;
+            return outline.news(&plan).map(|news| (plan, news));
+        }
+        let plan = Plan::make(intention, dossier, signer)?;
+        Droppable::refusal(&Droppable::all_of(&plan)).map_or(Ok(()), Err)?;
+        match &plan.unchecked_promotion {
+            None => Ok((plan, Vec::new())),
+            Some(person) => Err(Kind::Conflict.because(
                 "nothing was signed, since a promotion by name must be checked first",
                 format!("if you mean {person}, add --yes or give their key, {}", person.key),
             )),
-            _ => Ok(()),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tideline_core::{
     Dispute, Key, Obstacle, Op, Proposal, Reason, Role, View,
-    rule::{Removal, Standing},
+    rule::{Entry, Removal, Standing},
 };
 use utoipa::ToSchema;
 
@@ -62,6 +62,12 @@ pub enum Concern {
     Dispute,
     /// A removal fell with its author.
     Lapsed,
+    /// A demotion did.
+    LapsedDemotion,
+    /// Someone is removed only because two demotions of them crossed.
+    CrossedDemotions,
+    /// Nobody is an admin any more.
+    NoAdmin,
     /// A member has a closed admin seat that can still revoke.
     CanStillRevoke,
     /// The votes of removed trustees could carry a motion.
@@ -106,7 +112,8 @@ impl Alerts<'_> {
                 .into_iter()
                 .filter(|it| it.trustees.contains(&self.me) && !it.ballot.voted.contains(&self.me));
             let ways_back = naming_me.take(LISTED).filter_map(|it| self.proposal(&it));
-            return [self.removed(removal)].into_iter().chain(sides).chain(ways_back).collect();
+            let first = [self.removed(removal)].into_iter().chain(self.no_admin());
+            return first.chain(sides).chain(ways_back).collect();
         }
         let members = || roster.members().map(|(who, _)| who);
         let contestable = roster.removed().filter(|&(_, it)| it == Removal::Contestable);
@@ -116,7 +123,7 @@ impl Alerts<'_> {
             .sort_by_cached_key(|&who| view.ledger().seats_of(who).iter().map(|it| it.rank).min());
         let contestable =
             Vec::from_iter(contestable.iter().take(LISTED).map(|&who| Finality::of(view, who)));
-        let lapsed = members().filter(|&who| who != self.me && has_lapsed_removal(view, who));
+        let lapsed = members().filter(|&who| who != self.me).filter_map(|who| self.lapsed(who));
         let lingering = members().filter(|&who| finality::can_strike_back(view, who));
         let mut proposals = latest_proposals(view);
         let is_explained = |charter| {
@@ -131,10 +138,13 @@ impl Alerts<'_> {
         proposals.retain(|it| it.ballot.awaited.contains(&self.me) && !asked.contains(&terms(it)));
         proposals.retain(|it| !self.has_voted_for_better(it));
 
-        let mut alerts = Vec::from_iter(sides);
+        let mut alerts = Vec::from_iter(self.no_admin().into_iter().chain(sides));
+        alerts.extend(
+            roster.removed().filter_map(|(who, _)| self.crossed_demotions(who)).take(LISTED),
+        );
         alerts.extend(self.overtaken());
         alerts.extend(contestable.iter().map(|it| self.contestable(it)));
-        alerts.extend(lapsed.take(LISTED).map(|who| self.lapsed(who)));
+        alerts.extend(lapsed.take(LISTED));
         alerts.extend(lingering.take(LISTED).map(|who| self.can_still_revoke(who)));
         alerts.extend(within_reach_of_outsiders(view).take(LISTED).map(|who| self.vote_short(who)));
         alerts.extend(proposals.iter().take(LISTED).filter_map(|it| self.proposal(it)));
@@ -218,11 +228,16 @@ impl Alerts<'_> {
         })
     }
 
-    fn lapsed(&self, who: Key) -> Alert {
+    fn lapsed(&self, who: Key) -> Option<Alert> {
+        let meant = lapsed_revocations(self.view, who).map(|it| self.view.demotes_to(it)).min()?;
+        let (concern, what, state) = match meant {
+            None => (Concern::Lapsed, "removal", "be out".into()),
+            Some(role) => (Concern::LapsedDemotion, "demotion", format!("be only {role}")),
+        };
         let message =
-            |it: &Person| format!("A removal of {it} lapsed, because its author was removed.");
-        let hint = "If they should still be out, an admin can adopt the removal.";
-        Alert { remedy: self.confirmation(who), ..self.alert(Concern::Lapsed, who, message, hint) }
+            |it: &Person| format!("A {what} of {it} lapsed, because its author was removed.");
+        let hint = format!("If they should still {state}, an admin can adopt the {what}.");
+        Some(Alert { remedy: self.confirmation(who), ..self.alert(concern, who, message, hint) })
     }
 
     fn can_still_revoke(&self, who: Key) -> Alert {
@@ -348,14 +363,14 @@ impl Alerts<'_> {
 }
 
 /// The loser's half of a duel did not lapse: it lost.
-fn has_lapsed_removal(view: &View, who: Key) -> bool {
+fn lapsed_revocations(view: &View, who: Key) -> impl Iterator<Item = Entry> {
     let graph = view.graph();
-    let lost_a_duel = |motion| {
+    let lost_a_duel = move |motion| {
         matches!(view.reason(graph.op_of(motion)),
             Reason::NotKept { revocation } if graph.author(revocation) == who)
     };
-    let mut doubtful = view.doubtful_revocations(who).into_iter();
-    doubtful.any(|motion| !view.roster().stands(motion) && !lost_a_duel(motion))
+    let doubtful = view.doubtful_revocations(who).into_iter();
+    doubtful.filter(move |&motion| !view.roster().stands(motion) && !lost_a_duel(motion))
 }
 
 /// The subjects of the motions that trustees who are no longer members could complete, leaving out

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use tideline_core::{
     Key, Log, Permissions, Preview, Survey, View,
     graph::{BranchId, Effect, Graph, Piece},
@@ -16,6 +15,7 @@ use super::{
     droppable::Droppable,
     names::IdentityCheck,
     next_step::NextStep,
+    outline::Outline,
     plan::Plan,
 };
 use crate::{Collisions, Person, Problem, Standing, content::surveys, excerpt};
@@ -50,9 +50,8 @@ pub struct Consequences {
     pub cautions: Vec<String>,
     /// Risks that come with any act of this kind, in sentences.
     pub notes: Vec<String>,
-    /// Stands for whose standing and whose work would change, and for the charter. Given as `shown`
-    /// with the act, it keeps anything else from being signed. It leaves out how much work, or a
-    /// vandal could put off their removal by typing.
+    /// The very operations that this describes, unsigned. Given as `shown` with the act, it has
+    /// those signed, or else nothing.
     pub outline: String,
 }
 
@@ -106,12 +105,12 @@ pub struct LastSeen {
 type Edits = [(BranchId, std::ops::Range<u32>)];
 
 impl Consequences {
-    /// As [`Consequences::of`], with the collisions. Finding those is too slow for a save to wait for.
-    pub(crate) fn in_full(plan: &Plan) -> Result<Self, Problem> {
+    /// All that a plan would change. Finding the collisions is too slow for a save to wait for.
+    pub(crate) fn in_full(plan: &Plan, outline: &Outline) -> Result<Self, Problem> {
         let Preview { excluded, restored, .. } = plan.previews()?.0;
         let flipped = [excluded, restored].concat();
         let survey = |dossier| Survey::near(dossier, pieces(plan.before.graph(), &flipped));
-        let mut consequences = Self::of(plan)?;
+        let mut consequences = Self::of(plan, outline)?;
         let Some((before, after)) = survey(plan.before).zip(survey(&plan.after)) else {
             let note = "This changes too much text to check now. Any sentence that it leaves as \
                         nobody wrote it will be marked.";
@@ -124,7 +123,7 @@ impl Consequences {
         Ok(Self { collisions: Collisions::at(&plan.after, &places), ..consequences })
     }
 
-    pub(crate) fn of(plan: &Plan) -> Result<Self, Problem> {
+    fn of(plan: &Plan, outline: &Outline) -> Result<Self, Problem> {
         // The names are those of now, since the act may exclude the ones by which people are known.
         let (view, after, me) = (plan.before.now(), plan.after.now(), plan.me());
         let (preview, with_quorum) = plan.previews()?;
@@ -136,9 +135,6 @@ impl Consequences {
 
         let revocations = plan.entries().filter(|&entry| after.ledger().is_revocation(entry));
         let revoked = revocations.filter_map(|entry| after.ledger().get(entry).who());
-        let terms =
-            charter.as_ref().map(|it| json!([it.trustees, it.quorum, it.upholds, it.drops]));
-        let outline = json!([at_once.outline(), after_votes.as_ref().map(Effects::outline), terms]);
         Ok(Self {
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
@@ -147,7 +143,7 @@ impl Consequences {
             step: plan.next_step(),
             notes: notes(plan),
             cautions: cautions(plan, &with_quorum.as_ref().unwrap_or(&preview).roster),
-            outline: blake3::hash(outline.to_string().as_bytes()).to_string(),
+            outline: outline.to_string(),
             charter,
             rewrites: plan.rewrites,
             droppable: Droppable::all_of(plan),
@@ -159,7 +155,7 @@ impl Consequences {
 }
 
 impl Effects {
-    fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
+    pub(super) fn of(view: &View, me: Key, subjects: &[Key], preview: &Preview) -> Self {
         let (before, after) = (view.permissions().roster, &preview.roster);
         let was = |who| Standing::of(view.permissions(), me, who);
         let will_be = |who| {
@@ -197,12 +193,6 @@ impl Effects {
         let is_empty =
             self.people.is_empty() && self.excluded.is_empty() && self.restored.is_empty();
         (!is_empty).then_some(self)
-    }
-
-    fn outline(&self) -> serde_json::Value {
-        let standings = Vec::from_iter(self.people.iter().map(|it| (&it.person.key, &it.after)));
-        let works = [&self.excluded, &self.restored];
-        json!([standings, works.map(|works| Vec::from_iter(works.iter().map(|it| &it.author.key)))])
     }
 }
 

@@ -47,6 +47,8 @@ pub(crate) async fn preview_dismissal(
             Ok(permissions.roster.role(key).max(permissions.applied_roster.role(key)).is_some())
         };
         if service.with(&dossier.id, is_member).await? {
+            // Work that has not arrived by the preview is not kept, so whoever is at hand is asked.
+            service.peer.refresh(service.find(&dossier.id).await?).await;
             let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
             let outcome = service.foresee(&dossier.id, removal).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());

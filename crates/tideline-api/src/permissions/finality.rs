@@ -2,7 +2,7 @@
 
 use tideline_core::{
     Ballot, Dispute, Key, Obstacle, Op, Permissions, Proposal, Role, View,
-    rule::{Rank, Seat},
+    rule::{Entry, Rank, Seat},
 };
 
 use super::{remedies::Remedies, replacement::replacement_in};
@@ -142,7 +142,7 @@ fn ways_to_acknowledge(view: &View, me: Key, charter: Op, awaited: &[Key]) -> St
 pub(crate) fn side_with_trustee(view: &View, me: Key, dispute: &Dispute) -> Option<Op> {
     let has_voted = |motion: Op| {
         let entry = view.graph().entry_of(motion);
-        entry.is_some_and(|entry| view.roster().voters(entry).any(|voter| voter == me))
+        entry.is_some_and(|entry| view.has_backed(me, entry))
     };
     let has_a_side = me == dispute.opponent
         || dispute.motions.iter().copied().chain([dispute.removal]).any(has_voted);
@@ -157,6 +157,14 @@ pub(crate) fn progress_of(view: &View, me: Key, charter: Op) -> Option<String> {
         "The trustees do not change until enough of them agree. {}",
         progress(view, me, &proposal.ballot)
     ))
+}
+
+/// How far a grant or revocation that has the vote of `me` is from being carried, unless it is.
+pub(crate) fn votes_missing_for(view: &View, me: Key, motion: Entry) -> Option<String> {
+    let ballot = view.ballot(view.roster().charter()?, Some(motion));
+    let is_pending = ballot.voted.contains(&me) && !view.roster().is_carried(motion);
+    is_pending
+        .then(|| format!("The trustees have yet to carry this. {}", progress(view, me, &ballot)))
 }
 
 /// Who has voted, and who has yet to.

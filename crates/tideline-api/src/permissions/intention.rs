@@ -30,6 +30,16 @@ pub enum Intention {
 }
 
 impl Intention {
+    /// The operation from which on it is to exclude someone's work, if it names one.
+    pub fn since(&self) -> Option<&str> {
+        match self {
+            Self::Revoke(Revoke { since, .. })
+            | Self::VoteOut(VoteOut { since, .. })
+            | Self::ReplaceKey(ReplaceKey { since, .. }) => since.as_deref(),
+            _ => None,
+        }
+    }
+
     /// The motions that it names to be dropped, and to be upheld.
     pub fn named_motions(&self) -> (&[String], &[String]) {
         match self {

@@ -51,7 +51,7 @@ pub struct JoinRequests {
 }
 
 /// Someone who has an invitation's link.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JoinRequest {
     /// Their key.
     pub key: String,
@@ -71,6 +71,10 @@ pub struct JoinRequest {
 pub struct Approve {
     /// The whole key of someone who has asked.
     pub key: String,
+    /// Their request as it was shown. Nothing is signed unless it is still just so. It may be left out
+    /// if the key waits with only one link.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<JoinRequest>,
 }
 
 /// An approval that is durable.
@@ -111,26 +115,10 @@ pub(crate) async fn requests(
     let is_complete = service.check_invitations(id).await?;
     let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
     let standing = |key| copy.permissions().roster.standing(key);
-    let describe = |invitation: &Invitation, key: Key| {
-        let caution = match standing(key) {
-            Some(Standing::Removed(_)) => Some("This key was removed from the dossier."),
-            _ if invitation.requests.len() > 1 => {
-                Some("Several keys have asked with this link, so it has been passed on or stolen.")
-            }
-            _ => None,
-        };
-        JoinRequest {
-            key: key.to_string(),
-            words: fingerprint(key),
-            name: invitation.name.clone(),
-            role: invitation.role.into(),
-            caution: caution.map(String::from),
-        }
-    };
     let waiting = waiting(&invitations, standing);
     let unanswered = invitations.iter().filter(|invitation| invitation.requests.is_empty());
     Ok(Json(JoinRequests {
-        requests: waiting.map(|(invitation, key)| describe(invitation, key)).collect(),
+        requests: waiting.map(|(it, key)| JoinRequest::of(it, key, standing(key))).collect(),
         unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
         caveat: (!is_complete).then(|| "No hub could be reached, and more may wait there.".into()),
     }))
@@ -142,7 +130,7 @@ pub(crate) async fn requests(
 pub(crate) async fn approve(
     State(service): State<Service>,
     Path(dossier): Path<String>,
-    Json(Approve { key }): Json<Approve>,
+    Json(Approve { key, shown }): Json<Approve>,
 ) -> Answer<Approved> {
     let (id, who) = (service.find(&dossier).await?, lookup::key(&key)?);
     let has_hubs = service.reach_for_hubs(id).await?;
@@ -157,8 +145,25 @@ pub(crate) async fn approve(
         let cause = "that key is not waiting with an invitation that is still good";
         Kind::NotFound.because(cause, "`tideline requests` lists those that are")
     };
-    let mut waiting = waiting(&invitations, |key| copy.permissions().roster.standing(key));
-    let (invitation, _) = waiting.find(|&(_, key)| key == who).ok_or_else(not_waiting)?;
+    let standing = |key| copy.permissions().roster.standing(key);
+    let theirs = waiting(&invitations, standing).filter(|&(_, key)| key == who);
+    let theirs = Vec::from_iter(theirs.map(|(invitation, _)| invitation));
+    let invitation = match (theirs.as_slice(), shown) {
+        ([], _) => return Err(not_waiting()),
+        ([only], None) => only,
+        (_, None) => {
+            let cause = "that key has asked with several links, which may offer different roles";
+            let hint = "run `tideline approve` at a terminal, without --yes, to choose among them";
+            return Err(Kind::Conflict.because(cause, hint));
+        }
+        (all, Some(shown)) => all
+            .iter()
+            .find(|it| JoinRequest::of(it, who, standing(who)) == shown)
+            .ok_or_else(|| {
+                let cause = "that request is no longer as you were shown it";
+                Kind::Conflict.because(cause, "nothing was signed; ask again to see anew")
+            })?,
+    };
     if !service.peer.use_invitation(invitation, who).await? {
         return Err(not_waiting());
     }
@@ -171,6 +176,25 @@ pub(crate) async fn approve(
         || (service.peer.visit_hubs(id).await.is_ok() && service.check_invitations(id).await?);
     let caveat = "No hub could be told. They can join once Tideline has run here while online.";
     Ok(Json(Approved { acted, caveat: (!is_told).then(|| caveat.into()) }))
+}
+
+impl JoinRequest {
+    fn of(invitation: &Invitation, key: Key, standing: Option<Standing>) -> Self {
+        let caution = match standing {
+            Some(Standing::Removed(_)) => Some("This key was removed from the dossier."),
+            _ if invitation.requests.len() > 1 => {
+                Some("Several keys have asked with this link, so it has been passed on or stolen.")
+            }
+            _ => None,
+        };
+        Self {
+            key: key.to_string(),
+            words: fingerprint(key),
+            name: invitation.name.clone(),
+            role: invitation.role.into(),
+            caution: caution.map(String::from),
+        }
+    }
 }
 
 /// The requests that could be approved. One whose invitation was used up for it is still waiting if

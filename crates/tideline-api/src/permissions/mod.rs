@@ -1,13 +1,14 @@
 //! Who is in a dossier, what they should know of that, and changing it.
 //!
 //! A change goes one way: an `intention` becomes a `plan`, whose `consequences` are shown, and which
-//! one of the handlers in `acts` then signs.
+//! one of the handlers in `acts` then signs. A yes hands back the `outline` of what was shown.
 
 pub(crate) mod acts;
 pub(crate) mod alerts;
 pub(crate) mod cautions;
 pub(crate) mod charters;
 pub(crate) mod consequences;
+pub(crate) mod dead_ends;
 pub(crate) mod dismissal;
 pub(crate) mod droppable;
 pub(crate) mod finality;
@@ -16,6 +17,7 @@ pub(crate) mod intention;
 pub(crate) mod invitations;
 pub(crate) mod names;
 pub(crate) mod next_step;
+pub(crate) mod outline;
 pub(crate) mod people;
 pub(crate) mod plan;
 pub(crate) mod quotas;

@@ -2,13 +2,13 @@
 //!
 //! Some intentions take several of the engine's acts, each planned on the result of the last. So a
 //! plan signs them on a copy of the dossier, which is never stored or sent. Operations are numbered
-//! in order of arrival, so signing the same acts on the original gives them the same handles.
+//! in order of arrival, so signing the same operations on the original gives them the same handles.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Act, ActError, Author, Dossier, Key, Op, Preview, Proposal, Refusal, Role, Setting, Signer,
-    View, Voter,
+    Act, ActError, Author, Dossier, Key, Op, Preview, Proposal, Refusal, Rehearsal, Role, Setting,
+    Signer, View, Voter,
     rule::{Entry, Standing},
 };
 
@@ -39,7 +39,6 @@ pub(crate) struct Plan<'a> {
     pub rewrites: bool,
     drops: Vec<Op>,
     upholds: Vec<Op>,
-    acts: Vec<Act>,
     signer: &'a Signer,
 }
 
@@ -54,29 +53,21 @@ impl<'a> Plan<'a> {
     ) -> Result<Self, Problem> {
         let (drops, upholds) = intention.named_motions();
         let find = |ids: &[String]| lookup::operations(dossier.graph(), ids);
-        let mut plan = Self {
-            before: dossier,
-            after: dossier.clone(),
-            names: BTreeMap::new(),
-            removed: None,
-            unchecked_promotion: None,
-            unnamed: Vec::new(),
-            rewrites: false,
-            drops: find(drops)?,
-            upholds: find(upholds)?,
-            acts: Vec::new(),
-            signer,
-        };
+        let mut plan =
+            Self { drops: find(drops)?, upholds: find(upholds)?, ..Self::empty(dossier, signer) };
         let view = dossier.now();
+        let since = intention.since().map(|op| lookup::operation(view.graph(), op)).transpose()?;
         match intention {
             Intention::Grant(request) => plan.grant(request)?,
-            Intention::Revoke(Revoke { who, since }) => {
-                plan.revoke(lookup::person(&view, who)?, since.as_deref())?;
+            Intention::Revoke(Revoke { who, .. }) => {
+                plan.revoke(lookup::person(&view, who)?, since)?;
             }
             Intention::Confirm(Subject { who, .. }) => plan.confirm(lookup::person(&view, who)?)?,
             Intention::Contest => _ = plan.add(|view, me| view.plan_contest(me))?,
-            Intention::VoteOut(request) => plan.vote_out(request)?,
-            Intention::ReplaceKey(request) => plan.replace_key(request)?,
+            Intention::VoteOut(VoteOut { who, .. }) => {
+                plan.vote_out(lookup::person(&view, who)?, since)?
+            }
+            Intention::ReplaceKey(request) => plan.replace_key(request, since)?,
             Intention::Propose(Propose { trustees, quorum, .. }) => {
                 let trustees = trustees.iter().map(|typed| lookup::person(&view, typed));
                 let trustees = trustees.collect::<Result<Vec<_>, _>>()?;
@@ -102,7 +93,47 @@ impl<'a> Plan<'a> {
                 plan.add_vote(|voter| voter.repeal(motion))?;
             }
         }
+        since.map_or(Ok(()), |since| plan.require_excluded(since))?;
         Ok(plan)
+    }
+
+    /// The plan that signs exactly these operations, which were worked out on an earlier version.
+    pub fn repeat(
+        rehearsal: &Rehearsal,
+        dossier: &'a Dossier,
+        signer: &'a Signer,
+    ) -> Result<Self, Refusal> {
+        let mut plan = Self::empty(dossier, signer);
+        let mut author = plan.after.author(signer, 0);
+        rehearsal.perform(&mut author)?;
+        author.seal()?.commit();
+        Ok(plan)
+    }
+
+    /// The same plan on a copy to which the work that is set aside has been added.
+    pub fn with_all_work(self, whole: &'a Dossier) -> Result<Self, Refusal> {
+        let Self { before, after, .. } = Self::repeat(&self.rehearsal(), whole, self.signer)?;
+        Ok(Self { before, after, ..self })
+    }
+
+    fn empty(dossier: &'a Dossier, signer: &'a Signer) -> Self {
+        Self {
+            before: dossier,
+            after: dossier.clone(),
+            names: BTreeMap::new(),
+            removed: None,
+            unchecked_promotion: None,
+            unnamed: Vec::new(),
+            rewrites: false,
+            drops: Vec::new(),
+            upholds: Vec::new(),
+            signer,
+        }
+    }
+
+    /// Its permission operations, unsigned.
+    pub fn rehearsal(&self) -> Rehearsal {
+        Rehearsal::of(self.after.graph(), self.entries())
     }
 
     /// Whose plan it is.
@@ -112,7 +143,7 @@ impl<'a> Plan<'a> {
 
     /// Signs it, on the dossier for which it was made or on a copy of that.
     pub fn sign(&self, author: &mut Author) -> Result<(), Refusal> {
-        self.acts.iter().try_for_each(|act| author.act(act).map(drop))?;
+        self.rehearsal().perform(author)?;
         let view = self.before.now();
         let mut names =
             self.names.iter().map(|(who, name)| Setting::PersonName(*who, name.clone()));
@@ -135,6 +166,11 @@ impl<'a> Plan<'a> {
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = Entry> {
         let added = self.before.graph().end().0..self.after.graph().end().0;
         added.filter_map(|op| self.after.graph().entry_of(Op(op)))
+    }
+
+    /// Whether it holds nothing but grants, which make no revocation fall.
+    pub fn only_grants(&self) -> bool {
+        self.entries().all(|entry| self.after.graph().ledger().is_grant(entry))
     }
 
     /// The charter that it writes or votes for.
@@ -185,7 +221,11 @@ impl<'a> Plan<'a> {
         let unexplained = charter.filter(|&charter| !removals.iter().any(|it| it.awaits(charter)));
         let progress = unexplained.and_then(|charter| finality::progress_of(&view, me, charter));
         let steps = removals.iter().flat_map(|it| it.missing_steps(&view, me));
-        progress.into_iter().chain(steps).collect()
+        // A removal that its subject cannot contest may still lapse with its author.
+        let is_settled = removals.iter().all(|it| it.obstacles.is_empty());
+        let motions = self.motions().filter(|&it| is_settled && !view.ledger().is_charter(it));
+        let votes = motions.filter_map(|motion| finality::votes_missing_for(&view, me, motion));
+        progress.into_iter().chain(steps).chain(votes).collect()
     }
 
     /// The first step that would still be missing afterwards.
@@ -210,7 +250,7 @@ impl<'a> Plan<'a> {
     }
 
     /// Its operations, the motions that they endorse, and what its charter newly upholds.
-    fn backed(&self) -> impl Iterator<Item = Entry> {
+    pub fn backed(&self) -> impl Iterator<Item = Entry> {
         let ledger = self.after.graph().ledger();
         let upheld = self.charter().into_iter().flat_map(|it| ledger.upholds(it)).copied();
         let newly_upheld = upheld.filter(|&entry| !self.before.roster().is_carried(entry));
@@ -232,7 +272,6 @@ impl<'a> Plan<'a> {
         let mut author = self.after.author(self.signer, 0);
         author.act(&act)?;
         author.seal()?.commit();
-        self.acts.push(act);
         Ok(first)
     }
 
@@ -269,6 +308,10 @@ impl<'a> Plan<'a> {
         let (view, role) = (self.before.now(), Role::from(*role));
         let who = lookup::person(&view, typed)?;
         self.add(|view, me| view.plan_grant(me, who, role))?;
+        if view.may_appoint_for_quorum(self.me()) {
+            let grant = self.principal();
+            self.add_vote(|voter| voter.vote(grant))?;
+        }
         self.names.extend(name.clone().map(|name| (who, name)));
         // A further seat of the same role can outlive the first, so it is a promotion too.
         if !lookup::is_whole_key(typed) && view.roster().role(who) <= Some(role) {
@@ -277,15 +320,41 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
-    fn revoke(&mut self, who: Key, since: Option<&str>) -> Result<Op, Problem> {
-        let since = since.map(|op| lookup::operation(self.before.graph(), op)).transpose()?;
+    fn revoke(&mut self, who: Key, since: Option<Op>) -> Result<Op, Problem> {
         let revocation = self.add(|view, me| view.plan_removal(me, who, since))?;
         self.removed = Some(who);
-        if self.after.permissions().roster.members().all(|(_, role)| role != Role::Admin) {
+        if self.after.now().has_no_admin() {
             let cause = "that would remove the last admin, and nobody could ever be invited again";
             return Err(Kind::Conflict.because(cause, "first make someone else an admin"));
         }
         Ok(revocation)
+    }
+
+    /// The revocation of `who` that keeps no more than `since` allows: a colleague's, or else a new one.
+    fn revocation_since(&mut self, who: Key, since: Op) -> Result<Op, Problem> {
+        self.removed = Some(who);
+        let existing = self.after.now().removal_since(who, since);
+        existing.map_or_else(|| self.revoke(who, Some(since)), Ok)
+    }
+
+    /// Nobody's revocation reaches back before their own appointment, unless the trustees carry it.
+    fn require_excluded(&self, since: Op) -> Result<(), Problem> {
+        let (view, graph) = (self.after.now(), self.after.graph());
+        let is_their_edit =
+            graph.entry_of(since).is_none() && Some(graph.author(since)) == self.removed;
+        if !is_their_edit || !view.counts(since) {
+            return Ok(());
+        }
+        let (branch, seq) = graph.position(since);
+        let mut excluded = self.previews()?.1.into_iter().flat_map(|outcome| outcome.excluded);
+        match excluded.any(|(it, seqs)| it == branch && seqs.contains(&seq)) {
+            true => Ok(()),
+            false => Err(Kind::Conflict.because(
+                "nothing was signed, since you cannot exclude work from before your own appointment",
+                "remove them without --since, and ask a more senior admin, or the trustees with \
+                 `vote-out --since`, to exclude it",
+            )),
+        }
     }
 
     fn confirm(&mut self, who: Key) -> Result<(), Problem> {
@@ -305,23 +374,25 @@ impl<'a> Plan<'a> {
     }
 
     /// Every trustee can ask for the same: the first removes and proposes, and the others vote.
-    fn vote_out(&mut self, VoteOut { who, since, .. }: &VoteOut) -> Result<(), Problem> {
-        let who = lookup::person(&self.before.now(), who)?;
-        if !self.before.roster().trustees().contains(&self.me()) {
+    fn vote_out(&mut self, who: Key, since: Option<Op>) -> Result<(), Problem> {
+        let (view, me) = (self.before.now(), self.me());
+        if !view.roster().trustees().contains(&me) {
             return Err(ActError::NotTrustee.into());
         }
-        if let (Some(motion), None) = (self.interrupted(who, None), since) {
+        if let Some(since) = since {
+            let revocation = self.revocation_since(who, since)?;
+            if !view.roster().trustees().contains(&who) {
+                return self.add_vote(|voter| voter.vote(revocation));
+            }
+            self.upholds.push(revocation);
+        } else if let Some(motion) = self.interrupted(who, None) {
             return self.vote(motion);
-        }
-        if self.before.roster().role(who).is_some() || since.is_some() {
-            if since.is_none() && self.before.now().require(self.me(), Role::Admin).is_err() {
+        } else if view.roster().role(who).is_some() {
+            if view.require(me, Role::Admin).is_err() {
                 self.removed = Some(who);
                 return self.add(|view, me| view.plan_overrule(me, who)).map(drop);
             }
-            self.revoke(who, since.as_deref())?;
-            if self.after.now().obstacles(who).is_empty() {
-                return Ok(());
-            }
+            self.revoke(who, None)?;
         }
         self.confirm(who)
     }
@@ -338,7 +409,8 @@ impl<'a> Plan<'a> {
     /// Every trustee can ask for the same here too, as long as they give the same new key.
     fn replace_key(
         &mut self,
-        ReplaceKey { who, key, since, .. }: &ReplaceKey,
+        ReplaceKey { who, key, .. }: &ReplaceKey,
+        since: Option<Op>,
     ) -> Result<(), Problem> {
         let view = self.before.now();
         let (named, new) = (lookup::person(&view, who)?, lookup::key(key)?);
@@ -355,11 +427,18 @@ impl<'a> Plan<'a> {
         let is_trustee = roster.trustees().contains(&old);
         let is_wanted = |it: &Proposal| replacement_in(&view, it, old) == Some(new);
         if is_trustee && let Some(proposal) = view.proposals().into_iter().find(is_wanted) {
+            if let Some(since) = since {
+                let revocation = self.revocation_since(old, since)?;
+                self.upholds.push(revocation);
+            }
             return self.vote(proposal.op);
         }
 
         if !is_trustee && roster.role(old).is_none() && roster.role(new).is_some() {
-            return self.confirm(old);
+            return match since.filter(|&since| view.removal_since(old, since).is_none()) {
+                Some(since) => self.revoke(old, Some(since)).map(drop),
+                None => self.confirm(old),
+            };
         }
 
         let last_seat = ledger.seats_of(old).iter().rfind(|seat| roster.stands(seat.grant));
@@ -373,7 +452,7 @@ impl<'a> Plan<'a> {
             return Err(Kind::Conflict.because(cause, "check the new key"));
         }
         let grant = self.add(|view, me| view.plan_grant(me, new, role))?;
-        let revocation = self.revoke(old, since.as_deref())?;
+        let revocation = self.revoke(old, since)?;
         if is_trustee {
             let (trustees, quorum) = with_replacement(&view, old, new);
             self.upholds.extend([grant, revocation]);

@@ -1,6 +1,6 @@
 //! Commands that change permissions. Each shows what it would change before it signs.
 
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tideline_api::{
     self as api, Acted, Consequences, Dismissal, Droppable, Granted, Intention, Kind, Problem,
@@ -16,24 +16,21 @@ use crate::{
 
 impl Context {
     pub async fn grant(&mut self, Grant { dossier, key, role, name, consent }: Grant) -> Outcome {
-        let mut request = api::Grant { who: key, role: role.into(), name };
-        let is_whole_key = request.who.parse::<Key>().is_ok();
-        let mut verb = "grant".into();
+        let is_whole_key = key.parse::<Key>().is_ok();
+        let act = Intention::Grant(api::Grant { who: key, role: role.into(), name });
+        let mut shown = None;
         if !self.console.json || (consent.yes && !is_whole_key) {
-            let consequences = self.preview(&dossier, &Intention::Grant(request.clone())).await?;
+            let consequences = self.preview(&dossier, &act).await?;
             self.console.say(describe(&consequences))?;
             let is_routine = is_whole_key && is_plain_invitation(&consequences);
-            // With nobody to ask, the peer refuses a promotion unless it is given the whole key.
-            if consent.yes || (self.console.is_attended() && !is_routine) {
+            let must_ask = self.console.is_attended() && !is_routine;
+            if must_ask {
                 self.ask_to_sign(consent).await?;
-                verb = as_shown("grant", &consequences, consent);
-                if let Some(subject) = consequences.subjects.first() {
-                    request.who = subject.person.key.clone();
-                }
             }
+            // With nobody to ask, the peer refuses a promotion unless it is given the whole key.
+            shown = (consent.yes || must_ask || is_whole_key).then_some(consequences.outline);
         }
-        let granted: Granted = self.client.post(&within(&dossier, &verb), &request).await?;
-        self.report_grant(&granted)
+        self.report_grant(&self.carry_out(&dossier, act, shown).await?)
     }
 
     pub async fn revoke(&mut self, revoke: Revoke) -> Outcome {
@@ -46,30 +43,44 @@ impl Context {
 
     /// Shows what an act would change, and signs just that if the user agrees.
     pub async fn act(&mut self, dossier: &str, act: Intention, consent: Consent) -> Outcome {
-        let (verb, request) = route(&act);
-        let mut verb = verb.to_owned();
         if !matches!(act, Intention::Grant(_) | Intention::Contest) {
             self.refresh(dossier).await?;
         }
+        let mut shown = None;
         if !self.console.json {
             let consequences = self.preview(dossier, &act).await?;
             Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
             self.ask_to_sign(consent).await?;
-            verb = as_shown(&verb, &consequences, consent);
+            shown = Some(consequences.outline);
         }
-        let path = within(dossier, &verb);
         if matches!(act, Intention::Grant(_) | Intention::ReplaceKey(_)) {
-            return self.report_grant(&self.client.post(&path, &request).await?);
+            return self.report_grant(&self.carry_out(dossier, act, shown).await?);
         }
-        self.console.report(&self.client.post(&path, &request).await?, |it| vec![outcome(it)])
+        self.console.report(&self.carry_out(dossier, act, shown).await?, outcome)
+    }
+
+    /// Has the peer sign what was shown. If nothing was, it does what the act means now.
+    async fn carry_out<T: DeserializeOwned>(
+        &self,
+        dossier: &str,
+        act: Intention,
+        shown: Option<String>,
+    ) -> Result<T, Problem> {
+        let (verb, request) = match shown {
+            Some(shown) => ("sign", json!(api::Consent { act, shown })),
+            None => route(&act),
+        };
+        self.client.post(&within(dossier, verb), &request).await
     }
 
     fn report_grant(&self, granted: &Granted) -> Outcome {
         self.explain_ticket(&granted.ticket);
         self.console.report(granted, |Granted { acted, ticket }| {
             let advice = "A newcomer can run this while your `tideline up` is running:";
-            vec![format!("{} {advice}", saved(&acted.signed)), format!("  tideline join {ticket}")]
+            let invitation = format!("{} {advice}", saved(&acted.signed));
+            [acted.meanwhile.clone(), vec![invitation, format!("  tideline join {ticket}")]]
+                .concat()
         })
     }
 
@@ -84,16 +95,19 @@ impl Context {
             self.console.say(lines.map(|line| format!("  {line}")))?;
         }
         self.ask_to_sign(consent).await?;
-        let request = api::Revoke { who: key, since: None };
+        let act = Intention::Revoke(api::Revoke { who: key, since: None });
         let mut done = std::collections::BTreeMap::new();
         let mut failures = Vec::new();
-        for Prospect { dossier, consequences, .. } in dossiers {
-            let shown = consequences.filter(|_| !self.console.json);
-            let verb = shown.map_or("revoke".into(), |shown| as_shown("revoke", &shown, consent));
-            self.refresh(&dossier.id).await?;
-            match self.client.post::<Acted>(&within(&dossier.id, &verb), &request).await {
+        for Prospect { dossier, consequences, problem } in dossiers {
+            let shown = consequences.filter(|_| !self.console.json).map(|it| it.outline);
+            let revoked = match problem {
+                Some(problem) => Err(problem),
+                None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown).await,
+            };
+            match revoked {
                 Ok(revoked) => {
-                    self.console.say([format!("{dossier}: {}", outcome(&revoked))])?;
+                    self.console
+                        .say(outcome(&revoked).iter().map(|it| format!("{dossier}: {it}")))?;
                     done.insert(dossier.id, revoked);
                 }
                 Err(problem) => failures.push(format!("{dossier}: {problem}")),
@@ -131,19 +145,14 @@ impl Context {
     }
 }
 
-/// A verb that signs only what was shown, unless the user agreed beforehand to whatever it does.
-fn as_shown(verb: &str, shown: &Consequences, consent: Consent) -> String {
-    if consent.yes { verb.into() } else { format!("{verb}?shown={}", shown.outline) }
-}
-
 pub fn saved(signed: &Signed) -> String {
     let caveat = signed.caveat.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
     format!("Signed and saved as {:.12}.{caveat}", signed.op)
 }
 
-fn outcome(Acted { signed, removal, .. }: &Acted) -> String {
+fn outcome(Acted { signed, removal, meanwhile, .. }: &Acted) -> Vec<String> {
     let standing = removal.map(|removal| format!(" They are {}.", Standing::Removed(removal)));
-    saved(signed) + &standing.unwrap_or_default()
+    meanwhile.iter().cloned().chain([saved(signed) + &standing.unwrap_or_default()]).collect()
 }
 
 /// Where the peer takes an act, and the body of that request.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tideline_api::{
     self as api, Approve, Approved, Created, Identity, Invitation, Invited, JoinRequest,
-    JoinRequests, Kind,
+    JoinRequests, Kind, Problem,
 };
 use tideline_node::Link;
 
@@ -56,26 +56,45 @@ impl Context {
     }
 
     pub async fn approve(&mut self, dossier: &str, key: String, consent: Consent) -> Outcome {
+        let mut shown = None;
         if !self.console.json {
-            let found: JoinRequests = self.client.get(&within(dossier, "requests")).await?;
-            // If there is no such request, the peer says so below, and nothing is signed.
-            if let Some(request) =
-                found.requests.iter().find(|it| it.key.eq_ignore_ascii_case(&key))
-            {
-                self.console.say(describe(request))?;
-                self.ask_to_sign(consent).await?;
-            } else if !consent.yes {
-                let hint = "`tideline requests` lists the whole keys of those who are";
-                return Err(Kind::NotFound.because("that key is not waiting to be approved", hint));
+            let JoinRequests { mut requests, .. } =
+                self.client.get(&within(dossier, "requests")).await?;
+            requests.retain(|it| it.key.eq_ignore_ascii_case(&key));
+            // A yes that is given beforehand cannot choose among requests, and the peer says so.
+            if !consent.yes || requests.len() == 1 {
+                shown = Some(self.choose_request(requests, consent).await?);
             }
         }
-        let approved = self.client.post(&within(dossier, "approve"), &Approve { key }).await?;
+        let approved =
+            self.client.post(&within(dossier, "approve"), &Approve { key, shown }).await?;
         self.console.report(&approved, |Approved { caveat, .. }| {
             vec![format!(
                 "Approved. {}",
                 caveat.as_deref().unwrap_or("Their `join` now goes ahead.")
             )]
         })
+    }
+
+    /// Shows each of one key's requests in turn, until the user agrees to one.
+    async fn choose_request(
+        &mut self,
+        requests: Vec<JoinRequest>,
+        consent: Consent,
+    ) -> Result<JoinRequest, Problem> {
+        let hint = "`tideline requests` lists the whole keys of those who are";
+        let mut refusal = Kind::NotFound.because("that key is not waiting to be approved", hint);
+        if requests.len() > 1 {
+            self.console.say(["This key has asked with several links. Say yes to one at most."])?;
+        }
+        for request in requests {
+            self.console.say(describe(&request))?;
+            match self.ask_to_sign(consent).await {
+                Ok(()) => return Ok(request),
+                Err(problem) => refusal = problem,
+            }
+        }
+        Err(refusal)
     }
 
     /// With a link, this waits for the admin's approval, and lets other commands use the home meanwhile.

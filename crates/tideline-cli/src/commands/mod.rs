@@ -64,13 +64,9 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
         }
         Command::Ask(request) => {
             let home = home::open(home)?;
-            if passphrase.is_some()
-                && !home.is_sealed()?
-                && !matches!(request, Request::Seal { .. })
-            {
-                console.warn("this home has no passphrase; `tideline seal` gives it one");
-            }
-            home::unlock(&home, passphrase.as_deref(), console).await?;
+            // For a home that is about to be sealed, it is the new passphrase.
+            let is_sealing = matches!(request, Request::Seal { .. }) && !home.is_sealed()?;
+            home::unlock(&home, passphrase.as_deref().filter(|_| !is_sealing), console).await?;
             let client = Client::connect(&home).await?;
             let mut context = Context { home, passphrase, client, console };
             let outcome = context.run(request).await;

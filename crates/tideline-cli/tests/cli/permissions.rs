@@ -252,6 +252,7 @@ fn nothing_is_signed_that_would_change_other_things_than_were_shown() -> Result<
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
     let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
     let since = ben.field("edit d notes --at 0 --insert No", "op")?;
     ann.receive("d", &ben)?;
     ann.up()?;
@@ -264,16 +265,19 @@ fn nothing_is_signed_that_would_change_other_things_than_were_shown() -> Result<
     let sign =
         |outline| api.post::<Value>(&format!("/dossiers/d/revoke?shown={outline}"), &request);
 
-    let before_dee = preview()?;
+    // Ben's appointment of Dee is shown to fall, but then Dee, whom Cat has seated too, would stay.
     let dee = colleague(&sandbox, &ben, "Dee", "editor")?;
     ann.receive("d", &ben)?;
-    assert!(sign(before_dee).is_err());
+    let before_cat = preview()?;
+    cat.run(&format!("grant d {} --role reader", dee.key))?;
+    ann.receive("d", &cat)?;
+    assert!(sign(before_cat).is_err());
     assert_eq!(ann.json("members d")?["members"][&dee.key], "editor");
 
     // A vandal cannot put off their removal by typing on.
-    let with_dee = preview()?;
+    let with_cat = preview()?;
     ben.run("edit d notes --at 0 --insert No")?;
     ann.receive("d", &ben)?;
-    assert_eq!(sign(with_dee)?["removal"], "final");
+    assert_eq!(sign(with_cat)?["removal"], "final");
     Ok(())
 }

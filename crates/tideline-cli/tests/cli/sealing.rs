@@ -101,3 +101,33 @@ fn the_phrase_opens_its_own_home_and_replaces_nobody_elses_key() -> Result<()> {
     assert_eq!(ann.run("cat d notes")?, "The tide");
     Ok(())
 }
+
+#[test]
+fn a_passphrase_that_could_be_guessed_is_never_set() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    fs::write(sandbox.path().join("short"), "eleven long")?;
+    assert!(refusal(&ann, "seal --new-passphrase-file short")?.contains("could be guessed"));
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+
+    seal(&sandbox, &ann)?;
+    let mut recovery = std::process::Command::new(tideline_harness::process::program()?);
+    recovery.args("--home new --passphrase-file short recover --phrase-file phrase".split(' '));
+    let complaint = recovery.current_dir(sandbox.path()).output()?.stderr;
+    assert!(String::from_utf8(complaint)?.contains("could be guessed"));
+    Ok(())
+}
+
+#[test]
+fn every_command_says_so_if_it_is_given_a_passphrase_that_protects_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    fs::write(sandbox.path().join("right"), "pier gull rope lantern")?;
+    // With a peer running, a second `up` ends by itself.
+    ann.up()?;
+    for line in ["list", "--json list", "up --no-open --no-discovery"] {
+        let said = ann.command(&format!("{RIGHT} {line}"))?.output()?.stderr;
+        assert!(String::from_utf8(said)?.contains("has no passphrase"), "{line}");
+    }
+    Ok(())
+}

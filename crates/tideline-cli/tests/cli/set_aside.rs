@@ -296,3 +296,27 @@ fn a_full_disk_and_a_power_cut_while_junk_comes_back_lose_nothing() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let vic = colleague(&sandbox, &ann, "Vic", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    let chapter = dee.field("edit d notes --at 0 --insert Chapter", "op")?;
+    [&ann, &ben, &vic].into_iter().try_for_each(|admin| admin.receive("d", &dee))?;
+    litter(&sandbox, &vic, &vic, Junk::Pastes)?;
+    vic.run(&format!("revoke d Dee --since {chapter} --yes"))?;
+    let removal = ben.field("revoke d Vic", "op")?;
+    ann.receive("d", &ben)?;
+    ann.receive("d", &vic)?;
+    assert!(count(&ann, "set_aside")? > 0);
+
+    let shown = ann.run(&format!("revoke d Ben --since {removal} --yes"))?;
+    for consequence in ["Dee will be removed", "will be excluded: “Chapter", "will count again"] {
+        assert!(shown.contains(consequence), "{shown}");
+    }
+    assert!(!ann.run("cat d notes")?.contains("Chapter"));
+    Ok(())
+}

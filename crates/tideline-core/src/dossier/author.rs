@@ -6,7 +6,8 @@ use super::{
     Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice, next_links::LastSigned,
 };
 use crate::{
-    After, Anchor, Char, Edit, Key, Links, Log, Op, Refusal, Signer,
+    After, Anchor, Char, Edit, Key, Links, Log, Op, Permission, Proof, Refusal, Signer,
+    error::require,
     graph::{Cut, Graph},
     limits,
     rule::Entry,
@@ -186,6 +187,39 @@ impl<'a> Author<'a> {
             signed.permission = Some(op);
         }
         Ok(op)
+    }
+
+    /// Signs a permission operation that was made on an earlier version, with the links that it has.
+    pub(super) fn permission(
+        &mut self,
+        permission: Permission,
+        after: &[Op],
+        kept_edits: &[Op],
+    ) -> Result<(), Refusal> {
+        require(permission.author == self.key(), "a rehearsal must be the signer's own")?;
+        let graph = self.graph();
+        let basis = permission.basis.iter().filter_map(|&id| graph.ledger().find(id));
+        let basis = Vec::from_iter(basis.map(|entry| graph.op_of(entry)));
+        self.claim_lapsed([basis.as_slice(), after].concat());
+        let op = self.draft.permission(permission, after, kept_edits)?;
+
+        // It takes the place of the heads that it reaches, and stands beside those that came since.
+        for heads in [&mut self.links.basis, &mut self.links.after] {
+            heads.retain(|head| !basis.contains(head));
+            heads.push(op);
+            *heads = self.draft.graph().fair_share(std::mem::take(heads));
+            heads.sort_unstable();
+        }
+        self.links.last_permission = Some(op);
+        if let Some(signed) = &mut self.signed {
+            signed.permission = Some(op);
+        }
+        Ok(())
+    }
+
+    /// Keeps a signature by someone else. The caller answers for its being good.
+    pub(super) fn keep_others_proof(&mut self, op: Op, proof: Proof) {
+        self.draft.keep_proof(op, proof);
     }
 
     /// Signs the operations of an act. Returns its charter if it has one, and otherwise the first.

@@ -79,7 +79,7 @@ impl Cast<'_> {
         }
         ann.invite("harbour", dee, "editor")?;
         ann.invite("harbour", eve, "reader")?;
-        for guest in [&*ben, cat, dee] {
+        for guest in [&*ben, cat, dee, eve] {
             guest.sync("harbour", ann)?;
         }
         show(eve, "members harbour")?;

@@ -36,6 +36,13 @@ impl View<'_> {
         backed
     }
 
+    /// Whether `trustee` has voted for a motion under the charter in force, or for a follower that
+    /// upholds it.
+    pub fn has_backed(&self, trustee: Key, motion: Entry) -> bool {
+        let is_backed = |charter| self.backed_by(trustee, charter).contains(&motion);
+        self.has_voted(trustee, motion) || self.roster().charter().is_some_and(is_backed)
+    }
+
     /// The latest follower of `charter` that `trustee` has voted for.
     pub fn latest_vote(&self, trustee: Key, charter: Entry) -> Option<Entry> {
         let voted = self.roster().followers(charter).filter(|&it| self.has_voted(trustee, it));

@@ -8,7 +8,6 @@ use std::{
 use super::{Act, ActError, Obstacle, Voter};
 use crate::{
     Deed, Key, Role, View,
-    graph::Effect,
     rule::{Entry, Seat, Standing},
 };
 
@@ -77,10 +76,13 @@ impl Voter<'_> {
             }
             None => {
                 let mut deeds = vec![view.fresh_revocation(who)];
-                let was_demoted = doubtful.iter().all(|&motion| roster.stands(motion));
-                if was_demoted && let Some(role) = roster.role(who) {
-                    deeds.push(Deed::Grant(who, role));
-                }
+                // One that stands has left them the role that they have.
+                let meant = |&motion: &Entry| match roster.stands(motion) {
+                    true => roster.role(who),
+                    false => roster.role(who).min(view.demotes_to(motion)),
+                };
+                let role = doubtful.iter().map(meant).min().flatten();
+                deeds.extend(role.map(|role| Deed::Grant(who, role)));
                 self.back_new(deeds)
             }
         }
@@ -118,10 +120,16 @@ impl View<'_> {
         let live = Vec::from_iter(self.passed_seats(who).filter(is_live));
         // A trustee whose grant lapsed is removed, though they have no seat to close.
         let is_removed = matches!(roster.standing(who), Some(Standing::Removed(_)));
+        // A demotion that lapsed has nothing left to do once they have no higher role than it meant.
+        let is_spent = |motion| {
+            let lapsed_to = self.demotes_to(motion).filter(|_| !roster.stands(motion));
+            roster.role(who).is_some() && roster.role(who) <= lapsed_to
+        };
         let mut doubtful = ledger.revocations_of(who).to_vec();
         doubtful.retain(|&motion| {
             self.holds(self.graph().op_of(motion))
                 && (signer_rank(motion).is_some() || roster.is_carried(motion))
+                && !is_spent(motion)
                 && (live.is_empty() && is_removed
                     || live.iter().any(|it| ledger.closes(motion, it)))
         });
@@ -157,25 +165,24 @@ impl View<'_> {
     fn would_settle(&self, motion: Entry, who: Key, is_member: bool) -> bool {
         let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
         let stands = roster.stands(motion);
+        // Endorsing half of a lapsed demotion would remove them.
+        if is_member && !stands && self.demotes_to(motion).is_some() {
+            return false;
+        }
         // A demotion leaves the new seat open on purpose.
         let mut to_close = self
             .passed_seats(who)
             .filter(|seat| !(is_member && stands && roster.is_open(ledger, seat)));
         // A carried revocation keeps only its `keep`, and no longer the past of an appointment.
         let keeps_enough = || {
-            let Effect::Permission { kept_edits, .. } = graph.piece(graph.op_of(motion)).effect()
-            else {
-                return false;
-            };
-            let entries =
-                ledger.authored_by(who).iter().filter(|&&entry| ledger.keep_reaches(motion, entry));
-            let kept = kept_edits.iter().copied().chain(entries.map(|&entry| graph.op_of(entry)));
+            let mut kept = self.keep_of(motion, who);
+            kept.insert(graph, graph.op_of(Entry::CREATE));
             let mut shown = self.standing_work_of(who);
             // One that lapsed has never been seen to exclude anything, however old its past.
             if stands {
                 shown.intersect(&graph.past(graph.op_of(motion)));
             }
-            graph.cut_of(kept.chain([graph.op_of(Entry::CREATE)])).covers(&shown)
+            kept.covers(&shown)
         };
         to_close.all(|seat| ledger.closes(motion, seat)) && (is_member || keeps_enough())
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{backing::Motions, terms::Terms};
-use crate::{Key, Op, View, graph::Effect, rule::Entry};
+use crate::{Key, Op, View, rule::Entry};
 
 /// A quarrel that the other trustees can decide either way.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,12 +98,7 @@ impl View<'_> {
     }
 
     fn keeps_all_edits(&self, revocation: Entry, who: Key) -> bool {
-        let graph = self.graph();
-        let Effect::Permission { kept_edits, .. } = graph.piece(graph.op_of(revocation)).effect()
-        else {
-            return false;
-        };
-        let kept = graph.cut_of(kept_edits.iter().copied());
-        self.last_counted_edits(who).all(|edit| kept.contains(graph, edit))
+        let kept = self.keep_of(revocation, who);
+        self.last_counted_edits(who).all(|edit| kept.contains(self.graph(), edit))
     }
 }

@@ -212,7 +212,7 @@ impl View<'_> {
     }
 
     /// The votes under `charter` for a motion, which may be yet to be written.
-    fn ballot(&self, charter: Entry, motion: Option<Entry>) -> Ballot {
+    pub fn ballot(&self, charter: Entry, motion: Option<Entry>) -> Ballot {
         let (ledger, roster) = (self.ledger(), self.roster());
         let voted = Vec::from_iter(motion.into_iter().flat_map(|motion| roster.voters(motion)));
         let mut awaited = ledger.trustees_of(charter).to_vec();

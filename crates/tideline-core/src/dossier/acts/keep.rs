@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Deed, Key, Log, Op, View, graph::Cut, rule::Entry};
+use crate::{
+    Deed, Key, Log, Op, View,
+    graph::{Cut, Effect},
+    rule::Entry,
+};
 
 impl View<'_> {
     /// A revocation of `who` that keeps what now counts or stands.
@@ -53,6 +57,18 @@ impl View<'_> {
         graph.branches_of(who, Log::Edits).iter().filter_map(move |&branch| {
             Some(graph.branch(branch).op_at(self.counted(branch).next_back()?.end - 1))
         })
+    }
+
+    /// What a revocation of `who` keeps by its `keep` alone.
+    pub(super) fn keep_of(&self, revocation: Entry, who: Key) -> Cut {
+        let (graph, ledger) = (self.graph(), self.ledger());
+        let edits = match graph.piece(graph.op_of(revocation)).effect() {
+            Effect::Permission { kept_edits, .. } => kept_edits,
+            _ => &[],
+        };
+        let entries =
+            ledger.authored_by(who).iter().filter(|&&it| ledger.keep_reaches(revocation, it));
+        graph.cut_of(edits.iter().copied().chain(entries.map(|&entry| graph.op_of(entry))))
     }
 
     /// A revocation of `who` that keeps these operations.

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use super::{Act, ActError};
 use crate::{
-    Deed, Key, Op, Permissions, Role, View, limits,
+    Deed, Key, Op, Permissions, Role, View,
+    graph::Cut,
+    limits,
     rule::{Entry, Seat, Standing},
 };
 
@@ -14,7 +16,9 @@ impl View<'_> {
     /// A grant does not link a revocation that is a notice, or that stands only by one, so it waives
     /// it. That may never stand in the applied roster, so a fresh revocation closes the old seats first.
     pub fn plan_grant(&self, by: Key, who: Key, role: Role) -> Result<Act, ActError> {
-        self.require(by, Role::Admin)?;
+        if !(role == Role::Admin && self.may_appoint_for_quorum(by)) {
+            self.require(by, Role::Admin)?;
+        }
         let Permissions { ledger, roster, applied_roster, .. } = self.permissions();
         let demotes = roster.role(who).max(applied_roster.role(who)) > Some(role);
         if demotes && by == who {
@@ -34,6 +38,17 @@ impl View<'_> {
         Ok(deeds.into())
     }
 
+    /// Whether nobody is an admin, so that nobody could invite or remove anyone.
+    pub fn has_no_admin(&self) -> bool {
+        let roster = self.permissions().roster;
+        roster.charter().is_some() && roster.members().all(|(_, role)| role != Role::Admin)
+    }
+
+    /// With no admin left, a trustee may sign the grant of one. It stands once a quorum carries it.
+    pub fn may_appoint_for_quorum(&self, by: Key) -> bool {
+        self.has_no_admin() && self.roster().trustees().contains(&by)
+    }
+
     /// Removes `who`, keeping all that is here of theirs; or if they are already removed, what still
     /// counts or stands. With `since`, only what came before that operation stays: what arrived here
     /// before an edit, or what is in the past of a permission operation.
@@ -45,16 +60,34 @@ impl View<'_> {
         Ok(vec![self.removal(who, since)].into())
     }
 
+    /// A revocation of `who` that stands, closes all their seats, and keeps no more than one with
+    /// `since` would. Of several, it is the one with most votes, so that trustees agree on it.
+    pub fn removal_since(&self, who: Key, since: Op) -> Option<Op> {
+        let (graph, ledger, roster) = (self.graph(), self.ledger(), self.roster());
+        let allowed = self.version_before(since);
+        let mut standing =
+            self.doubtful_revocations(who).into_iter().filter(|&it| roster.stands(it));
+        let is_narrow = |&revocation: &Entry| {
+            self.passed_seats(who).all(|seat| ledger.closes(revocation, seat))
+                && allowed.covers(&self.keep_of(revocation, who))
+        };
+        standing.find(is_narrow).map(|revocation| graph.op_of(revocation))
+    }
+
+    /// All that came before an operation. An edit does not say which of other people's edits its
+    /// author had seen, so for one it goes by the order of arrival here.
+    fn version_before(&self, since: Op) -> Cut {
+        let graph = self.graph();
+        if graph.entry_of(since).is_none() { graph.before(since) } else { graph.past(since) }
+    }
+
     fn removal(&self, who: Key, since: Option<Op>) -> Deed {
         let mut keep = match self.roster().standing(who) {
             Some(Standing::Member(_)) => self.work_of(who),
             _ => self.standing_work_of(who),
         };
         if let Some(since) = since {
-            // An edit does not say which of other people's edits its author had seen.
-            let graph = self.graph();
-            let is_edit = graph.entry_of(since).is_none();
-            keep.intersect(&if is_edit { graph.before(since) } else { graph.past(since) });
+            keep.intersect(&self.version_before(since));
         }
         self.revocation(who, &keep)
     }

@@ -120,14 +120,25 @@ impl Voter<'_> {
     /// `deeds`.
     pub(super) fn support(&self, mut terms: Terms, deeds: Vec<Deed>) -> Result<Act, ActError> {
         terms.upholds.extend(&self.upholds);
+        let adds_revocation = deeds.iter().any(|deed| matches!(deed, Deed::Revoke(..)));
         if let Some(proposal) = self.view.proposal_within(&terms, &self.drops) {
             self.take_on(&mut terms, proposal)?;
-            let adds_revocation = deeds.iter().any(|deed| matches!(deed, Deed::Revoke(..)));
             if !adds_revocation && self.says_enough(proposal, &terms) {
                 return self.cast(proposal);
             }
         }
-        self.write(&terms, deeds)
+        // A removed trustee's own charter is no proposal until a member votes for it, but writing it
+        // again would add nothing.
+        let own = self.view.latest_vote(self.key, terms.follows).filter(|_| deeds.is_empty());
+        let is_the_same = |it| {
+            terms.names_the_same(self.view.ledger(), it)
+                && self.view.is_open_to_votes(it)
+                && self.says_enough(it, &terms)
+        };
+        match own.is_some_and(is_the_same) {
+            true => Err(ActError::AlreadyVoted),
+            false => self.write(&terms, deeds),
+        }
     }
 
     /// Adds to `terms` what a charter upholds, provided that the voter has named all that it drops.

@@ -1,0 +1,143 @@
+//! Where sound acts made apart add up to what nobody meant, the step that `status` offers mends it.
+
+use anyhow::Result;
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{
+    colleague,
+    consent::{board, meet},
+    founder, standing,
+};
+
+/// The commands that `status` offers as this person's step.
+fn steps(laptop: &Laptop) -> Result<Vec<String>> {
+    let status = laptop.run("status d")?;
+    let offers = status.lines().filter_map(|line| line.split_once("your step: tideline "));
+    Ok(offers.map(|(_, command)| format!("{command} --yes")).collect())
+}
+
+/// Takes the one step that is offered, after which none may be.
+fn take_the_step(laptop: &Laptop) -> Result<()> {
+    let offered = steps(laptop)?;
+    assert_eq!(offered.len(), 1, "{}", laptop.run("status d")?);
+    laptop.run(&offered[0])?;
+    assert_eq!(steps(laptop)?, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn adopting_a_lapsed_demotion_demotes_and_keeps_the_work_done_since() -> Result<()> {
+    for has_typed in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+        ben.receive("d", &ann)?;
+        ben.run(&format!("grant d {} --role editor", dee.key))?;
+        dee.receive("d", &ben)?;
+        if has_typed {
+            dee.run("edit d notes --at 0 --insert Later")?;
+        }
+        ann.run("revoke d Ben --yes")?;
+        ann.receive("d", &dee)?;
+
+        assert!(ann.run("status d")?.contains("A demotion of Dee"));
+        take_the_step(&ann)?;
+        assert_eq!(standing(&ann, &dee)?, "editor");
+        assert_eq!(ann.run("cat d notes")?.contains("Later"), has_typed);
+    }
+    Ok(())
+}
+
+#[test]
+fn two_demotions_that_add_up_to_a_removal_are_mended_in_one_step() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+    let dee = colleague(&sandbox, &ann, "Dee", "admin")?;
+    ben.receive("d", &ann)?;
+    for admin in [&ann, &ben] {
+        admin.run(&format!("grant d {} --role editor", dee.key))?;
+    }
+    dee.receive("d", &ann)?;
+    dee.run("edit d notes --at 0 --insert Later")?;
+    ann.receive("d", &dee)?;
+    ann.receive("d", &ben)?;
+    assert_eq!(standing(&ann, &dee)?, "final");
+
+    take_the_step(&ann)?;
+    assert_eq!(standing(&ann, &dee)?, "editor");
+    ann.run("restore d --by Dee")?;
+    assert_eq!(ann.run("cat d notes")?, "LaterThe tide");
+
+    // A removal that someone meant is not offered to be undone.
+    ann.run("revoke d Dee --yes")?;
+    assert_eq!(steps(&ann)?, [""; 0]);
+    Ok(())
+}
+
+/// A board whose admins have each stepped down without knowing of the others.
+fn board_with_no_admin(sandbox: &Sandbox) -> Result<[Laptop<'_>; 4]> {
+    let people = board(sandbox)?;
+    for admin in &people[..3] {
+        admin.run(&format!("revoke d {} --yes", admin.key))?;
+    }
+    meet(&people.each_ref()).map(|()| people)
+}
+
+#[test]
+fn the_trustees_appoint_an_admin_when_all_have_stepped_down() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, _, dee] = board_with_no_admin(&sandbox)?;
+    assert!(dee.run("status d")?.contains("has no admin"));
+    take_the_step(&ann)?;
+    ben.receive("d", &ann)?;
+    take_the_step(&ben)?;
+    dee.receive("d", &ben)?;
+    assert_eq!(standing(&dee, &ann)?, "admin");
+    assert!(!dee.run("status d")?.contains("has no admin"));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "Ben is not asked to vote for Ann")] // Known bug.
+fn a_removed_trustee_hears_of_an_appointment_by_syncing() {
+    let offered_to_ben = || {
+        let sandbox = Sandbox::new()?;
+        let [ann, ben, _, mut dee] = board_with_no_admin(&sandbox)?;
+        take_the_step(&ann)?;
+        dee.up()?;
+        ann.sync("d", &dee)?;
+        ben.sync("d", &dee)?;
+        steps(&ben)
+    };
+    let offered = offered_to_ben().expect("the story is played");
+    assert!(offered.iter().any(|it| it.starts_with("vote ")), "Ben is not asked to vote for Ann");
+}
+
+#[test]
+fn a_removed_trustee_who_takes_a_side_in_a_dispute_is_not_asked_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let people = ["Ann", "Ben", "Cat", "Dan", "Eve"].map(|name| Laptop::new(&sandbox, name));
+    let people = people.into_iter().collect::<Result<Vec<_>>>()?;
+    let [ann, ben, cat, dan, eve] = [0, 1, 2, 3, 4].map(|index| &people[index]);
+    let trustees = Vec::from_iter(people.iter().map(|it| format!("--trustee {}", it.key)));
+    ann.run(&format!("new d {}", trustees.join(" ")))?;
+    people[1..].iter().try_for_each(|other| other.receive("d", ann))?;
+    let acts = [
+        (eve, "vote-out", dan),
+        (ben, "revoke", eve),
+        (cat, "vote-out", ann),
+        (ann, "revoke", cat),
+    ];
+    for (signer, verb, subject) in acts {
+        signer.run(&format!("{verb} d {} --yes", subject.key))?;
+    }
+    meet(&[eve, ann, ben, cat])?;
+
+    let votes =
+        || anyhow::Ok(Vec::from_iter(steps(eve)?.into_iter().filter(|it| it.starts_with("vote "))));
+    eve.run(&votes()?[0])?;
+    assert_eq!(votes()?, [""; 0]);
+    Ok(())
+}

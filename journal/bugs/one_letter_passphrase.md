@@ -1,0 +1,11 @@
+# `seal` took a passphrase of one letter
+
+**How it showed.** `access/one_letter_passphrase`: the home was opened by trying the alphabet.
+
+**Cause.** The minimum of twelve characters was in the editor's page alone.
+
+**Fix.** The peer checks it wherever a passphrase is set, and never where one is used.
+
+**Cost.** None. A home that has a short one still opens.
+
+**Test.** `sealing::a_passphrase_that_could_be_guessed_is_never_set`.
