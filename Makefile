@@ -4,9 +4,18 @@
 build: editor
 	cargo build --release --locked -p tideline-cli -p tideline-lab
 
-# The editor's tests drive the program that Cargo builds for the others.
-test: editor
-	cargo test --workspace --locked
+# The editor's tests drive the program that Cargo builds for the others. `make -j2 test` runs the two
+# side by side.
+test: test-rust test-web
+
+.PHONY: test-programs test-rust test-web
+test-programs: editor
+	cargo test --workspace --locked --no-run
+
+test-rust: test-programs
+	cargo test --workspace --locked --no-fail-fast
+
+test-web: test-programs
 	npm --prefix web test
 
 lint: web/node_modules
@@ -24,10 +33,13 @@ known-bug-crowd: build
 	! testing/known-bugs/run stops/crowd_jams_its_hubs_line
 
 # The tests and stories that depend on a race, time or memory. They need a quiet machine.
-.PHONY: test-alone
-test-alone: build
-	testing/known-bugs/tolerate-luck cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab \
-		--test protocol --test hub_abuse -- --test-threads 1
+.PHONY: alone-programs test-alone
+ALONE = cargo test --release --locked --no-fail-fast -p tideline-cli -p tideline-lab --test protocol --test hub_abuse
+alone-programs: editor
+	$(ALONE) --no-run
+
+test-alone: alone-programs
+	testing/known-bugs/tolerate-luck $(ALONE) -- --test-threads 1
 	testing/known-bugs/run --alone
 
 # Flips every eleventh byte of a log in turn, where `make test` tries a small sample.

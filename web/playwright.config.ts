@@ -1,3 +1,4 @@
+import { availableParallelism } from "node:os";
 import { defineConfig } from "@playwright/test";
 import { chromium } from "./tests/support/chromium";
 
@@ -5,7 +6,8 @@ export default defineConfig({
   testDir: "tests",
   globalTeardown: chromium ? undefined : "./tests/support/no-chromium.ts",
   fullyParallel: true,
-  workers: 2,
+  // Each test runs a browser and several peers.
+  workers: Math.max(2, Math.floor(availableParallelism() / 4)),
   reporter: "list",
   timeout: 120_000,
   expect: { timeout: 20_000 },
