@@ -94,7 +94,7 @@ impl<D: Disk> Replica<D> {
         let is_wanted = self.access(peer) == Access::Member
             && self.copy_state() == CopyState::Complete
             && self.request_for(peer) == Request::Everything;
-        is_wanted.then(|| Preview::of(self.dossier.graph(), &self.essentials.cut))?
+        is_wanted.then(|| Preview::of(self.dossier.permissions(), &self.essentials.cut))?
     }
 
     /// Takes the preview of a peer whom we have called. It is of no use once their hello has come.

@@ -124,6 +124,8 @@ pub(crate) const EARLY_OPERATIONS: usize = 65_536;
 pub(crate) const PREVIEWED_LOGS: usize = 1024;
 /// The most tips of forked logs in a preview.
 pub(crate) const PREVIEWED_FORKS: usize = 32;
+/// The most removals and votes that a preview names. A caller who has missed more sends no early pack.
+pub(crate) const PREVIEWED_REMOVALS: usize = 4;
 /// The most of those from one log.
 pub(crate) const PREVIEWED_FORKS_OF_A_LOG: usize = 4;
 

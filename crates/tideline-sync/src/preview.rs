@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Key, Log, Malformed,
+    Key, Log, Malformed, Op, Permissions,
     codec::{Put, Reader},
     graph::{Cut, Graph, Name},
 };
@@ -27,6 +27,8 @@ pub struct Preview {
     lengths: BTreeMap<LogHint, u32>,
     /// The tips of the first few essential branches of each forked log.
     fork_tips: Vec<Name>,
+    /// The latest few removals and votes. That the sender knows of those must not be a guess.
+    removals: Vec<Name>,
 }
 
 /// What a preview suggests that its sender holds.
@@ -35,12 +37,17 @@ pub(crate) struct Guessed {
     pub held: Cut,
     /// It ends at the sender's own tips, whose signatures the sender has.
     pub signed: Cut,
+    /// The removals and votes that the sender has named, and so certainly holds.
+    pub removals: Vec<Op>,
 }
 
 impl Preview {
     /// There is none if it would be too long to come in time.
-    pub(crate) fn of(graph: &Graph, essentials: &Cut) -> Option<Self> {
-        let mut preview = Self::default();
+    pub(crate) fn of(permissions: Permissions, essentials: &Cut) -> Option<Self> {
+        let graph = permissions.graph;
+        let latest = permissions.urgent().into_iter().rev().filter_map(|it| permissions.op_of(it));
+        let removals = latest.take(limits::PREVIEWED_REMOVALS).map(|op| graph.name(op)).collect();
+        let mut preview = Self { removals, ..Self::default() };
         for (id, branch) in graph.branches() {
             let log = graph.branches_of(branch.author, branch.log);
             if log[0] != id || log.iter().all(|&id| essentials.end(id) == 0) {
@@ -83,7 +90,8 @@ impl Preview {
             }
         }
         held.merge(&signed);
-        Guessed { held, signed }
+        let removals = self.removals.iter().filter_map(|name| graph.locate(name)).collect();
+        Guessed { held, signed, removals }
     }
 
     /// The bytes to send.
@@ -97,6 +105,7 @@ impl Preview {
             });
         }
         out.put_list(&self.fork_tips, Name::encode);
+        out.put_list(&self.removals, Name::encode);
         out
     }
 
@@ -109,8 +118,9 @@ impl Preview {
             lengths.extend(from.list(limits::PREVIEWED_LOGS, "a list of logs", length)?);
         }
         let fork_tips = from.list(limits::PREVIEWED_FORKS, "a list of names", Name::decode)?;
+        let removals = from.list(limits::PREVIEWED_REMOVALS, "a list of names", Name::decode)?;
         from.finish()?;
-        Ok(Self { lengths, fork_tips })
+        Ok(Self { lengths, fork_tips, removals })
     }
 }
 

@@ -200,7 +200,12 @@ impl<D: Disk> Replica<D> {
     pub fn hello(&self) -> Hello {
         let graph = self.dossier.graph();
         let digest = Digest::of_set(graph.whole().tips(graph).into_iter().map(|tip| graph.id(tip)));
-        let digest = (self.copy_state() == CopyState::Complete).then_some(digest);
+        // A closed dossier stays closed if the digests agree, so they must differ while word is owed.
+        let permissions = self.dossier.permissions();
+        let notices =
+            permissions.needed_notices().into_iter().map(|it| permissions.ledger.id(it).0);
+        let notices = Vec::from_iter(BTreeSet::from_iter(notices).into_iter().flatten());
+        let digest = (self.copy_state() == CopyState::Complete).then(|| digest.and(&notices));
         let credentials = credentials(&self.dossier, self.signer.key());
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }

@@ -14,7 +14,7 @@ use crate::{
     incoming::Content,
     notice::{NoticeInbox, NoticePacer},
     replica::{Delivery, NotTaken, Origin},
-    session::{next_outsider_pack, outsider_entitlement, urgent_entries},
+    session::{next_outsider_pack, outsider_entitlement},
 };
 
 /// Why a posted pack was not taken. Nothing has changed.
@@ -61,7 +61,7 @@ impl<D: Disk> Replica<D> {
         let permissions = self.dossier.permissions();
         let is_held =
             |entry| permissions.op_of(entry).is_some_and(|op| held.contains(permissions.graph, op));
-        let entries = permissions.with_past(urgent_entries(permissions), is_held);
+        let entries = permissions.with_past(permissions.urgent(), is_held);
         entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect()
     }
 
@@ -69,7 +69,7 @@ impl<D: Disk> Replica<D> {
     /// knows of every removal that is known here.
     pub fn latest_removals(&self) -> Vec<OpId> {
         let permissions = self.dossier.permissions();
-        let heads = permissions.ledger.heads(urgent_entries(permissions));
+        let heads = permissions.ledger.heads(permissions.urgent());
         heads.into_iter().map(|entry| permissions.ledger.id(entry)).collect()
     }
 

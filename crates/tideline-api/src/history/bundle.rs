@@ -74,7 +74,8 @@ pub struct Bundle<'a> {
     pub extent: Extent,
     /// Its packs.
     pub packs: Vec<&'a [u8]>,
-    /// The notices that its maker held, with their past. Its text may have been written on them.
+    /// The removals and votes that its maker knew of, with their past. They take effect before any
+    /// pack is read, since its text may have been written on word of them.
     pub notices: Vec<Notice>,
 }
 
@@ -143,8 +144,10 @@ pub(crate) fn between(
     let (graph, permissions) = (dossier.graph(), dossier.permissions());
     let is_held = |entry| permissions.op_of(entry).is_some_and(|op| have.contains(graph, op));
     // An earlier version is evidence for outsiders, and must show nothing that came later.
-    let needed = want.covers(&graph.whole()).then(|| permissions.needed_notices());
-    let entries = permissions.with_past(needed.into_iter().flatten().collect(), is_held);
+    let is_present = want.covers(&graph.whole());
+    let mut urgent = permissions.urgent();
+    urgent.retain(|&it| permissions.op_of(it).map_or(is_present, |op| want.contains(graph, op)));
+    let entries = permissions.with_past(urgent, is_held);
     let notices = entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect();
     let packs = graph.packs(&mut have, want)?;
     let packs = packs.iter().map(Vec::as_slice).collect();

@@ -111,3 +111,23 @@ fn every_document_is_exported_inside_the_folder_whatever_it_is_called() -> Resul
     assert!(!sandbox.path().join("through.md").exists());
     Ok(())
 }
+
+#[test]
+fn a_bundle_whose_last_pack_is_lost_still_brings_word_of_the_removal_in_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = crate::founder(&sandbox)?;
+    let dee = crate::colleague(&sandbox, &ann, "Dee", "editor")?;
+    let cat = crate::colleague(&sandbox, &ann, "Cat", "editor")?;
+    crate::import(&sandbox, &dee, "report", 6_000_000)?;
+    ann.receive("d", &dee)?;
+    ann.run(&format!("revoke d {} --yes", dee.key))?;
+    ann.run("bundle write d whole")?;
+    let bytes = std::fs::read(sandbox.path().join("whole"))?;
+    let mut bundle = tideline_api::bundle::Bundle::decode(&bytes)?;
+    assert!(bundle.packs.pop().is_some() && !bundle.packs.is_empty());
+    std::fs::write(sandbox.path().join("part"), bundle.encode())?;
+
+    cat.run("bundle read part")?;
+    assert_eq!(crate::standing(&cat, &dee)?, "announced");
+    Ok(())
+}

@@ -80,6 +80,11 @@ impl OpId {
 }
 
 impl Digest {
+    /// One digest of this and of some more bytes. With none, it is this one.
+    pub fn and(self, more: &[u8]) -> Self {
+        if more.is_empty() { self } else { Self(blake3::keyed_hash(&self.0, more).into()) }
+    }
+
     /// The digest of a set of operations, whatever order they are listed in.
     pub fn of_set(ids: impl IntoIterator<Item = OpId>) -> Self {
         let mut ids: Vec<[u8; 32]> = ids.into_iter().map(|id| id.0).collect();

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const RECORD: &str = "summary";
+/// Begins each stamp, so that a summary whose digest meant something else is taken for stale.
+const VERSION: u8 = 2;
 
 /// A dossier at a glance.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -171,7 +173,7 @@ impl Summary {
 /// The size and age of a log's file and of its write-ahead log.
 fn stamp(log: &Path) -> Vec<u8> {
     let files = [log.to_owned(), log.with_extension("db-wal")];
-    let mut stamp = Vec::new();
+    let mut stamp = vec![VERSION];
     for file in files.iter().filter_map(|path| path.metadata().ok()).filter(|file| file.len() > 0) {
         let modified = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         stamp.put(&file.len().to_le_bytes());

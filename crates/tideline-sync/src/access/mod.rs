@@ -3,6 +3,7 @@
 mod authorship;
 mod credentials;
 mod deciding;
+mod fallen;
 mod line_needed;
 mod readable;
 

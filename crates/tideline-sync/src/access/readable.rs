@@ -8,15 +8,21 @@ use tideline_core::{
     rule::{Entry, Ledger, Roster, Seat},
 };
 
+use super::fallen::fallen_revocations;
 use crate::limits;
 
 /// For each of someone's seats, the past that all the revocations behind its closing share. Because
 /// it is what they *share*, a later revocation widens nothing, whoever signs it. The past of a notice
 /// is not here to be seen, so a seat that one closes gives nothing to read.
+///
+/// They may refer to all of that, which lets them hand over their own work. They are *sent* it only
+/// for a seat whose grant stands, and only as far as every fallen revocation would also have allowed.
 #[derive(Debug, Default)]
 pub(crate) struct ReadablePast {
     /// By those revocations. What they share changes only if they do.
     parts: BTreeMap<Vec<Entry>, SharedPast>,
+    /// The parts that are sent.
+    sent: BTreeSet<Vec<Entry>>,
     past: Cut,
     provable: Cut,
 }
@@ -31,43 +37,59 @@ struct SharedPast {
 }
 
 impl ReadablePast {
+    /// All that they may refer to.
     pub fn past(&self) -> &Cut {
         &self.past
     }
 
-    /// As much of it as the revocations' own signatures prove. Which others are still kept here
-    /// depends on what has been written since.
+    /// What they are sent, where the revocations' own signatures prove it. Which others are still kept
+    /// here depends on what has been written since.
     pub fn provable(&self) -> &Cut {
         &self.provable
     }
 
-    /// Whether any of it could have been written on notice of `entry`, which it would then not link.
+    /// Whether any of that could have been written on notice of `entry`, which it would then not link.
     /// None could if `entry` follows one of the revocations that share it.
     pub fn may_have_heeded(&self, ledger: &Ledger, entry: Entry) -> bool {
         let is_beside =
             |&revocation: &Entry| revocation != entry && !ledger.in_past(revocation, entry);
-        self.parts.keys().any(|shared| !shared.is_empty() && shared.iter().all(is_beside))
+        self.sent.iter().any(|shared| !shared.is_empty() && shared.iter().all(is_beside))
     }
 
-    /// Works out what `who` may read on the laptop of `me`.
-    pub fn update(&mut self, permissions: Permissions, me: Key, who: Key) {
-        let ledger = permissions.graph.ledger();
+    /// Works out what `reader` may read on the laptop of `me`. They hold the seats of `who`, or are
+    /// the guest of `who`, in which case no grant to them stands and they are sent nothing.
+    pub fn update(&mut self, permissions: Permissions, me: Key, who: Key, reader: Key) {
+        let Permissions { graph, roster, applied_roster, .. } = permissions;
+        let ledger = graph.ledger();
         let mut known = std::mem::take(self).parts;
-        // A revocation whose whole past is provable. No seat that it closes can add to that, and the
-        // latest seats come first because what closes them usually closes all the others.
-        let mut covering = None;
+        let fallen = fallen_revocations(permissions, who);
+        // A revocation whose whole past has been added, and one whose whole past is sent. No seat that
+        // it closes can add to that, and the latest seats come first because what closes them usually
+        // closes all the others.
+        let (mut added, mut sent) = (None, None);
         for seat in ledger.seats_of(who).iter().rev() {
+            let is_owed =
+                reader == who && roster.stands(seat.grant) && applied_roster.stands(seat.grant);
+            let covering = if is_owed { sent } else { added };
             if covering.is_some_and(|revocation| ledger.closes(revocation, seat)) {
                 continue;
             }
-            let Some(revocations) = applied_behind_closure(permissions, seat) else { continue };
-            let first =
-                revocations.first().copied().filter(|&it| ledger.get(it).who() == Some(who));
-            let part = self.add(permissions, revocations, &mut known);
-            covering = first.filter(|_| part.is_proven && part.is_past_of_first).or(covering);
+            let Some(closers) = applied_behind_closure(permissions, seat) else { continue };
+            let first = closers.first().copied().filter(|&it| ledger.get(it).who() == Some(who));
+            let part = self.add(permissions, closers.clone(), &mut known);
+            let whole = first.filter(|_| part.is_proven && part.is_past_of_first);
+            added = whole.or(added);
+            if is_owed && !closers.is_empty() {
+                let fallen = fallen.iter().filter(|&&it| permissions.ledger.closes(it, seat));
+                let bounds = BTreeSet::from_iter(closers.iter().chain(fallen).copied());
+                sent = whole.filter(|_| bounds.len() == closers.len()).or(sent);
+                if bounds.iter().all(|&it| permissions.op_of(it).is_some()) {
+                    self.send(permissions, Vec::from_iter(bounds), &mut known);
+                }
+            }
         }
-        for motion in motions_that_would_restore(permissions, me, who) {
-            self.add(permissions, vec![motion], &mut known);
+        for motion in motions_that_would_restore(permissions, me, reader) {
+            self.send(permissions, vec![motion], &mut known);
         }
     }
 
@@ -82,10 +104,23 @@ impl ReadablePast {
             known.remove(revocations).unwrap_or_else(|| SharedPast::of(permissions, revocations))
         });
         self.past.merge(&part.past);
-        if part.is_proven {
-            self.provable.merge(&part.past);
-        }
         part
+    }
+
+    /// As [`ReadablePast::add`], and they are sent it.
+    fn send(
+        &mut self,
+        permissions: Permissions,
+        revocations: Vec<Entry>,
+        known: &mut BTreeMap<Vec<Entry>, SharedPast>,
+    ) {
+        let mut provable = std::mem::take(&mut self.provable);
+        let part = self.add(permissions, revocations.clone(), known);
+        if part.is_proven {
+            provable.merge(&part.past);
+        }
+        self.provable = provable;
+        self.sent.insert(revocations);
     }
 }
 

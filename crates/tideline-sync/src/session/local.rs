@@ -4,6 +4,7 @@ use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
     Digest, Key, Permissions,
+    codec::Put,
     graph::{Cut, Graph},
 };
 
@@ -29,9 +30,18 @@ pub(crate) struct Local<'a> {
 }
 
 impl Local<'_> {
-    /// The digest of the essentials.
+    /// The digest of the essentials, and of the roles that notices have changed. Two members are in
+    /// step only if they would also serve the same people.
     pub fn digest(&self) -> Digest {
-        self.essentials.digest(self.graph)
+        let Permissions { roster, applied_roster, .. } = self.permissions;
+        let mut roles = Vec::new();
+        for who in self.permissions.unsettled() {
+            if roster.role(who) != applied_roster.role(who) {
+                roles.put(&who.0);
+                roles.put_option(roster.role(who), |role, out| out.put_byte(role as u8));
+            }
+        }
+        self.essentials.digest(self.graph).and(&roles)
     }
 
     /// Those of `authors` for whom one of `sponsors` answers.

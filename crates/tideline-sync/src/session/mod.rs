@@ -21,7 +21,7 @@ pub(crate) use download::{Download, Transfer, Waiter};
 use fetch::Fetch;
 use holdings::Holdings;
 pub(crate) use local::{Essentials, Local};
-pub(crate) use member::{Growth, Source, urgent_entries};
+pub(crate) use member::{Growth, Source};
 use member::{Member, Path};
 use outsider::Outsider;
 pub(crate) use outsider::{next_outsider_pack, outsider_entitlement};

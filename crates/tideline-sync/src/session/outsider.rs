@@ -113,7 +113,7 @@ impl Outsider {
                 !graph.ledger().names(self.peer) && permissions.roster.role(*sponsor).is_none()
             };
             let subject = self.introducer.filter(is_guest).unwrap_or(self.peer);
-            self.readable.update(permissions, local.me, subject);
+            self.readable.update(permissions, local.me, subject, self.peer);
             let mut entries = match knows_us {
                 true => Vec::new(),
                 false => standing_of_both(local, self.peer, self.introducer),
@@ -124,11 +124,12 @@ impl Outsider {
             // They would otherwise pass their readable past on to someone who is removed too.
             let is_heeded =
                 |&entry: &Entry| self.readable.may_have_heeded(permissions.ledger, entry);
-            entries.extend(super::urgent_entries(permissions).into_iter().filter(is_heeded));
+            entries.extend(permissions.urgent().into_iter().filter(is_heeded));
             let (mut notices, mut operations) = (Vec::new(), self.readable.provable().clone());
             for entry in permissions.with_past(entries, |_| false) {
                 notices.push(permissions.ledger.id(entry));
-                let is_shown = |op| !self.is_mutual && self.shown.contains(graph, op);
+                let held = [&self.shown, &self.holdings.confirmed];
+                let is_shown = |op| !self.is_mutual && held.iter().any(|it| it.contains(graph, op));
                 let is_seen = |op| operations.contains(graph, op) || is_shown(op);
                 if let Some(op) = permissions.op_of(entry)
                     && !operations.contains(graph, op)
@@ -164,7 +165,17 @@ impl Outsider {
             self.holdings.listing = Listing::CompleteBut(Cut::default());
         }
         let find = self.finder(local);
-        Some(Message::Holds(*number, self.holdings.note_tips(local.graph, names, find)))
+        let bits = self.holdings.note_tips(local.graph, names, find);
+        self.on_confirmed();
+        Some(Message::Holds(*number, bits))
+    }
+
+    /// If they are not sent all that they may refer to, what they hold of the rest decides whether
+    /// they can apply their removal.
+    fn on_confirmed(&mut self) {
+        if !self.readable.provable().covers(self.readable.past()) {
+            self.entitlement = None;
+        }
     }
 
     pub fn on_message(&mut self, conversation: &mut Conversation, local: Local, message: Message) {
@@ -173,6 +184,7 @@ impl Outsider {
                 let find = self.finder(local);
                 let bits = self.holdings.note_held(local.graph, &names, find);
                 conversation.say(Message::Holds(number, bits));
+                self.on_confirmed();
             }
             Message::Holds(number, bits) => self.holdings.on_holds(local.graph, number, &bits),
             // They are asked for whatever is outside the view, even if it is here.

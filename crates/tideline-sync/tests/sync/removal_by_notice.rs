@@ -1,10 +1,10 @@
 //! Someone whose removal is only a notice reads nothing that is written afterwards, and can do no
 //! harm with that notice.
 
-use anyhow::Result;
-use tideline_core::{Deed, Notice, Role};
+use anyhow::{Result, ensure};
+use tideline_core::{Deed, Notice, Role, codec::Put};
 use tideline_sim::{Link, laptop::Home};
-use tideline_sync::{Incoming, Message, Opening};
+use tideline_sync::{Access, Incoming, Message, Opening};
 
 use crate::{
     lane::{revocation, send_notices, serves, sign_notices},
@@ -117,5 +117,72 @@ fn replaying_an_admins_notice_does_not_slow_her_next() -> Result<()> {
     }
     office.say("ann", "bob", &Message::Notices(of_eve))?;
     assert!(!serves(&office, "bob", "eve"));
+    Ok(())
+}
+
+/// Cy restored a backup, so Bob holds a longer fork of her log of permissions, and seems to have the removal.
+#[test]
+fn a_longer_fork_of_the_removers_log_does_not_let_text_outrun_the_removal() -> Result<()> {
+    let mut leaks = Vec::new();
+    for (from, to) in [("bob", "ann"), ("ann", "bob")] {
+        let people = [("cy", Role::Admin), ("bob", Role::Editor), ("mal", Role::Editor)];
+        let mut office = Office::with(&people)?;
+        let backup = office.peer("cy").home();
+        ["x", "y", "z"].iter().try_for_each(|who| office.grant("cy", who, Role::Reader))?;
+        office.sync("cy", "bob")?;
+        office.sync("mal", "bob")?;
+        office.fleet.stop(key("cy"));
+        office.start("cy", backup);
+        office.remove("cy", "mal")?;
+
+        // Ann writes on notice of it, so her text does not link it. The removal itself follows.
+        let (mut notices, now) = (Vec::new(), office.fleet.now);
+        let known = office.peer("cy").replica.notices_for_members(&Default::default());
+        notices.put_list(&known, Notice::encode);
+        office.fleet.laptop(key("ann"))?.replica.recall_notices(&notices, now);
+        ensure!(office.peer("ann").replica.access(key("mal")) == Access::Outsider);
+        office.write("ann", "secret")?;
+        office.sync("cy", "ann")?;
+
+        let beside = Link { delay: 1, ..Link::OFFICE };
+        office.fleet.connect(key("mal"), key("bob"), Opening::Requested, beside)?;
+        office.fleet.run(100)?;
+        office.fleet.connect(key(from), key(to), Opening::Requested, Link::FIELD)?;
+        office.fleet.run(20_000)?;
+        ensure!(office.text("bob").contains("secret"));
+        leaks.extend(office.text("mal").contains("secret").then_some(from));
+    }
+    assert!(leaks.is_empty(), "Mal read it when these dialled: {leaks:?}");
+    Ok(())
+}
+
+#[test]
+fn peers_are_not_in_step_while_only_one_has_word_of_a_removal() -> Result<()> {
+    let mut office =
+        Office::with(&[("cy", Role::Admin), ("bob", Role::Editor), ("mal", Role::Editor)])?;
+    let notices = sign_notices("cy", office.copy("cy"), &revocation("mal"))?;
+    office.fleet.laptop(key("ann"))?.replica.import_notices(notices, 0);
+    let digest = |office: &Office, name| office.peer(name).replica.hello().digest;
+    assert_ne!(
+        digest(&office, "ann"),
+        digest(&office, "bob"),
+        "a closed dossier would stay closed"
+    );
+
+    // No lane gets through, so the main stream alone must bring the word before the sync is done.
+    for (name, other, opening) in
+        [("ann", "bob", Opening::Accepted), ("bob", "ann", Opening::Requested)]
+    {
+        office.fleet.laptop(key(name))?.replica.attach(key(other), opening, 0, 0);
+    }
+    for (from, to) in [("bob", "ann"), ("ann", "bob")].repeat(4) {
+        while let Some(message) = office.fleet.laptop(key(from))?.replica.poll_message(key(to), 0) {
+            let replica = &mut office.fleet.laptop(key(to))?.replica;
+            let frame = Incoming::check(replica.dossier().id(), &message.encode())?;
+            replica.handle_frame(key(from), frame, 0)?;
+        }
+    }
+    assert!(office.progress("bob", "ann").is_caught_up && !serves(&office, "bob", "mal"));
+    assert_eq!(digest(&office, "ann"), digest(&office, "bob"));
     Ok(())
 }

@@ -150,7 +150,12 @@ fn a_member_who_was_promoted_or_added_since_does_not_tell_who_else_was() -> Resu
         office.grant("ann", member, Role::Admin)?;
         office.start(member, office.peer("ann").home());
         assert!(!hears_of_jane(&mut office, outsider, member)?, "{outsider} asked {member}");
-        assert_eq!(office.standing(outsider, "out"), FINAL, "{outsider} asked {member}");
+        // A puppet is sent no text, so it has only word of a removal that follows some.
+        let permissions = office.peer(outsider).dossier().permissions();
+        let roster =
+            if outsider == "out" { permissions.applied_roster } else { permissions.roster };
+        assert_eq!(roster.standing(key("out")), FINAL, "{outsider} asked {member}");
+        assert_eq!(office.text(outsider).contains("before"), outsider == "out");
     }
     Ok(())
 }

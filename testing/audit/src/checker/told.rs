@@ -37,9 +37,10 @@ pub fn check(evidence: &Evidence) -> Verdict {
 
 /// What a former member has or may read, and the permission operations that need no more.
 fn within_reach(graph: &Graph, decision: &Decision, person: &str, log: &[String]) -> History {
+    let is_closed = |seat| graph.all().any(|x| graph.closes(x, seat) && decision.takes_effect(x));
     let seats = graph.seats().into_iter().filter(|seat| seat.holder == person);
-    let closings = seats.map(|seat| behind_closing(graph, decision, seat));
-    let closings = Vec::from_iter(closings.filter(|revocations| !revocations.is_empty()));
+    let seats = seats.filter(|&seat| decision.takes_effect(seat.grant) && is_closed(seat));
+    let closings = Vec::from_iter(seats.map(|seat| bounds(graph, decision, seat)));
     let is_readable = |x: &Index| {
         closings.iter().any(|revocations| revocations.iter().all(|&it| graph.past(it).contains(x)))
     };
@@ -56,14 +57,23 @@ fn within_reach(graph: &Graph, decision: &Decision, person: &str, log: &[String]
     History { name: String::new(), operations: operations.collect() }
 }
 
-/// The standing revocations that close a seat or, if its grant has fallen, its sponsor's seats.
-fn behind_closing(graph: &Graph, decision: &Decision, seat: Seat) -> BTreeSet<Index> {
-    let closers = graph.all().filter(|&x| graph.closes(x, seat) && decision.takes_effect(x));
-    let mut revocations = BTreeSet::from_iter(closers);
-    if !decision.takes_effect(seat.grant) {
-        let is_sponsor = |other: &Seat| other.role == Role::Admin && graph.held(seat.grant, *other);
+/// The revocations whose shared past the holder of a closed seat is sent: all that close it, standing
+/// or fallen, and the fallen ones that would have made its grant fall.
+fn bounds(graph: &Graph, decision: &Decision, seat: Seat) -> BTreeSet<Index> {
+    let mut revocations = BTreeSet::from_iter(graph.all().filter(|&x| graph.closes(x, seat)));
+    let standing =
+        Vec::from_iter(revocations.iter().copied().filter(|&x| decision.takes_effect(x)));
+    let (mut grants, mut seen) = (vec![seat.grant], BTreeSet::new());
+    while let Some(grant) = grants.pop() {
+        let is_sponsor = |other: &Seat| other.role == Role::Admin && graph.held(grant, *other);
         for sponsor in graph.seats().into_iter().filter(is_sponsor) {
-            revocations.extend(behind_closing(graph, decision, sponsor));
+            revocations.extend(graph.all().filter(|&x| {
+                graph.closes(x, sponsor)
+                    && !decision.takes_effect(x)
+                    && !graph.keep_reaches(x, grant)
+                    && standing.iter().any(|&closer| graph.past(closer).contains(&x))
+            }));
+            grants.extend(seen.insert(sponsor.grant).then_some(sponsor.grant));
         }
     }
     revocations

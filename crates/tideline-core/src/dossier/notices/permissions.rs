@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Notice;
 use crate::{
-    Key, Op,
+    Action, Key, Op,
     graph::Graph,
     rule::{Entry, Ledger, Removal, Roster, Standing},
 };
@@ -95,6 +95,22 @@ impl<'a> Permissions<'a> {
         let mut deciding = roster.adopting_votes(ledger, &[], &|_| true);
         deciding.extend(self.notice_entries().filter(|&entry| roster.is_essential(ledger, entry)));
         self.with_past(deciding, |entry| entry.index() < self.applied_count())
+    }
+
+    /// The permission operations that go ahead of any text, by whatever route: revocations, votes,
+    /// grants to the revoked, and the needed notices. An edit that was written on word of one does
+    /// not link it, so whoever got the edit first could pass it on to the person removed.
+    pub fn urgent(&self) -> Vec<Entry> {
+        let Self { ledger, roster, .. } = *self;
+        // A demotion is a revocation and then a grant. Without the grant it would cut its subject off.
+        let is_urgent = |&entry: &_| match ledger.get(entry).action {
+            Action::Create(_) => false,
+            Action::Grant { who, .. } => {
+                !ledger.revocations_of(who).is_empty() && roster.passed(entry)
+            }
+            _ => roster.is_essential(ledger, entry),
+        };
+        ledger.entries().filter(is_urgent).chain(self.needed_notices()).collect()
     }
 
     fn applied_count(&self) -> usize {

@@ -72,6 +72,13 @@ impl Agreement {
         }
     }
 
+    /// Notices change the digest without lengthening the graph, so it must be worked out again.
+    pub fn on_permissions(&mut self) {
+        if let Some((_, current_at)) = &mut self.ours {
+            *current_at = Op(0);
+        }
+    }
+
     pub fn on_digest(&mut self, digest: Digest, now: Millis) {
         (self.theirs, self.still_since) = (Some(digest), now.max(self.still_since));
     }

@@ -5,15 +5,16 @@ mod closure;
 mod lane;
 mod pace;
 mod packs;
+mod preface;
 mod relaying;
 mod tips;
 mod upload;
 
 use agreement::{Agreement, Check};
-pub(crate) use lane::urgent_entries;
-use lane::{Lane, Preface};
+use lane::Lane;
 use pace::Pace;
 use packs::{Backlog, Trial, Unwanted, ends_beyond};
+use preface::{Outgoing, Preface};
 use tideline_core::{
     Key, Log, Op, OpId, Pack,
     graph::{BranchId, Cut, Graph, Name},
@@ -114,8 +115,7 @@ struct Epoch {
 
 /// What there is to send of the operations that a member has asked for.
 enum Next {
-    /// This, which takes so much of their budget.
-    Pack(Message, usize),
+    Pack(Outgoing),
     /// Something that must wait.
     Later,
     Nothing,
@@ -357,6 +357,7 @@ impl Member {
     }
 
     pub fn permissions_changed(&mut self) {
+        self.agreement.on_permissions();
         self.lane
             .outbox()
             .into_iter()
@@ -443,8 +444,7 @@ impl Member {
     ) -> Option<(Message, usize)> {
         if let Some(notices) = self.standing_notices(conversation, local) {
             return Some((notices, 0));
-        } else if let Some(next) = self.epoch.preface.poll(local.permissions, &self.epoch.holdings)
-        {
+        } else if let Some(next) = self.prefaced_pack(local) {
             return Some(next);
         }
         let Epoch { holdings, backlog, upload, .. } = &mut self.epoch;
@@ -461,15 +461,22 @@ impl Member {
             false => Next::Nothing,
         };
         let is_finished = match progress {
-            Next::Pack(message, cost) => {
-                self.epoch.preface.pack = Some((message, cost));
-                return self.epoch.preface.poll(local.permissions, &self.epoch.holdings);
+            Next::Pack(pack) => {
+                self.epoch.preface.pack = Some(pack);
+                return self.prefaced_pack(local);
             }
             Next::Later => false,
             Next::Nothing => !self.epoch.holdings.is_waiting(),
         };
         let is_flushing = is_finished && conversation.owes_flushed();
         if is_flushing {
+            let Epoch { preface, holdings, standing_outbox, .. } = &mut self.epoch;
+            if standing_outbox.is_none()
+                && let Some(notices) =
+                    preface.poll_before_flushed(local.permissions, &holdings.certain().held)
+            {
+                return Some((notices, 0));
+            }
             // The end of a catch-up never waits for the pace.
             self.send_news(conversation, local);
         }
@@ -480,6 +487,10 @@ impl Member {
         }
         let flushed = is_flushing.then(|| conversation.flush(self.status(local)));
         Some((flushed.or_else(|| conversation.next_message())?, 0))
+    }
+
+    fn prefaced_pack(&mut self, local: Local) -> Option<(Message, usize)> {
+        self.epoch.preface.poll(local.permissions, &self.epoch.holdings.confirmed)
     }
 
     /// The one place where a pack is made for a member's main stream, once their tips are known.
@@ -506,14 +517,13 @@ impl Member {
         if mark.is_some_and(|mark| !upload.may_send(conversation, local, mark, underway)) {
             return Next::Later;
         }
-        let Some((message, cost, last)) = backlog.pack(local.graph, holdings, conversation, choice)
-        else {
+        let Some(pack) = backlog.pack(local.graph, holdings, conversation, choice) else {
             return Next::Nothing;
         };
-        if mark.is_some() {
+        if let Some(&last) = mark.and(pack.ends.iter().max()) {
             upload.on_sent(last, local.now);
         }
-        Next::Pack(message, cost)
+        Next::Pack(pack)
     }
 
     /// Asks for operations that they have offered.

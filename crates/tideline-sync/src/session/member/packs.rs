@@ -13,7 +13,11 @@ use tideline_core::{
     graph::{Cut, Graph},
 };
 
-use super::{closure::Closure, lane::has_all_removals, relaying::independent_of};
+use super::{
+    closure::Closure,
+    preface::{Outgoing, imply_all_removals},
+    relaying::independent_of,
+};
 use crate::{
     Message, Preview,
     fair_share::served_bytes,
@@ -130,7 +134,7 @@ impl Backlog {
     /// such a pack without complaint.
     pub fn early_pack(&mut self, local: Local, preview: &Preview) -> Option<Message> {
         let (graph, needed) = (local.graph, &local.essentials.cut);
-        let Guessed { held: base, signed } = preview.guess(graph);
+        let Guessed { held: base, signed, mut removals } = preview.guess(graph);
         if !(1..=limits::EARLY_OPERATIONS).contains(&needed.count_beyond(graph, &base)) {
             return None;
         }
@@ -143,7 +147,8 @@ impl Backlog {
         graph.add_provable_history(&mut want, tips);
         let options = PackOptions { signed: Some(&signed), ..PackOptions::default() };
         let bytes = graph.next_pack_with(&mut result, &want, options).ok()??;
-        let needs_preface = !has_all_removals(local.permissions, &result);
+        removals.extend(ends_beyond(graph, &result, &base));
+        let needs_preface = !imply_all_removals(local.permissions, removals);
         (bytes.len() <= limits::SESSION_ORPHANS.bytes && !needs_preface).then(|| {
             self.guess = Some(Guess { base, result });
             Message::Pack { epoch: Message::EARLY, spare: None, bytes }
@@ -277,14 +282,14 @@ impl Backlog {
         }
     }
 
-    /// The message for a choice, with what it takes of the peer's budget, and its last operation.
+    /// The pack for a choice.
     pub fn pack(
         &mut self,
         graph: &Graph,
         holdings: &mut Holdings,
         conversation: &mut Conversation,
         Choice { mut estimate, want, spare, .. }: Choice,
-    ) -> Option<(Message, usize, Op)> {
+    ) -> Option<Outgoing> {
         let before = estimate.held.clone();
         let signed = (!self.is_careful).then_some(&holdings.signed);
         let options = PackOptions { signed, ..PackOptions::default() };
@@ -292,13 +297,14 @@ impl Backlog {
         let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
         holdings.note_sent(graph, &estimate);
         let mut cost = served_bytes(estimate.held.count_beyond(graph, &before), &bytes);
-        let last = ends_beyond(graph, &estimate.held, &before).into_iter().max()?;
+        let ends = ends_beyond(graph, &estimate.held, &before);
         if self.trial == Trial::Due {
             (self.trial, cost) = (Trial::Sent, 0);
             let query = holdings.query(graph, conversation.next_query(), &[]);
             conversation.say(Message::Probe(query));
         }
-        Some((Message::Pack { epoch: conversation.epoch(), spare, bytes }, cost, last))
+        let message = Message::Pack { epoch: conversation.epoch(), spare, bytes };
+        Some(Outgoing { message, cost, ends })
     }
 
     /// `held` and the live operations that are small and link nothing else, if there are any.
