@@ -279,7 +279,7 @@ test("a paste from the web keeps its formatting, and nothing that could run", as
   await expect
     .poll(() => saved(office, ann))
     .toEqual(["heading 2: Pier", "<bold>2*3</> x", "bullet 0: one"]);
-  await expect(page.getByRole("status", { name: "Notices" })).toContainText("not its pictures");
+  await expect(page.getByRole("status", { name: "Notices" })).toContainText("Left out: a picture");
   expect(await page.evaluate(() => "pwned" in window)).toBe(false);
 });
 

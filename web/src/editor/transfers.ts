@@ -11,6 +11,7 @@ import { paragraphsOf } from "../export/paragraphs";
 import { ATTRIBUTES, type RichText, shiftSpans, type Span } from "../format/formatting";
 import { readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
+import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
 import { insertPicture } from "./pictures";
 import { formattingOf, styleOf, styleSpan, wantFormats } from "./state";
@@ -37,9 +38,10 @@ export function transfers(dossier: Dossier): Extension {
       paste({ clipboardData: data }, view) {
         if (!data || view.state.readOnly) return false;
         const rich = fromHtml(data.getData("text/html"));
-        if (rich.text && rich.pictures) tell(dossier, "The text was pasted, but not its pictures.");
+        if (rich.text && rich.losses.length)
+          tell(dossier, `The text was pasted. ${describeLosses(rich.losses)}`);
         const hasText = !!(data.getData("text/plain") || data.getData("text/uri-list"));
-        if (rich.spans.length || (rich.text && !hasText)) {
+        if (rich.spans.length || rich.addsCharacters || (rich.text && !hasText)) {
           const { from, to } = view.state.selection.main;
           view.dispatch({ ...insertion(view.state, from, to, rich), userEvent: "input.paste" });
           return true;
@@ -82,13 +84,10 @@ export async function addPictures(view: EditorView, dossier: Dossier, files: Fil
 }
 
 /** Puts formatted text in place of a range. */
-function insertion(
-  state: EditorState,
-  from: number,
-  to: number,
-  { text, spans }: RichText,
-): TransactionSpec {
-  const [line, end] = [state.doc.lineAt(from), from + text.length];
+function insertion(state: EditorState, from: number, to: number, rich: RichText): TransactionSpec {
+  const [line, last] = [state.doc.lineAt(from), state.doc.lineAt(to)];
+  const { text, spans } = setApart(rich, from > line.from, to < last.to);
+  const end = from + text.length;
   const cleared = ATTRIBUTES.map((attribute): Span => ({
     attribute,
     from: from + 1,
@@ -99,7 +98,7 @@ function insertion(
   const own = shiftSpans(spans, from).filter((span) => span.from > from || from === line.from);
   const wanted = [...cleared, ...own];
   // Whatever followed on the line keeps its style.
-  const [last, lastStart] = [state.doc.lineAt(to), from + text.lastIndexOf("\n") + 1];
+  const lastStart = from + text.lastIndexOf("\n") + 1;
   if (text && to < last.to && (lastStart > from || from === line.from))
     wanted.push(styleSpan(lastStart, styleOf(state, last)));
   return {
@@ -108,6 +107,18 @@ function insertion(
     effects: wantFormats.of(wanted),
     scrollIntoView: true,
   };
+}
+
+/** A numbered item or a row that ran into the words beside it would lose its number or its columns. */
+function setApart({ text, spans }: RichText, hasBefore: boolean, hasAfter: boolean): RichText {
+  const needsOwnLine = (start: number) =>
+    spans.some(
+      ({ attribute, from, value }) =>
+        attribute === "paragraph" && from === start && /^(number|row)/.test(value),
+    );
+  const before = hasBefore && needsOwnLine(0) ? "\n" : "";
+  const after = hasAfter && needsOwnLine(text.lastIndexOf("\n") + 1) ? "\n" : "";
+  return { text: before + text + after, spans: shiftSpans(spans, before.length) };
 }
 
 /** Text that is dragged within the document keeps its formatting. */

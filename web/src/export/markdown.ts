@@ -12,7 +12,9 @@ export function toMarkdown(paragraphs: Paragraph[]): string {
   const definitions = [...notes].map(
     ([number, texts]) => `[^${number}]: ${texts.map(({ runs }) => inline(runs)).join("\n\n    ")}`,
   );
-  return [...blocksOf(body).map(block), ...definitions].filter((it) => it).join("\n\n");
+  return [...blocksOf(withoutGapsInLists(body)).map(block), ...definitions]
+    .filter((it) => it)
+    .join("\n\n");
 }
 
 function block(paragraphs: Paragraph[]): string {
@@ -23,18 +25,43 @@ function block(paragraphs: Paragraph[]): string {
   return (style.kind === "quote" ? "> " : "") + inline(runs);
 }
 
+/** Markdown has no empty paragraphs, so two lists with only those between them are written as one. */
+function withoutGapsInLists(paragraphs: Paragraph[]): Paragraph[] {
+  let followsItem = false;
+  return paragraphs.filter(({ style, runs }) => {
+    if (followsItem && style.kind === "plain" && !runs.length) return false;
+    followsItem = "depth" in style;
+    return true;
+  });
+}
+
 function list(items: Paragraph[]): string {
-  /** The depth of each item that the next could be inside, and the column at which its text starts. */
-  let open: { depth: number; column: number }[] = [];
+  /** Each item that the next could be inside, with the column at which its text starts. */
+  let open: { depth: number; column: number; number?: number; stop: string }[] = [];
   const lines = items.map(({ style, number, runs }) => {
     const { depth } = style as Item;
+    const above = open.find((it) => it.depth >= depth);
     open = open.filter((outer) => outer.depth < depth);
+    // A reader counts on from the item above, unless another kind of stop begins a new list.
+    const countsOn = above?.number !== undefined && number === above.number + 1;
+    const stop = countsOn
+      ? above.stop
+      : above?.stop === "." && above.number !== undefined
+        ? ")"
+        : ".";
     const marker =
-      " ".repeat(open.at(-1)?.column ?? 0) + (number === undefined ? "- " : `${number}. `);
-    open.push({ depth, column: marker.length });
-    return marker + inline(runs);
+      " ".repeat(open.at(-1)?.column ?? 0) + (number === undefined ? "- " : `${number}${stop} `);
+    // Straight after a line of text, only an item that has words and no number but 1 begins a list.
+    const needsGap = open.length && !countsOn && ((number ?? 1) !== 1 || !runs.length);
+    open.push({ depth, column: marker.length, number, stop });
+    return (needsGap ? "\n" : "") + marker + inline(runs);
   });
   return lines.join("\n");
+}
+
+/** Whether some item is numbered (a) or (i), for which Markdown has only digits. */
+export function hasLetteredItems(paragraphs: Paragraph[]): boolean {
+  return paragraphs.some(({ style }) => style.kind === "number" && style.depth % 3 > 0);
 }
 
 function table(paragraphs: Paragraph[]): string {

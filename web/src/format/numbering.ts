@@ -87,6 +87,6 @@ export function roman(number: number): string {
   return number > worth ? numeral + roman(number - worth) : numeral;
 }
 
-function isSpelt(number: number): boolean {
+export function isSpelt(number: number): boolean {
   return number >= 1 && number <= MOST_SPELT;
 }

@@ -1,53 +1,137 @@
-// Puts formatted text together, paragraph by paragraph, and treats spaces as a browser does.
+// Puts formatted text together, paragraph by paragraph. Every importer writes through this, which
+// sees to it that an item keeps its number and a cell its column, and that no two words are joined.
 
 import type { RichText, Span } from "../format/formatting";
-import { nextStyle, PLAIN, spellStyle, type Style } from "../format/styles";
+import { numberLabelled } from "../format/numbering";
+import { DEEPEST, MOST_CELLS, PLAIN, spellStyle, type Style } from "../format/styles";
 import type { Attribute } from "../peer/types";
+import type { Loss } from "./losses";
 
 export type Values = Partial<Record<Attribute, string>>;
 
+export interface Imported extends RichText {
+  losses: Loss[];
+}
+
+/** What stands before an item of a list. A bullet has no text. */
+export interface Label {
+  depth: number;
+  text?: string;
+}
+
+interface Paragraph {
+  /** The `start` of a numbered item is its number. */
+  style: Style;
+  runs: { text: string; values: Values }[];
+  /** In a row, the index of the last cell that was begun. */
+  column: number;
+}
+
+/** How much of the text before a loss is quoted to say where it is. */
+const PLACE_CHARS = 40;
+
 export class Builder {
-  private readonly parts: string[] = [];
-  private readonly spans: Span[] = [];
-  private readonly lastSpans: Partial<Record<Attribute, Span>> = {};
-  private length = 0;
-  private hasParagraph = false;
+  private readonly paragraphs: Paragraph[] = [];
+  private readonly losses: Loss[] = [];
+  private latestText = "";
   /** The style of the paragraph that the next text will begin, unless that text carries one on. */
   private due?: Style = PLAIN;
-  private style = PLAIN;
+  /** The label of an item that has no text yet. Only the item's first paragraph gets it. */
+  private label?: Label;
   /** The formatting of a space that is written only if more text follows it in the paragraph. */
   private space?: Values;
   private isAtStart = true;
+  private isInRow = false;
+  private changes = 0;
 
   /** Grows whenever text is added or a paragraph is begun. */
   get progress(): number {
-    return this.length + Number(this.hasParagraph);
+    return this.changes;
   }
 
-  /** Has the next text begin a paragraph. */
+  /** Whether the text now being written has room for neither a table nor a picture. */
+  get isConfined(): boolean {
+    return this.isInRow || (this.due ?? this.paragraphs.at(-1)!.style).kind === "note";
+  }
+
+  /** Records that something is not carried over at this place. */
+  omit(what: string) {
+    this.losses.push({ what, after: this.latestText.trim().toWellFormed() });
+  }
+
+  /** Has the next text begin a paragraph. A cell holds one line, so there this is only a space. */
   breakParagraph(style: Style) {
-    this.due = style;
+    if (this.isInRow) this.space ??= {};
+    else this.due = style;
   }
 
   /** Ends the line, even if it is empty. */
   breakLine() {
     this.beginParagraph();
-    this.due = this.style.kind === "heading" ? this.style : nextStyle(this.style);
+    const { style } = this.paragraphs.at(-1)!;
+    this.breakParagraph("depth" in style || style.kind === "picture" ? PLAIN : style);
   }
 
-  /** Begins the paragraph that is due, if one is, whether or not any text comes. */
+  beginItem(label: Label) {
+    if (this.isInRow) return this.writeCollapsed(` ${label.text ?? ""} `, {});
+    this.endItem();
+    this.label = label;
+    this.due ??= PLAIN;
+  }
+
+  /** Keeps the number of an item that turned out to have no text. */
+  endItem() {
+    if (this.label?.text) this.beginParagraph();
+    this.label = undefined;
+  }
+
+  /**
+   * Begins the paragraph that is due, if one is, whether or not any text comes. Others may cite an
+   * item by its number, so a label that no list here could have, such as 4.2, is kept as text.
+   */
   beginParagraph() {
-    if (!this.due) return;
-    if (this.hasParagraph) this.append("\n", {});
-    const [from, value] = [this.length, spellStyle(this.due)];
-    if (value) this.spans.push({ attribute: "paragraph", from, to: from + 1, value });
-    [this.style, this.due, this.space] = [this.due, undefined, undefined];
-    this.hasParagraph = this.isAtStart = true;
+    const { due, label } = this;
+    if (!due) return;
+    const item = label && (due.kind === "plain" || due.kind === "quote") && itemFor(label);
+    this.paragraphs.push({ style: item || due, runs: [], column: 0 });
+    [this.due, this.label, this.space, this.isAtStart] = [undefined, undefined, undefined, true];
+    this.latestText += this.latestText.endsWith(" ") ? "" : " ";
+    this.changes++;
+    if (label?.text && !item) this.write(`${label.text} `, {});
   }
 
-  nextCell() {
-    this.append("\t", {});
-    [this.space, this.isAtStart] = [undefined, true];
+  /** Keeps a table apart from one just before it, whose headings are not its own. */
+  beginTable() {
+    this.endItem();
+    if (this.paragraphs.at(-1)?.style.kind === "row") this.addEmpty(PLAIN);
+  }
+
+  beginRow() {
+    this.addEmpty({ kind: "row" });
+    this.isInRow = true;
+  }
+
+  /** Goes to a cell of the row, leaving any before it empty. */
+  beginCell(column: number) {
+    const row = this.paragraphs.at(-1)!;
+    if (column >= MOST_CELLS && row.column < MOST_CELLS) this.omit("the grid of a very wide table");
+    if (column > row.column) this.append("\t".repeat(column - row.column), {});
+    [row.column, this.space, this.isAtStart] = [Math.max(column, row.column), undefined, true];
+  }
+
+  endRow() {
+    [this.isInRow, this.due] = [false, PLAIN];
+  }
+
+  /** A picture is a paragraph of its own, after which the text goes on in the style `next`. */
+  placePicture(exhibit: string | undefined, next: Style) {
+    if (!exhibit || this.isConfined) {
+      this.space ??= {};
+      return this.omit("a picture");
+    }
+    this.endItem();
+    this.addEmpty({ kind: "picture", exhibit });
+    this.due = next;
   }
 
   /** Adds text in which each stretch of white space is one space, and none is at either end of a line. */
@@ -58,27 +142,83 @@ export class Builder {
     if (collapsed.endsWith(" ")) this.space ??= values;
   }
 
-  /** Adds text exactly. It must have no line feed. */
+  /** Adds text exactly, apart from a tab in a cell. It must have no line feed. */
   write(text: string, values: Values) {
     if (!text) return;
     this.beginParagraph();
     if (this.space && !this.isAtStart) this.append(" ", this.space);
     [this.space, this.isAtStart] = [undefined, false];
-    this.append(text, values);
+    this.append(this.isInRow ? text.replaceAll("\t", " ") : text, values);
   }
 
-  finish(): RichText {
-    return { text: this.parts.join("").toWellFormed(), spans: this.spans };
+  finish(): Imported {
+    this.endItem();
+    fillRows(this.paragraphs);
+    relaxNumbers(this.paragraphs);
+    return { ...assemble(this.paragraphs), losses: this.losses };
+  }
+
+  private addEmpty(style: Style) {
+    this.due = style;
+    this.beginParagraph();
   }
 
   private append(text: string, values: Values) {
-    const from = this.length + 1;
-    this.parts.push(text);
-    this.length += text.length;
-    for (const [attribute, value] of Object.entries(values) as [Attribute, string][]) {
-      const [last, to] = [this.lastSpans[attribute], this.length + 1];
-      if (last?.to === from && last.value === value) last.to = to;
-      else if (value) this.spans.push((this.lastSpans[attribute] = { attribute, from, to, value }));
+    this.paragraphs.at(-1)!.runs.push({ text, values });
+    this.latestText = (this.latestText + text).slice(-PLACE_CHARS);
+    this.changes++;
+  }
+}
+
+function itemFor({ depth: wanted, text }: Label): Style | undefined {
+  const depth = Math.min(DEEPEST, wanted);
+  if (text === undefined) return { kind: "bullet", depth };
+  const start = numberLabelled(depth, text);
+  return start === undefined ? undefined : { kind: "number", depth, start };
+}
+
+/** Gives every row of a table as many cells as the longest has. */
+function fillRows(paragraphs: Paragraph[]) {
+  for (let start = 0, end = 0; start < paragraphs.length; start = ++end) {
+    while (paragraphs[end]?.style.kind === "row") end++;
+    const rows = paragraphs.slice(start, end);
+    const last = rows.reduce((most, { column }) => Math.max(most, column), 0);
+    for (const { runs, column } of last < MOST_CELLS ? rows : [])
+      runs.push({ text: "\t".repeat(last - column), values: {} });
+  }
+}
+
+/** Lets an item count on from the one above wherever that gives it its own number. */
+function relaxNumbers(paragraphs: Paragraph[]) {
+  let [latest, hasGap] = [[] as number[], false];
+  for (const { style } of paragraphs) {
+    if ("depth" in style) latest.length = style.depth + 1;
+    else hasGap = true;
+    if (style.kind !== "number") continue;
+    const number = Number(style.start);
+    if (number === latest[style.depth] + 1) style.start = hasGap ? "+" : undefined;
+    [latest[style.depth], hasGap] = [number, false];
+  }
+}
+
+function assemble(paragraphs: Paragraph[]): RichText {
+  const [parts, spans] = [[] as string[], [] as Span[]];
+  const lastSpans: Partial<Record<Attribute, Span>> = {};
+  let slot = 0;
+  for (const { style, runs } of paragraphs) {
+    if (slot) parts.push("\n");
+    const value = spellStyle(style);
+    if (value) spans.push({ attribute: "paragraph", from: slot, to: slot + 1, value });
+    slot++;
+    for (const { text, values } of runs) {
+      const [from, to] = [slot, (slot += text.length)];
+      parts.push(text);
+      for (const [attribute, value] of Object.entries(values) as [Attribute, string][]) {
+        const last = lastSpans[attribute];
+        if (last?.to === from && last.value === value) last.to = to;
+        else if (value) spans.push((lastSpans[attribute] = { attribute, from, to, value }));
+      }
     }
   }
+  return { text: parts.join("").toWellFormed(), spans };
 }

@@ -1,8 +1,8 @@
 // How footnotes and lists are written in the HTML of Word, LibreOffice, the importers and this editor.
 
-type Attributes = Record<string, string | undefined>;
+export type Attributes = Record<string, string | undefined>;
 
-/** Word, LibreOffice, Mammoth and markdown-it, in that order. */
+/** Word, LibreOffice, converters of Word files, and markdown-it, in that order. */
 const REFERENCE =
   /#(?:_(ftn\d+|edn\d+)|(sd(?:foot|end)note\d+)sym|((?:foot|end)note-\d+)|(fn\d+))$/;
 const NOTE = /^(?:ftn\d+|edn\d+|sd(?:foot|end)note\d+|(?:foot|end)note-\d+|fn\d+)$/;
@@ -34,4 +34,18 @@ export function wordDepth(css: string): number | undefined {
 
 export function isWordLabel(css: string): boolean {
   return /mso-list:\s*ignore/.test(css);
+}
+
+/** Word writes a bullet as a sign, or as a letter that its symbol fonts draw as one. */
+export function isWordBullet(label: string): boolean {
+  return /^([^\p{L}\p{N}]|[oØü])$/u.test(label);
+}
+
+/** The value that an element's style gives a property. */
+export function declared(property: string, css: string): string | undefined {
+  return css ? new RegExp(`(?:^|[;\\s])${property}\\s*:([^;]*)`).exec(css)?.[1] : undefined;
+}
+
+export function count(written?: string): number | undefined {
+  return /^\d{1,9}$/.test(written ?? "") ? Number(written) : undefined;
 }

@@ -1,119 +1,127 @@
-// The label that Word shows before each numbered paragraph. Mammoth knows only that a paragraph is in
-// a list, but people cite paragraphs by number, so an import must not change one.
+// The label that Word shows before each numbered paragraph. The file holds only the rules for
+// counting, and people cite paragraphs by number, so an import must count exactly as Word does.
 
-import { DomUtils, parseDocument } from "htmlparser2";
-import { bulletAt, letters, roman } from "../format/numbering";
+import type { Builder, Label } from "./builder";
+import { numeral } from "./docx-numerals";
+import type { Styles } from "./docx-styles";
+import { type Element, NOTHING } from "./docx-xml";
 
-type Element = ReturnType<typeof DomUtils.getElementsByTagName>[number];
-type Node = Pick<Element, "children">;
+const LONGEST_PATTERN = 200;
 
 interface Level {
   start: number;
   format: string;
   /** Such as `%1.%2`, in which each number stands for the count at that level. */
   pattern: string;
+  /** Whether it shows every count in digits, as "Section 1.01" does under "Article I". */
+  isLegal: boolean;
+  /** It starts again after a paragraph whose depth is less than this. */
+  restartsAbove: number;
+  /** The id of the style whose paragraphs are at this level. */
+  style?: string;
 }
 
 interface List {
-  levels: Level[];
+  levels: (Level | undefined)[];
   /** Lists with one definition share these. */
   counts: (number | undefined)[];
-  /** The levels that start again the first time that this list is used. */
-  restarts: Map<number, number>;
+  /** The depths that start again the first time that this list is used. */
+  restarts: Set<number>;
 }
-
-export interface Label {
-  depth: number;
-  text: string;
-}
-
-/** Styles can be based on each other in a ring. */
-const LONGEST_CHAIN = 16;
 
 export class Labeller {
-  private readonly lists = new Map<string, List>();
-  private readonly styles: Map<string, Node>;
+  private readonly lists = new Map<string | undefined, List>();
 
-  constructor(numberingXml: string, stylesXml: string) {
-    const numbering = parse(numberingXml);
-    const byId = (nodes: Element[], id: string) => new Map(nodes.map((it) => [it.attribs[id], it]));
-    const definitions = byId(all("w:abstractNum", numbering), "w:abstractNumId");
-    this.styles = byId(all("w:style", parse(stylesXml)), "w:styleId");
-    const counts = new Map([...definitions.keys()].map((id) => [id, []]));
-    for (const list of all("w:num", numbering)) {
-      const id = value("w:abstractNumId", list) ?? "";
-      if (!definitions.has(id)) continue;
-      const levels: Level[] = [];
-      for (const level of [...all("w:lvl", definitions.get(id)!), ...all("w:lvl", list)])
-        levels[depthOf(level.attribs["w:ilvl"])] = {
-          start: Number(value("w:start", level)) || 0,
-          format: value("w:numFmt", level) ?? "decimal",
-          pattern: value("w:lvlText", level)?.slice(0, 100) ?? "",
-        };
-      const restarts = all("w:lvlOverride", list).flatMap((it): [number, number][] => {
-        const start = value("w:startOverride", it);
-        return start ? [[depthOf(it.attribs["w:ilvl"]), Number(start) || 0]] : [];
-      });
-      this.lists.set(list.attribs["w:numId"], {
-        levels,
-        counts: counts.get(id)!,
-        restarts: new Map(restarts),
-      });
+  constructor(
+    numbering: Element,
+    private readonly styles: Styles,
+  ) {
+    const byId = (name: string, id: string) =>
+      new Map(numbering.all(name).map((it) => [it.attributes[id] ?? "", it]));
+    const [lists, definitions] = [
+      byId("w:num", "w:numId"),
+      byId("w:abstractNum", "w:abstractNumId"),
+    ];
+    const definitionOf = (list?: Element) => definitions.get(list?.value("w:abstractNumId") ?? "");
+    const counts = new Map([...definitions.values()].map((it) => [it, []]));
+    for (const [id, list] of lists) {
+      // A definition may only name a list style, whose own list has the levels.
+      const [style] = styles.chain(definitionOf(list)?.value("w:numStyleLink"));
+      const linked = lists.get(style?.value("w:pPr", "w:numPr", "w:numId") ?? "");
+      const definition = definitionOf(linked ?? list);
+      if (definition)
+        this.lists.set(id, { ...levelsOf(definition, list), counts: counts.get(definition)! });
     }
   }
 
-  /** The label of the next paragraph, given the XML of its properties. */
-  next(propertiesXml: string): Label | undefined {
-    const own = parse(propertiesXml);
-    const chain = [own];
-    for (
-      let name = value("w:pStyle", own);
-      name && this.styles.has(name) && chain.length < LONGEST_CHAIN;
-    ) {
-      chain.push(this.styles.get(name)!);
-      name = value("w:basedOn", chain.at(-1)!);
-    }
-    const inherited = (tag: string) => chain.map((it) => value(tag, it)).find((it) => it);
-    const [list, depth] = [
-      this.lists.get(inherited("w:numId") ?? ""),
-      depthOf(inherited("w:ilvl")),
-    ];
+  /** Counts a paragraph, and gives its label if it has one. The builder is told if that may be wrong. */
+  next(paragraph: Element, builder: Builder): Label | undefined {
+    const chain = this.styles.ofParagraph(paragraph);
+    const stated = (name: string) =>
+      [paragraph, ...chain].map((it) => it.value("w:pPr", "w:numPr", name)).find((it) => it);
+    const id = stated("w:numId") ?? "0";
+    if (id === "0") return;
+    const list = this.lists.get(id);
+    const tied = chain
+      .map((it) => list?.levels.findIndex((level) => level?.style === it.attributes["w:styleId"]))
+      .find((depth) => depth !== -1);
+    const depth = depthOf(stated("w:ilvl") ?? String(tied));
     const level = list?.levels[depth];
-    if (!level) return;
+    if (!level) return void builder.omit("a paragraph's number that the file does not define");
 
-    const { levels, counts, restarts } = list;
-    counts[depth] = restarts.get(depth) ?? (counts[depth] ?? level.start - 1) + 1;
-    counts.length = depth + 1;
-    restarts.delete(depth);
-    if (level.format === "bullet") return { depth, text: bulletAt(depth) };
-    const text = level.pattern.replace(/%([1-9])/g, (_, place) =>
-      spell(counts[place - 1] ?? levels[place - 1]?.start ?? 1, levels[place - 1]?.format),
-    );
-    return text.trim() ? { depth, text } : undefined;
+    count(list, depth);
+    if (level.format === "bullet") return { depth };
+    const text = level.pattern.replace(/%([1-9])/g, (_, place) => {
+      const { start = 1, format = "decimal" } = list.levels[place - 1] ?? {};
+      const number = list.counts[place - 1] ?? start;
+      const spelt = numeral(number, level.isLegal && format !== "decimalZero" ? "decimal" : format);
+      if (spelt === undefined) builder.omit(`the “${format}” numerals of a list`);
+      return spelt ?? String(number);
+    });
+    return text.trim() ? { depth, text: text.replace(/\s+/g, " ").trim() } : undefined;
   }
 }
 
-function spell(number: number, format = ""): string {
-  const speller = /Letter$/.test(format) ? letters : /Roman$/.test(format) ? roman : String;
-  return format === "none"
-    ? ""
-    : format.startsWith("upper")
-      ? speller(number).toUpperCase()
-      : speller(number);
+function count({ levels, counts, restarts }: List, depth: number) {
+  if (restarts.delete(depth)) counts[depth] = undefined;
+  for (const [other, level] of levels.entries()) {
+    if (!level) continue;
+    // A level that is passed over has had its first number, so 1.1 is followed by 2.
+    if (other < depth)
+      counts[other] = restarts.delete(other) ? level.start : (counts[other] ?? level.start);
+    else if (other === depth) counts[other] = (counts[other] ?? level.start - 1) + 1;
+    else if (depth < level.restartsAbove) counts[other] = undefined;
+  }
+}
+
+function levelsOf(definition: Element, list: Element): Omit<List, "counts"> {
+  const [levels, restarts] = [[] as List["levels"], new Set<number>()];
+  for (const level of [...definition.all("w:lvl"), ...list.find("w:lvl")]) {
+    const [depth, format] = [
+      depthOf(level.attributes["w:ilvl"]),
+      level.child("w:numFmt") ?? NOTHING,
+    ];
+    levels[depth] = {
+      start: Number(level.value("w:start")) || 0,
+      format: format.attributes["w:format"] ?? format.value() ?? "decimal",
+      pattern: level.value("w:lvlText")?.slice(0, LONGEST_PATTERN) ?? "",
+      isLegal: !!level.flag("w:isLgl"),
+      restartsAbove: Number(level.value("w:lvlRestart") ?? depth),
+      style: level.value("w:pStyle"),
+    };
+  }
+  for (const override of list.all("w:lvlOverride")) {
+    const [depth, start] = [
+      depthOf(override.attributes["w:ilvl"]),
+      override.value("w:startOverride"),
+    ];
+    if (!start || !levels[depth]) continue;
+    levels[depth].start = Number(start) || 0;
+    restarts.add(depth);
+  }
+  return { levels, restarts };
 }
 
 function depthOf(written?: string): number {
   return /^[0-8]$/.test(written ?? "") ? Number(written) : 0;
-}
-
-function parse(xml: string): Node {
-  return parseDocument(xml, { xmlMode: true });
-}
-
-function all(tag: string, within: Node): Element[] {
-  return DomUtils.getElementsByTagName(tag, within.children);
-}
-
-function value(tag: string, within: Node): string | undefined {
-  return all(tag, within)[0]?.attribs["w:val"];
 }

@@ -5,7 +5,8 @@ import { attachPicture } from "../exhibits/pictures";
 import type { RichText } from "../format/formatting";
 import type { Dossier } from "../peer/dossier";
 import { readText } from "../text/files";
-import type { Embedded } from "./docx";
+import type { Embedded } from "./docx-body";
+import { describeLosses } from "./losses";
 
 export interface Brought extends RichText {
   /** What the user should be told about how it was read. */
@@ -54,6 +55,6 @@ async function readDocument(
   const { text, caution } = await readText(file);
   const cautions = caution ? [caution] : [];
   if (!readsMarkdown || !/\.(md|markdown)$/i.test(file.name)) return { text, spans: [], cautions };
-  const { pictures, ...read } = (await import("./markdown")).fromMarkdown(text);
-  return { ...read, cautions: pictures ? [...cautions, about("Left out: pictures.")] : cautions };
+  const { losses, ...read } = (await import("./markdown")).fromMarkdown(text);
+  return { ...read, cautions: [...cautions, ...describeLosses(losses).map(about)] };
 }

@@ -1,36 +1,51 @@
-// Formatted text from HTML, which is how the web, Word and the other importers all give it.
+// Formatted text from HTML, which is how the clipboard and the reader of Markdown give it.
 //
 // The markup is read by a parser that makes no elements, so nothing in it can run or be fetched, and
 // only the few values that a document knows come out.
 
 import { Parser } from "htmlparser2";
-import { type Emphasis, ON, type RichText } from "../format/formatting";
-import { numberLabelled } from "../format/numbering";
+import { type Emphasis, ON } from "../format/formatting";
 import {
-  DEEPEST,
   exhibitAt,
   parseStyle,
-  MOST_CELLS,
   NOTE_SIGN,
   newNoteLabel,
-  nextStyle,
   PLAIN,
   safeAddress,
   type Style,
 } from "../format/styles";
-import { Builder, type Values } from "./builder";
-import { isBacklink, isWordLabel, noteDefined, noteReferred, wordDepth } from "./dialects";
+import { Builder, type Imported, type Values } from "./builder";
+import {
+  type Attributes,
+  declared,
+  isBacklink,
+  isWordBullet,
+  isWordLabel,
+  noteDefined,
+  noteReferred,
+  wordDepth,
+} from "./dialects";
+import { List } from "./html-lists";
+import { Grid } from "./html-tables";
+import { inScript, type Script } from "./scripts";
 
-type Attributes = Record<string, string | undefined>;
-
-const UNSEEN = new Set(
-  "head title script style template noscript svg object iframe xml select".split(" "),
-);
-const BLOCKS = new Set(
-  "p div li ul ol dl dt dd h1 h2 h3 h4 h5 h6 blockquote pre table caption section article header footer aside nav main figure figcaption address hr".split(
-    " ",
+const words = (list: string) => new Set(list.split(" "));
+const UNSEEN = words("head title script style template noscript xml datalist rp");
+const HIDING_CSS = /display:\s*none|visibility:\s*hidden|mso-hide:\s*all/;
+/** What a reader of the page sees and a document cannot hold. */
+const FOREIGN = new Map([
+  ["math", "an equation"],
+  ["svg", "a drawing"],
+  ["select", "a choice from a list"],
+  ["rt", "a guide to pronunciation"],
+  ...[...words("object embed iframe canvas video audio meter progress")].map(
+    (tag) => [tag, "an embedded object"] as const,
   ),
+]);
+const BLOCKS = words(
+  "p div li ul ol dl dt dd h1 h2 h3 h4 h5 h6 blockquote pre table caption tr td th section article header footer aside nav main figure figcaption address hr center details summary form fieldset legend",
 );
+const BLOCK_CSS = /display:\s*(block|flex|grid|list-item|table)/;
 const EMPHASIS_TAGS: Record<Emphasis, string[]> = {
   bold: ["b", "strong", "th"],
   italic: ["i", "em", "cite"],
@@ -38,36 +53,30 @@ const EMPHASIS_TAGS: Record<Emphasis, string[]> = {
   strike: ["s", "strike", "del"],
   code: ["code", "pre", "kbd", "tt"],
 };
-/** Raised and lowered digits have characters of their own, without which 10² would read as 102. */
-const SCRIPTS: Record<string, string> = { sup: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻", sub: "₀₁₂₃₄₅₆₇₈₉₊₋" };
-
-interface Row {
-  /** How many columns the latest cell spans, which is none before the first. */
-  spanned: number;
-}
 
 /** What an element passes on to those inside it. */
 interface Context {
   values: Values;
+  /** Never that of an item or a row, which the builder gives to the right paragraph. */
   style: Style;
   keepsSpaces?: boolean;
   isUnseen?: boolean;
-  script?: string;
-  /** How far the text had got when the nearest block around it began. */
-  openedAt?: number;
-  /** The list that it is in, with the number of its first item and of the latest. */
-  list?: { kind: "bullet" | "number"; depth: number; start: number; latest?: number };
-  row?: Row;
+  script?: Script;
+  list?: List;
+  /** That of the table that it is in, unless that table has to be run together as text. */
+  grid?: Grid;
   /** The text that Word writes before a list's item, which is being collected. */
   label?: { text: string };
+  /** What the end of this element does. It alone is not passed on. */
+  close?: () => void;
 }
 
-export interface Imported extends RichText {
-  /** How many pictures were left out. */
-  pictures: number;
+export interface FromHtml extends Imported {
+  /** Whether the markup gave characters that its plain text lacks, such as a raised digit or a label. */
+  addsCharacters: boolean;
 }
 
-export function fromHtml(html: string): Imported {
+export function fromHtml(html: string): FromHtml {
   const reader = new Reader();
   new Parser(reader).end(html);
   return reader.finish();
@@ -75,14 +84,14 @@ export function fromHtml(html: string): Imported {
 
 class Reader {
   private readonly builder = new Builder();
-  private readonly stack: Context[] = [{ values: {}, style: PLAIN }];
+  /** Rows that were copied from a spreadsheet may come with no table around them. */
+  private readonly stack: Context[] = [{ values: {}, style: PLAIN, grid: new Grid() }];
   /** The label that each note of the source has here, and the labels whose text has come. */
   private readonly labels = new Map<string, string>();
   private readonly defined = new Set<string>();
-  /** For each depth, the number that would follow the last of Word's items. */
-  private nextNumbers: number[] = [];
   private wordDepth = 0;
-  private pictures = 0;
+  private isInRow = false;
+  private addsCharacters = false;
 
   private get context(): Context {
     return this.stack.at(-1)!;
@@ -90,140 +99,140 @@ class Reader {
 
   onopentag(tag: string, attributes: Attributes) {
     const [outer, css] = [this.context, attributes.style?.toLowerCase() ?? ""];
-    const context = { ...outer, values: valuesOf(tag, attributes, css, outer.values) };
+    const values = valuesOf(tag, attributes, css, outer.values);
+    const context: Context = { ...outer, values, close: undefined };
     this.stack.push(context);
-    context.isUnseen ||= UNSEEN.has(tag) || "hidden" in attributes || /display:\s*none/.test(css);
+    context.isUnseen ||= UNSEEN.has(tag) || "hidden" in attributes || HIDING_CSS.test(css);
     context.isUnseen ||= tag === "a" && isBacklink(attributes);
     if (context.isUnseen) return;
     context.keepsSpaces ||= tag === "pre" || /white-space:\s*(pre|break-spaces)/.test(css);
     const raised = /vertical-align:\s*(sup|sub)/.exec(css)?.[1] ?? tag;
-    if (raised === "sup" || raised === "sub") context.script = SCRIPTS[raised];
+    if (raised === "sup" || raised === "sub") context.script = raised;
     this.wordDepth = wordDepth(css) ?? this.wordDepth;
-    if (isWordLabel(css)) context.label = { text: "" };
-
-    const note = noteReferred(tag, attributes);
-    if (note) {
-      this.builder.write(NOTE_SIGN, { note: this.labelOf(note) });
-      context.isUnseen = true;
-    } else if (tag === "img") this.placePicture(attributes.src ?? "");
-    else if (outer.row) this.openInRow(tag, attributes, outer.row);
-    else if (tag === "br") this.builder.breakLine();
-    else if (tag === "tr") {
-      context.row = { spanned: 0 };
-      this.builder.breakParagraph({ kind: "row" });
-      this.builder.beginParagraph();
-    } else if (BLOCKS.has(tag)) {
-      context.style = this.styleOf(tag, attributes, context);
-      this.builder.breakParagraph(context.style);
-      context.openedAt = this.builder.progress;
-    }
+    this.open(tag, attributes, css, context);
   }
 
-  onclosetag(tag: string) {
-    const closed = this.stack.length > 1 ? this.stack.pop()! : this.context;
-    const { label, row, style, values } = this.context;
-    if (closed.isUnseen) return;
-    // Where spaces are kept, so are empty paragraphs.
-    const isEmpty =
-      /^(p|li|h\d|blockquote)$/.test(tag) && closed.openedAt === this.builder.progress;
-    if (isEmpty && closed.keepsSpaces && !row) this.builder.beginParagraph();
-    if (closed.label && !label) this.beginWordItem(closed.label.text.trim());
-    else if (row) void (BLOCKS.has(tag) && this.builder.writeCollapsed(" ", values));
-    else if (BLOCKS.has(tag) || tag === "tr") this.builder.breakParagraph(nextStyle(style));
+  onclosetag() {
+    if (this.stack.length > 1) this.stack.pop()!.close?.();
   }
 
   ontext(source: string) {
-    const { isUnseen, label, row, keepsSpaces, script, values } = this.context;
+    const { isUnseen, label, keepsSpaces, script, values } = this.context;
     if (isUnseen) return;
     if (label) return void (label.text += source);
-    const text = script
-      ? source.replace(/[\d+-]/g, (it) => script["0123456789+-".indexOf(it)])
-      : source;
+    const text = inScript(source, script, this.builder);
+    this.addsCharacters ||= text !== source;
     if (!keepsSpaces) return this.builder.writeCollapsed(text, values);
-    if (row) return this.builder.write(text.replace(/[\t\r\n]/g, " "), values);
     for (const [index, line] of text.split(/\r\n?|\n/).entries()) {
       if (index) this.builder.breakLine();
       this.builder.write(line, values);
     }
   }
 
-  finish(): Imported {
-    const { text, spans } = this.builder.finish();
+  finish(): FromHtml {
+    const read = this.builder.finish();
     // A reference that was cut from a document and comes without its note must find that note again.
     const kept = new Map(
       [...this.labels]
         .filter(([, it]) => !this.defined.has(it))
         .map(([source, it]) => [it, source]),
     );
-    for (const span of spans)
+    for (const span of read.spans)
       if (span.attribute === "note")
         span.value = kept.get(span.value)?.slice(0, 64).toWellFormed() ?? span.value;
-    return { text, spans, pictures: this.pictures };
+    return { ...read, addsCharacters: this.addsCharacters };
   }
 
-  /** A picture is a paragraph of its own. One that is not an exhibit, or cannot be that, is left out. */
-  private placePicture(source: string) {
-    const [exhibit, { row, style }] = [exhibitAt(source), this.context];
-    if (!exhibit || row || style.kind === "note") return void this.pictures++;
-    this.builder.breakParagraph({ kind: "picture", exhibit });
-    this.builder.beginParagraph();
-    this.builder.breakParagraph(nextStyle(style));
+  private open(tag: string, attributes: Attributes, css: string, context: Context) {
+    const [{ builder }, { grid }, note] = [this, context, noteReferred(tag, attributes)];
+    if (note) {
+      builder.write(NOTE_SIGN, { note: this.labelOf(note) });
+      context.isUnseen = true;
+    } else if (FOREIGN.has(tag)) {
+      builder.omit(FOREIGN.get(tag)!);
+      builder.writeCollapsed(" ", {});
+      context.isUnseen = true;
+    } else if (isWordLabel(css) && !context.label) this.openWordLabel(context);
+    else if (tag === "img") builder.placePicture(exhibitAt(attributes.src ?? ""), context.style);
+    else if (tag === "input") this.writeInput(attributes);
+    else if (tag === "br") builder.breakLine();
+    else if (/^t(head|body|foot)$/.test(tag)) grid?.beginGroup();
+    else if (tag === "tr" && grid && !this.isInRow) this.openRow(context, grid);
+    else if (/^t[dh]$/.test(tag) && grid && this.isInRow) builder.beginCell(grid.place(attributes));
+    else if (BLOCKS.has(tag) || BLOCK_CSS.test(css)) this.openBlock(tag, attributes, context);
   }
 
-  /** A cell holds one line, so whatever would begin another in it is only a space. */
-  private openInRow(tag: string, attributes: Attributes, row: Row) {
-    const isOwnCell = (tag === "td" || tag === "th") && !this.stack.at(-3)?.row;
-    if (!isOwnCell)
-      return void (/^(br|td|th|p|div|li)$/.test(tag) && this.builder.writeCollapsed(" ", {}));
-    for (let skipped = 0; skipped < row.spanned; skipped++) this.builder.nextCell();
-    row.spanned = Math.min(count(attributes.colspan) || 1, MOST_CELLS);
+  private openBlock(tag: string, attributes: Attributes, context: Context) {
+    const [{ builder }, { style: around, list }] = [this, context];
+    context.style = this.styleOf(tag, attributes, around);
+    builder.breakParagraph(context.style);
+    if (tag === "table") this.openTable(context);
+    if (tag === "ul" || tag === "ol") context.list = new List(tag, attributes, list, builder);
+    // The notes of a page are often the items of a list, whose numbers are then those of the notes.
+    const isItem = tag === "li" && !noteDefined(attributes);
+    const label = isItem ? list?.label(attributes, builder) : undefined;
+    if (label) builder.beginItem(label);
+    this.addsCharacters ||= !!label?.text;
+    const openedAt = builder.progress;
+    context.close = () => {
+      // Where spaces are kept, so are empty paragraphs.
+      const isEmpty = /^(p|li|h\d|blockquote)$/.test(tag) && openedAt === builder.progress;
+      if (isEmpty && context.keepsSpaces) builder.beginParagraph();
+      if (tag === "li" || tag === "p") builder.endItem();
+      builder.breakParagraph(around);
+    };
   }
 
-  private styleOf(tag: string, attributes: Attributes, context: Context): Style {
-    const { list, style } = context;
+  private openTable(context: Context) {
+    context.grid = this.builder.isConfined ? undefined : new Grid();
+    if (context.grid) this.builder.beginTable();
+    else this.builder.omit("the grid of a table inside a table or a footnote");
+  }
+
+  private openRow(context: Context, grid: Grid) {
+    grid.beginRow();
+    this.builder.beginRow();
+    this.isInRow = true;
+    context.close = () => {
+      this.builder.endRow();
+      this.isInRow = false;
+    };
+  }
+
+  private openWordLabel(context: Context) {
+    const label = (context.label = { text: "" });
+    this.addsCharacters = true;
+    context.close = () => {
+      const text = label.text.replace(/\s+/g, " ").trim();
+      if (text)
+        this.builder.beginItem({
+          depth: this.wordDepth,
+          text: isWordBullet(text) ? undefined : text,
+        });
+    };
+  }
+
+  private writeInput(attributes: Attributes) {
+    const type = attributes.type?.toLowerCase() ?? "text";
+    if (type === "hidden" || type === "password") return;
+    const box = "checked" in attributes ? "☒" : "☐";
+    const shown = type === "checkbox" || type === "radio" ? box : (attributes.value ?? "");
+    this.builder.writeCollapsed(` ${shown} `, this.context.values);
+    this.addsCharacters = true;
+  }
+
+  private styleOf(tag: string, attributes: Attributes, around: Style): Style {
     const note = noteDefined(attributes);
     if (note) {
       this.defined.add(this.labelOf(note));
       return { kind: "note", label: this.labelOf(note) };
     }
-    if (style.kind === "note") return style;
+    if (around.kind === "note") return around;
     const own = parseStyle(attributes["data-style"] ?? "");
     if (own.kind === "picture") return own;
     if (/^h[1-6]$/.test(tag)) return { kind: "heading", level: Number(tag[1]) };
-    if (tag === "blockquote" || /Mso(Intense)?Quote/.test(attributes.class ?? ""))
-      return { kind: "quote" };
-    if (tag === "ul" || tag === "ol") {
-      const depth = Math.min(DEEPEST, list ? list.depth + 1 : 0);
-      context.list = {
-        kind: tag === "ul" ? "bullet" : "number",
-        depth,
-        start: count(attributes.start) ?? 1,
-      };
-    }
-    if (tag !== "li" || !list) return style;
-    const { kind, depth, latest } = list;
-    const expected = latest === undefined ? undefined : latest + 1;
-    list.latest = count(attributes.value) ?? expected ?? list.start;
-    const start = list.latest === expected ? undefined : list.latest;
-    return kind === "bullet" ? { kind, depth } : { kind, depth, start };
-  }
-
-  /**
-   * Others may cite an item by its number, so that must not change. An item whose label is not one
-   * that a list here could have, such as 4.2, keeps it as text.
-   */
-  private beginWordItem(label: string) {
-    const depth = Math.min(DEEPEST, this.wordDepth);
-    const number = numberLabelled(depth, label);
-    const isBullet = /^([^\p{L}\p{N}]|[oØü])$/u.test(label);
-    const { row, style } = this.context;
-    if (row || style.kind === "heading" || (number === undefined && !isBullet))
-      return this.builder.writeCollapsed(`${label} `, {});
-    this.nextNumbers.length = depth + 1;
-    if (number === undefined) return this.builder.breakParagraph({ kind: "bullet", depth });
-    const start = number === this.nextNumbers[depth] ? "+" : number;
-    this.nextNumbers[depth] = number + 1;
-    this.builder.breakParagraph({ kind: "number", depth, start });
+    const isQuote = tag === "blockquote" || /Mso(Intense)?Quote/.test(attributes.class ?? "");
+    return isQuote ? { kind: "quote" } : around;
   }
 
   private labelOf(source: string): string {
@@ -232,18 +241,12 @@ class Reader {
   }
 }
 
-function count(written?: string): number | undefined {
-  return /^\d{1,9}$/.test(written ?? "") ? Number(written) : undefined;
-}
-
 function valuesOf(tag: string, attributes: Attributes, css: string, outer: Values): Values {
   const values = { ...outer };
   for (const [emphasis, tags] of Object.entries(EMPHASIS_TAGS))
     if (tags.includes(tag)) values[emphasis as Emphasis] = ON;
-  const declared = (property: string) =>
-    new RegExp(`(?:^|[;\\s])${property}:([^;]*)`).exec(css)?.[1];
   const [weight, slant, lines] = ["font-weight", "font-style", "text-decoration(?:-line)?"].map(
-    (it) => css && declared(it),
+    (it) => declared(it, css),
   );
   if (weight) values.bold = /bold|[6-9]00/.test(weight) ? ON : "";
   if (slant) values.italic = /italic|oblique/.test(slant) ? ON : "";

@@ -6,7 +6,7 @@ import { describeReach } from "../editor/marks";
 import { toDocx } from "../export/docx";
 import { forWord } from "../export/docx-pictures";
 import { download, fileName } from "../export/download";
-import { toMarkdown } from "../export/markdown";
+import { hasLetteredItems, toMarkdown } from "../export/markdown";
 import { type Paragraph, picturesIn } from "../export/paragraphs";
 import { offerToPrint } from "../export/print";
 import { Menu } from "../parts/Menu";
@@ -14,7 +14,7 @@ import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
 import { route } from "../route";
 import { Outbox } from "../text/outbox";
-import { count, tint } from "../words";
+import { count, listOf, tint } from "../words";
 import { Collisions, useCollisions } from "./Collisions";
 import { Comments } from "./Comments";
 import { warnOfCollisions } from "./ExportWarning";
@@ -144,15 +144,15 @@ function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }
     warnOfCollisions(dossier, document.id, async () =>
       download(fileName(document.name, extension), await write()),
     );
-  const sayLeftOut = (pictures: number, reason: string) => {
-    if (pictures)
-      dossier.notices.message.value = `Left out: ${count(pictures, "picture")}, ${reason}.`;
+  const sayLeftOut = (what: string, reason: string) => {
+    if (what) dossier.notices.message.value = `Left out: ${what}, ${reason}.`;
   };
   async function fetchPictures(paragraphs: Paragraph[]) {
     const [all, { pictures }] = [picturesIn(paragraphs), editor];
     await Promise.allSettled(all.map((exhibit) => pictures.load(exhibit)));
     const ready = [...pictures.loaded].filter(([exhibit]) => all.includes(exhibit));
-    sayLeftOut(all.length - ready.length, "which could not be fetched or shown");
+    const missing = all.length - ready.length;
+    if (missing) sayLeftOut(count(missing, "picture"), "which could not be fetched or shown");
     return ready;
   }
   async function word() {
@@ -164,7 +164,12 @@ function FileMenu({ dossier, editor, document }: AtDesk & { document: Document }
   }
   function markdown() {
     const { paragraphs } = editor;
-    sayLeftOut(picturesIn(paragraphs).length, "which Markdown cannot hold");
+    const pictures = picturesIn(paragraphs).length;
+    const leftOut = [
+      ...(pictures ? [count(pictures, "picture")] : []),
+      ...(hasLetteredItems(paragraphs) ? ["the (a) and (i) of inner lists"] : []),
+    ];
+    sayLeftOut(listOf(leftOut), "which Markdown cannot hold");
     return toMarkdown(paragraphs);
   }
   return (

@@ -1,0 +1,287 @@
+// Walks the body and the notes of a Word file, and writes what Word shows with every tracked change
+// accepted. An element that is not known here is reported, and whatever words are in it are kept.
+
+import { codePoint } from "dingbat-to-unicode";
+import {
+  MOST_CELLS,
+  NOTE_SIGN,
+  newNoteLabel,
+  PLAIN,
+  safeAddress,
+  type Style,
+} from "../format/styles";
+import { Builder } from "./builder";
+import { Fields } from "./docx-fields";
+import { Labeller } from "./docx-numbering";
+import type { Part } from "./docx-package";
+import { type Look, Styles } from "./docx-styles";
+import { type Element, NOTHING } from "./docx-xml";
+import { inScript } from "./scripts";
+
+const MOST_PICTURES = 100;
+
+const named = (list: string) => new Set(list.split(" ").map((name) => `w:${name}`));
+/** These show nothing, or are read along with the element that they describe. */
+const SILENT = named(
+  "pPr rPr tblPr tblPrEx tblGrid trPr tcPr sdtPr sdtEndPr sectPr smartTagPr customXmlPr fldData " +
+    "bookmarkStart bookmarkEnd permStart permEnd proofErr lastRenderedPageBreak footnoteRef endnoteRef " +
+    "commentRangeStart commentRangeEnd moveFromRangeStart moveFromRangeEnd moveToRangeStart moveToRangeEnd " +
+    "del moveFrom delText delInstrText",
+);
+/** These add nothing to what is inside them. */
+const WRAPPERS = named("body sdt sdtContent customXml smartTag ins moveTo dir ruby rubyBase");
+const CHARACTERS = new Map([
+  ["w:tab", "\t"],
+  ["w:ptab", "\t"],
+  ["w:noBreakHyphen", "\u2011"],
+  ["w:softHyphen", "\u00ad"],
+]);
+/** What a document here cannot hold. */
+const FOREIGN = new Map([
+  ["w:commentReference", "comments"],
+  ["w:altChunk", "an embedded document"],
+  ["w:subDoc", "an embedded document"],
+  ["w:rubyPr", "a guide to pronunciation"],
+  ["w:rt", "a guide to pronunciation"],
+]);
+
+export interface Embedded {
+  bytes: Uint8Array<ArrayBuffer>;
+  extension: string;
+}
+
+/** What an element passes on to those inside it. */
+interface Context {
+  part: Part;
+  /** The style of the paragraph, which inside a note is that of the note. */
+  style: Style;
+  paragraph: Element;
+  look?: Look;
+  link?: string;
+  /** The column of the next cell, unless the table has to be run together as text. */
+  row?: { column: number };
+}
+
+export class BodyReader {
+  readonly builder = new Builder();
+  /** The text shows each of these as if its index were the id of an exhibit. */
+  readonly pictures: Embedded[] = [];
+  private readonly fields = new Fields(this.builder);
+  private readonly styles: Styles;
+  private readonly labeller: Labeller;
+  /** The label of each note that is referred to, by its kind and id. */
+  private readonly notes = new Map<string, string>();
+  /** The content of paragraphs whose end a tracked change has deleted, which joins the next. */
+  private carried: Element[] = [];
+  /** Text boxes, which are read after the paragraph that they are tied to. */
+  private boxes: Element[] = [];
+  /** Whether a space here only parts a note's text from its number. */
+  private isAtNoteStart = false;
+
+  constructor(private readonly main: Part) {
+    this.styles = new Styles(main.related("styles").root);
+    this.labeller = new Labeller(main.related("numbering").root, this.styles);
+  }
+
+  readAll() {
+    const body = this.main.root.child("w:body");
+    if (!body) throw new SyntaxError("There is no body.");
+    this.readBlocks(body, { part: this.main, style: PLAIN, paragraph: NOTHING });
+    const written = new Map<string, [Part, Element]>();
+    for (const part of ["footnotes", "endnotes"].map((role) => this.main.related(role)))
+      for (const note of part.root.children)
+        written.set(`${note.name}Reference ${note.attributes["w:id"]}`, [part, note]);
+    for (const [name, label] of this.notes) {
+      const [part, note] = written.get(name) ?? [];
+      this.fields.endAll();
+      this.isAtNoteStart = true;
+      if (part && note)
+        this.readBlocks(note, { part, style: { kind: "note", label }, paragraph: NOTHING });
+      else this.builder.omit("the text of a note, which the file lacks");
+    }
+    this.fields.endAll();
+  }
+
+  private readBlocks(container: Element, context: Context) {
+    this.readInside(container, context);
+    this.endJoining(context);
+  }
+
+  /** Words that were waiting to join the next paragraph stand alone if there is none. */
+  private endJoining(context: Context) {
+    this.builder.breakParagraph(context.style);
+    for (const element of this.carried.splice(0)) this.read(element, context);
+  }
+
+  private readInside({ children }: Element, context: Context) {
+    for (const child of children) this.read(child, context);
+  }
+
+  private read(element: Element, context: Context): void {
+    const [{ name, attributes }, { builder, fields }] = [element, this];
+    if (SILENT.has(name)) return;
+    if (WRAPPERS.has(name)) return this.readInside(element, context);
+    if (CHARACTERS.has(name)) return this.write(CHARACTERS.get(name)!, context);
+    if (FOREIGN.has(name)) return builder.omit(FOREIGN.get(name)!);
+    switch (name) {
+      case "w:p":
+        return this.readParagraph(element, context);
+      case "w:r": {
+        const look = this.styles.look(element.child("w:rPr"), context.paragraph);
+        return this.readInside(element, { ...context, look });
+      }
+      case "w:t":
+        return this.write(this.inFont(element.text, context.look?.font), context);
+      case "w:sym": {
+        const char = String.fromCharCode(parseInt(attributes["w:char"] ?? "", 16) || 0xf000);
+        return this.write(this.inFont(char, attributes["w:font"]), context);
+      }
+      case "w:br":
+      case "w:cr":
+        if (context.look?.isHidden || fields.isInInstruction) return;
+        return /page|column/.test(attributes["w:type"] ?? "")
+          ? builder.breakParagraph(context.style)
+          : builder.breakLine();
+      case "w:hyperlink": {
+        const [target, anchor] = [context.part.target(attributes["r:id"]), attributes["w:anchor"]];
+        const link = target && safeAddress(anchor ? `${target.split("#")[0]}#${anchor}` : target);
+        return this.readInside(element, { ...context, link });
+      }
+      case "w:fldSimple":
+        fields.begin(attributes["w:instr"] ?? "");
+        if (element.children.length) fields.beginResult();
+        this.readInside(element, context);
+        return this.write(fields.end(), context);
+      case "w:fldChar":
+        if (attributes["w:fldCharType"] === "begin")
+          return fields.begin("", element.child("w:ffData"));
+        if (attributes["w:fldCharType"] === "separate") return fields.beginResult();
+        return this.write(fields.end(), context);
+      case "w:instrText":
+        return fields.instruct(element.text);
+      case "w:footnoteReference":
+      case "w:endnoteReference":
+        return this.referToNote(element, context);
+      case "w:tbl":
+        this.endJoining(context);
+        if (builder.isConfined) builder.omit("the grid of a table inside a table or a footnote");
+        else builder.beginTable();
+        return this.readInside(element, context);
+      case "w:tr":
+        return this.readRow(element, context);
+      case "w:tc":
+        return this.readCell(element, context);
+      case "w:drawing":
+      case "w:pict":
+      case "w:object":
+        return this.readDrawing(element, context);
+      case "m:oMath":
+      case "m:oMathPara":
+        builder.omit("an equation");
+        return this.write(" ", context);
+      default:
+        builder.omit(`something that Word calls ${name}`);
+        return this.readInside(element, context);
+    }
+  }
+
+  private readParagraph(paragraph: Element, outer: Context) {
+    const mark = paragraph.child("w:pPr")?.child("w:rPr");
+    if (mark?.child("w:del") || mark?.child("w:moveFrom"))
+      return void this.carried.push(...paragraph.children);
+    const style = outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph);
+    const [context, { builder }] = [{ ...outer, paragraph, style }, this];
+    // Word neither shows nor counts a paragraph that is hidden, mark and all.
+    const isShown = [mark, ...paragraph.find("w:r").map((run) => run.child("w:rPr"))].some(
+      (properties) => !this.styles.look(properties, paragraph).isHidden,
+    );
+    builder.breakParagraph(style);
+    const label = isShown && this.labeller.next(paragraph, builder);
+    if (label) builder.beginItem(label);
+    const openedAt = builder.progress;
+    for (const element of [...this.carried.splice(0), ...paragraph.children])
+      this.read(element, context);
+    if (isShown && openedAt === builder.progress) builder.beginParagraph();
+    for (const box of this.boxes.splice(0)) this.readBlocks(box, outer);
+  }
+
+  private readRow(element: Element, outer: Context) {
+    if (element.child("w:trPr")?.child("w:del")) return;
+    if (this.builder.isConfined) return this.readInside(element, { ...outer, row: undefined });
+    this.builder.beginRow();
+    const row = { column: columns(element.value("w:trPr", "w:gridBefore") ?? "0") };
+    this.readInside(element, { ...outer, row });
+    this.builder.endRow();
+  }
+
+  private readCell(cell: Element, context: Context) {
+    const [{ row }, properties] = [context, cell.child("w:tcPr") ?? NOTHING];
+    if (row) {
+      this.builder.beginCell(row.column);
+      row.column += columns(properties.value("w:gridSpan") ?? "1") || 1;
+    }
+    if (properties.value("w:gridSpan") || properties.value("w:vMerge") === "restart")
+      this.builder.omit("the merging of cells");
+    if (!properties.child("w:cellDel")) this.readBlocks(cell, context);
+  }
+
+  private readDrawing(drawing: Element, { part, style, look }: Context) {
+    if (look?.isHidden) return this.builder.omit("a hidden picture");
+    const shown = drawing.find("w:txbxContent", "a:blip", "v:imagedata");
+    if (!shown.length || drawing.name === "w:object")
+      this.builder.omit("a chart, a shape or an embedded object");
+    for (const element of shown) {
+      if (element.name === "w:txbxContent") {
+        this.builder.omit("the frame of a text box, whose words follow the paragraph");
+        this.boxes.push(element);
+        continue;
+      }
+      const target = part.target(element.attributes["r:embed"] ?? element.attributes["r:id"]) ?? "";
+      const extension = /\.(png|jpe?g|gif)$/i
+        .exec(target)?.[1]
+        .toLowerCase()
+        .replace("jpg", "jpeg");
+      const hasRoom = this.pictures.length < MOST_PICTURES && !this.builder.isConfined;
+      const bytes = hasRoom && extension && part.file(target);
+      const index = bytes
+        ? this.pictures.push({ bytes: new Uint8Array(bytes), extension }) - 1
+        : undefined;
+      this.builder.placePicture(index?.toString(), style);
+    }
+  }
+
+  private referToNote({ name, attributes }: Element, { look }: Context) {
+    if (look?.isHidden) return this.builder.omit("a hidden note");
+    if (name === "w:endnoteReference" || attributes["w:customMarkFollows"])
+      this.builder.omit("the sign of a note, which is numbered among the footnotes here");
+    const key = `${name} ${attributes["w:id"]}`;
+    if (!this.notes.has(key)) this.notes.set(key, newNoteLabel());
+    this.builder.write(NOTE_SIGN, { note: this.notes.get(key) });
+  }
+
+  private write(source: string, { look, link }: Context) {
+    if (!source || this.fields.isInInstruction) return;
+    if (look?.isHidden) return this.builder.omit("hidden text");
+    const text = (this.isAtNoteStart ? source.replace(/^\s/, "") : source).replace(
+      /\r\n?|\n/g,
+      " ",
+    );
+    this.isAtNoteStart = false;
+    const values = { ...look?.values, link: link ?? this.fields.link };
+    this.builder.write(inScript(text, look?.script, this.builder), values);
+  }
+
+  /** A symbol font draws "m" as μ and "þ" as a ticked box, and Word may store those at U+F000 and on. */
+  private inFont(text: string, font = ""): string {
+    const isSymbolic = /^(Symbol|Webdings|Wingdings( [23])?)$/i.test(font);
+    return text.replace(isSymbolic ? /[!-\xff\uf000-\uf0ff]/g : /[\uf000-\uf0ff]/g, (char) => {
+      const symbol = codePoint(font, char.charCodeAt(0) & 0xff)?.string;
+      if (!symbol) this.builder.omit("a symbol");
+      return symbol ?? "\ufffd";
+    });
+  }
+}
+
+function columns(written: string): number {
+  return Math.min(MOST_CELLS, Math.max(0, parseInt(written) || 0));
+}

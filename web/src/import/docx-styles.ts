@@ -1,0 +1,87 @@
+// What a Word file's styles make of a paragraph and of a run. A style can strike a word out or hide it.
+
+import { ON } from "../format/formatting";
+import { PLAIN, type Style } from "../format/styles";
+import type { Values } from "./builder";
+import { type Element, NOTHING } from "./docx-xml";
+import type { Script } from "./scripts";
+
+/** Styles can be based on each other in a ring. */
+const LONGEST_CHAIN = 64;
+/** Text that is moved this many half-points from the line reads as raised or lowered. */
+const SHIFT_HALF_POINTS = 4;
+const QUOTES = ["quote", "intense quote", "quotations", "block text"];
+
+export interface Look {
+  values: Values;
+  isHidden: boolean;
+  script?: Script;
+  font?: string;
+}
+
+export class Styles {
+  private readonly byId: Map<string | undefined, Element>;
+  /** The id of the style of a paragraph that names none. */
+  private readonly usual?: string;
+
+  constructor(root: Element) {
+    const all = root.all("w:style");
+    this.byId = new Map(all.map((it) => [it.attributes["w:styleId"] ?? "", it]));
+    this.usual = all.find(
+      ({ attributes: it }) => it["w:type"] === "paragraph" && /1|true/.test(it["w:default"] ?? ""),
+    )?.attributes["w:styleId"];
+  }
+
+  /** A style and those that it is based on, the nearest first. */
+  chain(id: string | undefined): Element[] {
+    const chain: Element[] = [];
+    for (let style; chain.length < LONGEST_CHAIN && (style = this.byId.get(id));) {
+      chain.push(style);
+      id = style.value("w:basedOn");
+    }
+    return chain;
+  }
+
+  ofParagraph(paragraph: Element): Element[] {
+    return this.chain(paragraph.value("w:pPr", "w:pStyle") ?? this.usual);
+  }
+
+  kindOf(paragraph: Element): Style {
+    const id = paragraph.value("w:pPr", "w:pStyle");
+    const name = (this.byId.get(id)?.value("w:name") ?? id ?? "").toLowerCase();
+    const level = ["title", "subtitle"].indexOf(name) + 1 || /^heading ?([1-6])$/.exec(name)?.[1];
+    if (level) return { kind: "heading", level: Number(level) };
+    return QUOTES.includes(name) ? { kind: "quote" } : PLAIN;
+  }
+
+  /** The look of a run, or of the mark that ends a paragraph, given its own properties. */
+  look(own: Element = NOTHING, paragraph: Element): Look {
+    const propertiesOf = (chain: Element[]) => chain.flatMap((it) => it.child("w:rPr") ?? []);
+    const inner = propertiesOf(this.chain(own.value("w:rStyle")));
+    const outer = propertiesOf(this.ofParagraph(paragraph));
+    const nearest = (name: string, among = [own, ...inner, ...outer]) =>
+      among.find((it) => it.child(name)) ?? NOTHING;
+    const isOn = (name: string, among?: Element[]) => !!nearest(name, among).flag(name);
+    // Where both the run's style and the paragraph's switch one of these on, it is off.
+    const toggled = (name: string) => own.flag(name) ?? isOn(name, inner) !== isOn(name, outer);
+    // The weight of a heading and the line under a link are drawn here without being asked for.
+    const emphases = {
+      bold: isOn("w:b", [own, ...inner]),
+      italic: isOn("w:i", [own, ...inner]),
+      underline: isOn("w:u", [own]),
+      strike: toggled("w:strike") || isOn("w:dstrike"),
+    };
+    const [alignment, position] = ["w:vertAlign", "w:position"].map((it) => nearest(it).value(it));
+    const shift = parseFloat(position ?? "0");
+    const isRaised = alignment === "superscript" || shift >= SHIFT_HALF_POINTS;
+    const isLowered = alignment === "subscript" || shift <= -SHIFT_HALF_POINTS;
+    return {
+      values: Object.fromEntries(
+        Object.entries(emphases).map(([name, is]) => [name, is ? ON : ""]),
+      ),
+      isHidden: toggled("w:vanish"),
+      script: isRaised ? "sup" : isLowered ? "sub" : undefined,
+      font: nearest("w:rFonts").child("w:rFonts")?.attributes["w:ascii"],
+    };
+  }
+}

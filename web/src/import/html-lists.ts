@@ -1,0 +1,67 @@
+// The label that a browser shows before each item of a list.
+
+import { itemLabel, letters, roman } from "../format/numbering";
+import type { Builder, Label } from "./builder";
+import { type Attributes, count, declared } from "./dialects";
+
+/** The names that CSS has for the values of the attribute `type`. */
+const TYPES: Record<string, string> = {
+  1: "decimal",
+  a: "lower-alpha",
+  A: "upper-alpha",
+  i: "lower-roman",
+  I: "upper-roman",
+};
+const KEYWORD = /\b(none|disc|circle|square|decimal[\w-]*|(?:lower|upper)-\w+)/;
+
+export class List {
+  private readonly depth: number;
+  /** As CSS names it. A numbered list that does not say has none. */
+  private readonly marker?: string;
+  private next: number;
+
+  constructor(tag: string, attributes: Attributes, outer: List | undefined, builder: Builder) {
+    this.depth = outer ? outer.depth + 1 : 0;
+    this.marker = markerOf(attributes) ?? (tag === "ul" ? "disc" : undefined);
+    this.next = count(attributes.start) ?? 1;
+    if ("reversed" in attributes) builder.omit("the backward numbering of a list");
+    if (!this.marker && this.depth % 3)
+      builder.omit("the digits of an inner list, which is numbered (a) or (i) here");
+  }
+
+  /** The label of the next item, if it has one. */
+  label(attributes: Attributes, builder: Builder): Label | undefined {
+    const [{ depth }, marker] = [this, markerOf(attributes) ?? this.marker];
+    const number = count(attributes.value) ?? this.next;
+    this.next = number + 1;
+    if (marker === "none") return;
+    if (/^(disc|circle|square)$/.test(marker ?? "")) return { depth };
+    const own = itemLabel(depth, number);
+    const numeral = marker && spell(number, marker);
+    if (marker && !numeral) builder.omit(`the “${marker}” numerals of a list`);
+    return { depth, text: !numeral || own === `(${numeral})` ? own : `${numeral}.` };
+  }
+}
+
+function markerOf(attributes: Attributes): string | undefined {
+  const css = attributes.style?.toLowerCase() ?? "";
+  const named = declared("list-style-type", css)?.trim();
+  const shorthand = KEYWORD.exec(declared("list-style", css) ?? "")?.[1];
+  const type = attributes.type ?? "";
+  return named ?? shorthand ?? (Object.hasOwn(TYPES, type) ? TYPES[type] : undefined);
+}
+
+function spell(number: number, marker: string): string | undefined {
+  if (marker === "decimal") return String(number);
+  if (marker === "decimal-leading-zero") return String(number).padStart(2, "0");
+  const [, size, alphabet] = /^(lower|upper)-(alpha|latin|roman)$/.exec(marker) ?? [];
+  if (!size) return;
+  const numeral = alphabet === "roman" ? roman(number) : browserLetters(number);
+  return size === "upper" ? numeral.toUpperCase() : numeral;
+}
+
+/** After z a browser counts aa, ab and ac, where Word counts aa, bb and cc. */
+function browserLetters(number: number): string {
+  const rest = Math.floor((number - 1) / 26);
+  return rest > 0 ? browserLetters(rest) + letters(number - 26 * rest) : letters(number);
+}
