@@ -61,8 +61,8 @@ export const drawing = [
 
 function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn) {
   const [style, cells] = [styleOf(state, line), cellsOf(state, line)];
-  // Each line runs in the direction of its own first letter.
-  const attributes: Record<string, string> = { dir: "auto" };
+  // Each line or cell runs in the direction of its own first letter, but columns are never reversed.
+  const attributes: Record<string, string> = { dir: cells ? "ltr" : "auto" };
   if (style.kind === "heading") attributes.class = `heading level-${style.level}`;
   else if (style.kind === "quote") attributes.class = "quoted";
   else if (cells) Object.assign(attributes, { class: "row", style: `--cells: ${cells.length}` });
@@ -142,6 +142,6 @@ class Sign extends WidgetType {
 const EMPHASIS_MARKS = Object.fromEntries(
   EMPHASES.map((emphasis) => [emphasis, Decoration.mark({ tagName: TAGS[emphasis] })]),
 );
-const CELL = Decoration.mark({ class: "cell" });
+const CELL = Decoration.mark({ class: "cell", attributes: { dir: "auto" } });
 const EMPTY_CELL = Decoration.widget({ widget: new Sign("span", "cell"), side: 1 });
 const RULE = Decoration.replace({ widget: new Sign("span", "rule") });

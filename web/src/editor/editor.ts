@@ -78,7 +78,7 @@ export class Editor implements Screen {
 
   constructor(
     private readonly dossier: Dossier,
-    private readonly document: string,
+    readonly document: string,
     outbox: Outbox,
     private readonly parent: HTMLElement,
   ) {
@@ -112,9 +112,9 @@ export class Editor implements Screen {
   }
 
   readonly undo: StateCommand = ({ state, dispatch }) =>
-    this.history.replay("undo", state, dispatch);
+    this.replay("undo", state, dispatch);
   readonly redo: StateCommand = ({ state, dispatch }) =>
-    this.history.replay("redo", state, dispatch);
+    this.replay("redo", state, dispatch);
 
   run(command: StateCommand) {
     if (!this.view) return;
@@ -188,7 +188,16 @@ export class Editor implements Screen {
     const mode = new Compartment();
     const extensions = [formatted.init(() => unedited(formatting)), this.extensions(), mode.of([])];
     const state = EditorState.create({ doc: leftUnsaved.apply(text), extensions });
-    const view = (this.view = new EditorView({ state, parent: this.parent }));
+    const dispatchTransactions = (all: readonly Transaction[]) => {
+      // The writer hears first, so that no failure to draw can leave an edit on screen and unsaved.
+      for (const edit of all.filter(isEdit)) {
+        this.history.record(edit);
+        this.writer.edit(edit.changes, edit.state.field(formatted).set);
+      }
+      view.update(all);
+    };
+    const view = new EditorView({ state, parent: this.parent, dispatchTransactions });
+    this.view = view;
     const earlier = left.get(this.document);
     if (earlier?.text.eq(view.state.doc)) this.history = earlier.history;
     left.delete(this.document);
@@ -251,6 +260,12 @@ export class Editor implements Screen {
     this.writer.look({ from, to: this.view.viewport.to, anchor, head });
   }
 
+  private replay(...[direction, state, dispatch]: Parameters<History["replay"]>): boolean {
+    if (!this.history.replay(direction, state, dispatch))
+      this.dossier.notices.message.value = `Nothing was changed. A colleague has since written there, and to ${direction} this would join their words to others or put them in another column.`;
+    return true;
+  }
+
   private extensions(): Extension {
     return [
       reading("Document text", this.pictures),
@@ -297,18 +312,7 @@ export class Editor implements Screen {
     return true;
   }
 
-  private follow({
-    transactions,
-    changes,
-    state,
-    selectionSet,
-    viewportChanged,
-    docChanged,
-  }: ViewUpdate) {
-    for (const edit of transactions.filter(isEdit)) {
-      this.history.record(edit);
-      this.writer.edit(edit.changes, edit.state.field(formatted).set);
-    }
+  private follow({ changes, state, selectionSet, viewportChanged, docChanged }: ViewUpdate) {
     const atCursor = formattingAtCursor(state);
     if (JSON.stringify(atCursor) !== JSON.stringify(this.atCursor.peek()))
       this.atCursor.value = atCursor;

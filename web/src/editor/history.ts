@@ -12,7 +12,7 @@ import {
   type Transaction,
 } from "@codemirror/state";
 import { mapSpans, type Span } from "../format/formatting";
-import { formatted, formattingOf, wantFormats } from "./state";
+import { formatted, formattingOf, styleOf, wantFormats } from "./state";
 
 const DEPTH = 500;
 /** Keystrokes that are closer together than this are undone together. */
@@ -31,6 +31,8 @@ interface Entry {
   takeBack?: () => void;
   /** The changes by others that the entries beneath have yet to be moved past. */
   owed?: ChangeDesc;
+  /** Whether someone else has written within or beside what it would delete. */
+  isBuiltOn?: boolean;
 }
 
 export class History {
@@ -70,10 +72,13 @@ export class History {
     for (const stack of Object.values(this.stacks)) mapTop(stack, theirs);
   }
 
+  /** Says whether it could be done, which it cannot if that would garble what a colleague wrote. */
   replay(direction: Direction, state: EditorState, dispatch: (it: Transaction) => void): boolean {
     const stack = this.stacks[direction];
-    const entry = state.readOnly ? undefined : stack.pop();
+    const entry = state.readOnly ? undefined : stack.at(-1);
     if (!entry) return true;
+    if (entry.isBuiltOn && removesPartition(state, entry.changes)) return false;
+    stack.pop();
     const { changes, spans, selection, takeBack, owed } = entry;
     if (owed) mapTop(stack, owed);
     if (takeBack) takeBack();
@@ -103,10 +108,26 @@ function mapTop(stack: Entry[], theirs: ChangeDesc) {
   const top = stack.at(-1);
   if (!top) return;
   const beneath = theirs.mapDesc(top.changes, true);
+  theirs.iterChangedRanges((from, to, start, end) => {
+    top.isBuiltOn ||= start < end && !!top.changes.touchesRange(from, to);
+  });
   top.changes = top.changes.map(theirs);
   top.spans = mapSpans(top.spans, beneath);
   top.selection = top.selection.map(beneath);
   top.owed = top.owed?.composeDesc(beneath) ?? beneath;
+}
+
+/** Whether some changes take the rule from between two cells, or the end of a line from between two words. */
+function removesPartition(state: EditorState, changes: ChangeSet): boolean {
+  let removes = false;
+  const result = changes.apply(state.doc);
+  changes.iterChanges((from, to, start, end) => {
+    const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
+    const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
+    const joinsWords = start && start === end && /^\S\S$/.test(result.sliceString(start - 1, end + 1));
+    removes ||= joinsCells || (!!joinsWords && /[\t\n]/.test(gone));
+  });
+  return removes;
 }
 
 function adjoins(changes: ChangeDesc, top: Entry): boolean {

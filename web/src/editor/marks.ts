@@ -41,12 +41,15 @@ class Layer {
 export const authorship = new Layer();
 /** The user's own text that some admin has yet to see. */
 export const provisional = new Layer();
-export const [unsaved, threads, cursors] = [new Layer(), new Layer(), new Layer()];
-const collided = new Layer();
+/** Each comment's stretch. Thousands can overlap, so what is drawn is `commented`, in which none do. */
+export const threads = new Layer();
+export const [unsaved, cursors] = [new Layer(), new Layer()];
+const [commented, collided] = [new Layer(), new Layer()];
 
 export const layers = [
   authorship.field,
-  [provisional, unsaved, threads, cursors, collided].map(({ field, drawn }) => [field, drawn]),
+  threads.field,
+  [provisional, unsaved, commented, cursors, collided].map(({ field, drawn }) => [field, drawn]),
 ];
 
 export function describeReach({ holders, awaited, left_at_hub }: Reach): string {
@@ -74,16 +77,26 @@ export function drawMarks(marks: Marks, locate: (points: number) => number, doss
     written.push(...stretch(from, to, { class: `written ${tint(key)} ${state}`, attributes }));
     from = to;
   }
-  const commented = marks.threads.flatMap(({ id, from, to }) =>
-    stretch(from, to, { class: "commented", id }),
-  );
+  const subjects = marks.threads.flatMap(({ id, from, to }) => stretch(from, to, { id }));
   const present = marks.cursors.flatMap(({ key, anchor, head }) => [
     ...stretch(Math.min(anchor, head), Math.max(anchor, head), { class: `selected ${tint(key)}` }),
     Decoration.widget({ widget: new Caret(key, nameOf(dossier.person(key))), side: -1 }).range(
       locate(head),
     ),
   ]);
-  return [authorship.of(written), provisional.of(own), threads.of(commented), cursors.of(present)];
+  return [authorship.of(written), provisional.of(own), threads.of(subjects), commented.of(union(subjects)), cursors.of(present)];
+}
+
+const commentedMark = Decoration.mark({ class: "commented" });
+
+function union(subjects: Range<Decoration>[]): Range<Decoration>[] {
+  const joined: { from: number; to: number }[] = [];
+  for (const { from, to } of subjects.toSorted((one, other) => one.from - other.from)) {
+    const last = joined.at(-1);
+    if (last && from < last.to) last.to = Math.max(last.to, to);
+    else joined.push({ from, to });
+  }
+  return joined.map(({ from, to }) => commentedMark.range(from, to));
 }
 
 /**

@@ -3,7 +3,7 @@
 // CodeMirror takes a line to be one column of text, but the cells of a row wrap side by side.
 
 import { EditorSelection, EditorState, type Extension } from "@codemirror/state";
-import { type Command, Direction, EditorView, keymap } from "@codemirror/view";
+import { type Command, EditorView, keymap } from "@codemirror/view";
 import { cellsOf } from "./tables";
 
 interface Point {
@@ -20,9 +20,7 @@ function positionInRow(view: EditorView, { x, y }: Point): number | undefined {
   if (!cells || !row) return;
 
   const { left, width } = row.getBoundingClientRect();
-  const fromLeft = clamp(Math.floor(((x - left) / width) * cells.length), 0, cells.length - 1);
-  const isReversed = view.textDirectionAt(line.from) === Direction.RTL;
-  const column = isReversed ? cells.length - 1 - fromLeft : fromLeft;
+  const column = clamp(Math.floor(((x - left) / width) * cells.length), 0, cells.length - 1);
   const { from, to } = cells[column];
   const box = row.querySelectorAll(".cell")[column]?.getBoundingClientRect();
   const caret =

@@ -7,6 +7,8 @@ import { command, currentLine, formatting } from "./commands";
 import { styleOf, styleSpan } from "./state";
 
 const ROW: Style = { kind: "row" };
+/** A row is drawn whole, so a longer one is shown as a plain paragraph, or it could freeze the page. */
+const LONGEST_ROW_UNITS = 200_000;
 const NEW_TABLE = { rows: 3, cells: 3 };
 
 interface Cell {
@@ -23,7 +25,7 @@ interface Place {
 
 /** The cells of a line, if it is a row. */
 export function cellsOf(state: EditorState, line: Line): Cell[] | undefined {
-  if (styleOf(state, line).kind !== "row") return;
+  if (styleOf(state, line).kind !== "row" || line.length > LONGEST_ROW_UNITS) return;
   let from = line.from;
   const texts = line.text.split("\t", MOST_CELLS + 1);
   const cells = texts.map(({ length }) => ({ from, to: (from += length + 1) - 1 }));

@@ -1,12 +1,15 @@
 // Getting an exhibit's bytes, and telling what they are.
 
+import { startOf } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
+import { address } from "../peer/routes";
 
 /** The peer refuses more. */
 export const LARGEST_BYTES = 16 * 2 ** 30;
 /** A larger file is fetched only when the user asks, and is saved and not shown. */
 export const PREVIEW_BYTES = 100 * 2 ** 20;
 
+const SIGNATURE_BYTES = 12;
 /** The only kinds that are shown, by how they begin. A drawing in SVG could hold a script. */
 const SIGNATURES = {
   "image/png": /^\x89PNG\r\n\x1a\n/,
@@ -23,9 +26,15 @@ export async function contentOf(dossier: Dossier, exhibit: string): Promise<Blob
   return content.slice(0, content.size, await typeOf(content));
 }
 
+/** The type of an exhibit that is on this laptop, without reading all of it. */
+export async function typeOfHeld({ id: dossier }: Dossier, exhibit: string): Promise<string> {
+  const path = address("dossiers/{dossier}/exhibits/{exhibit}/content", { dossier, exhibit });
+  return typeOf(await startOf(path, SIGNATURE_BYTES));
+}
+
 /** The type of a file by its first bytes, if it is a kind that is shown. */
 export async function typeOf(content: Blob): Promise<string> {
-  const start = String.fromCharCode(...new Uint8Array(await content.slice(0, 12).arrayBuffer()));
+  const start = String.fromCharCode(...new Uint8Array(await content.slice(0, SIGNATURE_BYTES).arrayBuffer()));
   const [type] = Object.entries(SIGNATURES).find(([, signature]) => signature.test(start)) ?? [];
   return type ?? "application/octet-stream";
 }

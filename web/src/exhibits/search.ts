@@ -6,7 +6,7 @@ import { useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Exhibit } from "../peer/types";
 import { contains, fold, fromWholeWord, toWholeWord } from "../words";
-import { contentOf, PREVIEW_BYTES } from "./files";
+import { contentOf, PREVIEW_BYTES, typeOfHeld } from "./files";
 
 /** A file that takes longer to read is passed over. */
 const PATIENCE_MS = 20_000;
@@ -18,8 +18,8 @@ type PageText = { text: string; folded: string };
 /** A passage on a page, or with no page the exhibit's name. */
 type Hit = { exhibit: Exhibit; page?: number; passage: string };
 
-/** By the id of the exhibit, whose bytes never change. */
-const texts = new Map<string, PageText[]>();
+/** By the id of the exhibit, whose bytes never change. One that is no PDF has null. */
+const texts = new Map<string, PageText[] | null>();
 
 export function useExhibitSearch(dossier: Dossier, words: string, mostHits: number) {
   const isWanted = words !== "";
@@ -28,21 +28,23 @@ export function useExhibitSearch(dossier: Dossier, words: string, mostHits: numb
     return exhibits.filter(({ deleted }) => !deleted);
   }, []);
   const exhibits = listed.value ?? [];
-  const pdfs = exhibits.filter(({ name }) => /\.pdf( \(\d+\))?$/i.test(name));
-  const next = pdfs.find(({ id, here, bytes }) => here && bytes <= PREVIEW_BYTES && !texts.has(id));
+  const next = exhibits.find(({ id, here }) => here && !texts.has(id));
   useAnswer(async () => {
-    if (isWanted && next) texts.set(next.id, await readPages(dossier, next.id).catch(() => []));
+    if (isWanted && next) texts.set(next.id, await readPages(dossier, next).catch(() => []));
   }, [isWanted, next?.id]);
   const hits = useMemo(
     () => (isWanted ? exhibits.flatMap((it) => hitsIn(it, words)).slice(0, mostHits) : []),
     [words, listed.value, next?.id],
   );
-  const unread = pdfs.filter(({ id }) => !texts.get(id)?.some(({ text }) => text)).length;
-  return { hits, unread, isReading: listed.isStale || !!next };
+  // Anyone can rename an exhibit, so a name is trusted only to say that a file may be a PDF.
+  const isPdf = ({ id, name }: Exhibit) => texts.get(id) || /\.pdf( \(\d+\))?$/i.test(name);
+  const unread = exhibits.filter((it) => isPdf(it) && !texts.get(it.id)?.some(({ text }) => text));
+  const unknown = exhibits.filter((it) => !isPdf(it) && !it.here).length;
+  return { hits, unread: unread.length, unknown, isReading: listed.isStale || !!next };
 }
 
 function hitsIn(exhibit: Exhibit, words: string): Hit[] {
-  const wanted = fold(words).replace(/\s+/g, " ");
+  const wanted = fold(words);
   const onPages = (texts.get(exhibit.id) ?? []).flatMap(({ text, folded }, index) => {
     const at = folded.indexOf(wanted);
     if (at < 0) return [];
@@ -53,8 +55,10 @@ function hitsIn(exhibit: Exhibit, words: string): Hit[] {
   return contains(exhibit.name, words) ? [{ exhibit, passage: exhibit.name }, ...onPages] : onPages;
 }
 
-async function readPages(dossier: Dossier, exhibit: string): Promise<PageText[]> {
-  const pdf = new (await import("./pdf")).Pdf(await contentOf(dossier, exhibit));
+async function readPages(dossier: Dossier, { id, bytes }: Exhibit): Promise<PageText[] | null> {
+  if ((await typeOfHeld(dossier, id)) !== "application/pdf") return null;
+  if (bytes > PREVIEW_BYTES) return [];
+  const pdf = new (await import("./pdf")).Pdf(await contentOf(dossier, id));
   const read = async () => {
     const pages = [];
     for (let number = 1; number <= (await pdf.pages()); number++) {

@@ -12,6 +12,7 @@ import {
   safeAddress,
   type Style,
 } from "../format/styles";
+import { DIRECTION_MARKS } from "../text/direction";
 
 export interface Run {
   text: string;
@@ -124,9 +125,13 @@ export function withoutNotes(paragraphs: Paragraph[]) {
   return { body, notes };
 }
 
-/** Neither XML nor paper can carry control characters, so each becomes Unicode's picture of it. */
+/**
+ * Neither XML nor paper can carry control characters, so each becomes Unicode's picture of it. Marks of
+ * direction are left out, so that figures stand in the order that they had on screen.
+ */
 export function visible(text: string): string {
   return text
+    .replace(DIRECTION_MARKS, "")
     .replace(/[\0-\x08\x0b-\x1f]/g, (char) => String.fromCharCode(0x2400 + char.charCodeAt(0)))
     .replace(/[\ufffe\uffff]/g, "\ufffd");
 }

@@ -53,6 +53,22 @@ export class Problem extends Error {
 
 /** Answers with JSON, a file or nothing, as the route's description says. */
 export async function request<T>(method: "GET" | "POST", path: string, body?: unknown): Promise<T> {
+  const response = await send(method, path, body);
+  const isJson = response.headers.get("content-type") === "application/json";
+  return isJson ? response.json() : (response.blob() as Promise<T>);
+}
+
+/** At least so many bytes of a file, unless it is shorter. */
+export async function startOf(path: string, bytes: number): Promise<Blob> {
+  const reader = (await send("GET", path)).body!.getReader();
+  let start = new Blob();
+  for (let part; start.size < bytes && (part = (await reader.read()).value); )
+    start = new Blob([start, part]);
+  await reader.cancel();
+  return start;
+}
+
+async function send(method: string, path: string, body?: unknown): Promise<Response> {
   const isFile = body instanceof Blob;
   const response = await fetch(path, {
     method,
@@ -68,8 +84,7 @@ export async function request<T>(method: "GET" | "POST", path: string, body?: un
     const { kind, cause, hint }: Refusal = await response.json();
     throw new Problem(kind, cause, hint);
   }
-  const isJson = response.headers.get("content-type") === "application/json";
-  return isJson ? response.json() : (response.blob() as Promise<T>);
+  return response;
 }
 
 export function get<R extends Route<"get">>(

@@ -6,6 +6,7 @@ import { useAction, useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Choose, Collision, Collisions as Listing, Person } from "../peer/types";
 import { contrast } from "../text/contrast";
+import { dotted } from "../text/direction";
 import { count, listOf, nameOf } from "../words";
 import type { Within } from "./Shell";
 
@@ -140,7 +141,7 @@ function settle({ dossier, surface }: Props, request: Choose): Promise<unknown> 
 function Words({ text, others }: { text: string; others: string[] }) {
   if (!text.trim()) return <mark class="nothing">deleted</mark>;
   return contrast(text, others).map((part) =>
-    part.differs ? <mark>{abridge(part.text)}</mark> : abridge(part.text),
+    part.differs ? <mark>{dotted(abridge(part.text))}</mark> : dotted(abridge(part.text)),
   );
 }
 

@@ -14,6 +14,7 @@ import { Avatar, Name } from "../parts/Name";
 import type { Document } from "../peer/types";
 import { route } from "../route";
 import { Outbox } from "../text/outbox";
+import { strandedIn } from "../text/stranded";
 import { count, listOf, tint } from "../words";
 import { Collisions, useCollisions } from "./Collisions";
 import { Comments } from "./Comments";
@@ -22,6 +23,7 @@ import { deleteDocument, Gone, renameDocument } from "./Filing";
 import { FormatBar } from "./FormatBar";
 import { Outline } from "./Outline";
 import type { Within } from "./Shell";
+import { Stranded } from "./Stranded";
 
 export interface AtDesk extends Within {
   editor: Editor;
@@ -93,6 +95,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       </header>
       {isOpen && dossier.canEdit.value && <FormatBar dossier={dossier} editor={editor} />}
       {isGone && <Gone dossier={dossier} document={id} />}
+      <Stranded document={id} />
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       {editor && !isOpen && editor.writer.obstacle.value && !isGone && (
         <div class="page">
@@ -219,6 +222,8 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   }
   if (!editor.isOpen.value || !dossier.status.value) return ["waiting", "Opening…"];
   if (editor.writer.isSaving.value) return ["waiting", "Saving…"];
+  if (strandedIn(editor.document).length)
+    return ["unsaved", "Some of your typing is not saved. It is shown above the text."];
   if (dossier.isRemoved.value) return ["waiting", "Your copy stops here"];
   if (!dossier.status.value.complete)
     return ["waiting", "Still arriving. You can write once it is all here."];

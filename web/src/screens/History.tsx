@@ -64,7 +64,11 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
               choices={[
                 [
                   "Name the latest version…",
-                  () => openDialog("Name the latest version", <NameVersion dossier={dossier} />),
+                  () => {
+                    // What is named must be what is on screen, whatever has arrived since.
+                    setVersion(latest);
+                    openDialog("Name the latest version", <NameVersion dossier={dossier} operations={latest} />);
+                  },
                 ],
                 version !== latest && [
                   "Restore this version…",
@@ -77,7 +81,7 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
                 !!named && [
                   "Remove its name",
                   () =>
-                    dossier.post("versions", { unname: named.name }).then(
+                    dossier.post("versions", { unname: named.id }).then(
                       () => setVersion(latest),
                       ({ message }) => (dossier.notices.message.value = message),
                     ),

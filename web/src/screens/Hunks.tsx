@@ -2,6 +2,7 @@
 
 import { exhibitAt, parseStyle } from "../format/styles";
 import type { Comparison, Reformatted, Run } from "../peer/types";
+import { dotted } from "../text/direction";
 import { listOf, nameOf } from "../words";
 import type { Within } from "./Shell";
 
@@ -21,7 +22,7 @@ export function Hunks({
       ))}
       {reformatted.map((change) => (
         <blockquote class="excerpt" dir="auto">
-          {change.text}
+          {dotted(change.text)}
           <small class="credit">{describe(change)}</small>
         </blockquote>
       ))}
@@ -57,7 +58,7 @@ function describe({ attribute, value }: Reformatted): string {
 
 /** Some text, with who is behind its being in only one of the two versions. */
 function Change({ dossier, run, isBackward }: Within & { run: Run; isBackward: boolean }) {
-  const { text, fate, author, deleted_by } = run;
+  const [{ fate, author, deleted_by }, text] = [run, dotted(run.text)];
   if (fate === "same") return <>{text}</>;
   const name = (key: string) => nameOf(dossier.person(key));
   const [writer, deleters] = [name(author!), listOf(deleted_by.map(name))];

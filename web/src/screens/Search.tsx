@@ -3,6 +3,7 @@ import { useExhibitSearch } from "../exhibits/search";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
+import { dotted } from "../text/direction";
 import { contains, count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
@@ -54,6 +55,11 @@ export function Search({ dossier }: Within) {
           or without text.
         </p>
       )}
+      {words && exhibits.unknown > 0 && !exhibits.isReading && (
+        <p class="soft">
+          Not searched, though it may be a PDF under another name: {count(exhibits.unknown, "exhibit")} that this laptop does not hold.
+        </p>
+      )}
       <ul class="cards hits">
         {titles.map(({ id, name }) => (
           <li>
@@ -68,9 +74,9 @@ export function Search({ dossier }: Within) {
             <a href={dossier.link("write", { document, at, length: [...text].length })}>
               <small>{nameOf(document)}</small>
               <span dir="auto">
-                {leadUp(before)}
-                <mark>{text}</mark>
-                {followOn(after)}
+                {leadUp(dotted(before))}
+                <mark>{dotted(text)}</mark>
+                {followOn(dotted(after))}
               </span>
             </a>
           </li>
@@ -81,7 +87,7 @@ export function Search({ dossier }: Within) {
               <small>
                 Comment by <Name person={author} /> in {nameOf(document)}
               </small>
-              <span dir="auto">{text}</span>
+              <span dir="auto">{dotted(text)}</span>
             </a>
           </li>
         ))}

@@ -6,6 +6,7 @@ import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { UnreadDocument } from "../peer/types";
+import { dotted } from "../text/direction";
 import { count, listOf, nameOf } from "../words";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
@@ -50,7 +51,7 @@ export function Unread({ dossier }: Within) {
       {documents.slice(0, shown).map((document) => (
         <article key={document.id} class="card" aria-label={document.name}>
           <Heading dossier={dossier} document={document} />
-          {!document.is_new && !document.is_deleted && (
+          {!document.is_new && (
             <Changes dossier={dossier} document={document.id} until={value!.version} />
           )}
           <Remarks dossier={dossier} document={document} />
@@ -120,7 +121,7 @@ function Remarks({ dossier, document }: Within & { document: UnreadDocument }) {
           <a href={dossier.link("write", { document: document.id, at })}>
             {mentions_you ? "mentioned you" : "commented"}
           </a>
-          : <bdi>{text}</bdi>
+          : <bdi>{dotted(text)}</bdi>
         </p>
       ))}
     </>

@@ -50,11 +50,11 @@ export function VersionChoice({ dossier, label, value, latest, choose }: Choosin
   );
 }
 
-export function NameVersion({ dossier }: Within) {
+export function NameVersion({ dossier, operations }: Within & { operations: number }) {
   return (
     <Form
       action="Name it"
-      submit={({ name }) => dossier.post("versions", { name: name.trim() }).then(closeDialog)}
+      submit={({ name }) => dossier.post("versions", { label: { name: name.trim(), operations } }).then(closeDialog)}
       cancel={closeDialog}
     >
       <Field label="Name" hint="Everyone can then read every document exactly as you see it now.">

@@ -5,16 +5,20 @@
 
 import { signal } from "@preact/signals";
 import type { Formats, Moment, Step } from "../peer/types";
-import { passagesOf } from "./passages";
+import { type Passage, wordsOf } from "./passages";
+import { strandedIn } from "./stranded";
 
 /** Changes whenever an outbox is let go, so that a list of documents is drawn afresh. */
 const releases = signal(0);
 
 export interface Unconfirmed {
-  version: Moment;
+  /** Absent if the text was between two of the peer's versions. */
+  version?: Moment;
   edits: Step[][];
   /** What each of the edits formats, if anything. */
   formats?: (Formats | undefined | null)[];
+  /** The same edits, for when the peer does not know the version. */
+  passages?: Passage[];
 }
 
 export class Outbox {
@@ -41,13 +45,14 @@ export class Outbox {
 
   static isLeftIn(document: string): boolean {
     void releases.value;
-    return namesFor(document).length > 0;
+    return namesFor(document).length > 0 || strandedIn(document).length > 0;
   }
 
   /** What has been typed into a document in any window, and is still not saved. */
   static unsavedIn(document: string): string[] {
-    const passages = namesFor(document).flatMap((name) => passagesOf(read(name)?.edits ?? []));
-    return passages.map(({ insert }) => insert);
+    const waiting = namesFor(document).flatMap((name) => wordsOf(read(name)?.edits ?? []));
+    const stranded = strandedIn(document).flatMap(([, { changes }]) => changes);
+    return [...waiting, ...stranded.map(({ insert }) => insert).filter((words) => words)];
   }
 
   release() {

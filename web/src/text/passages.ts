@@ -1,12 +1,74 @@
-// What was typed, worked out from the edits alone, for when the text that they were made on is gone.
+// Unsaved typing, together with the sentences that it was typed in. A position means nothing once the
+// text under it has gone, so such typing is saved only where its own sentence is found again.
 
+import { ChangeSet, type Text } from "@codemirror/state";
+import { type Formatting, shiftSpans, type Span } from "../format/formatting";
 import type { Step } from "../peer/types";
+import { textOf } from "./units";
 
-/** The text that some edits leave behind, as insertions: their own mistakes are rubbed out. */
-export function passagesOf(edits: Step[][]): Step[] {
-  const passages: { at: number; chars: string[] }[] = [];
+/** So much is looked at on either side of a change for the ends of its sentence. */
+const CONTEXT_UNITS = 1000;
+/** Matches where one sentence or paragraph has ended, before the space that follows it. */
+const ENDS = /(?<=[.!?。])(?=\s)|(?=\n)/g;
+
+export interface Passage {
+  /** Whole sentences, as they were before the typing. */
+  was: string;
+  /** Where they began. */
+  at: number;
+  /** What was done to them, in ascending order. Positions count UTF-16 units of `was`. */
+  changes: { from: number; to: number; insert: string }[];
+  /** The formatting of what was inserted, by slot of the text that results. */
+  spans: Span[];
+}
+
+/** The passages of some changes to a text. The formatting is that of the text which they lead to. */
+export function passagesOf(text: Text, changes: ChangeSet, formatting: Formatting): Passage[] {
+  const passages: Passage[] = [];
+  let newStart = 0;
+  changes.iterChanges((from, to, newFrom, newTo, inserted) => {
+    const [start, end] = sentencesAround(text, from, to);
+    let passage = passages.at(-1);
+    if (!passage || start > passage.at + passage.was.length) {
+      passages.push((passage = { was: "", at: start, changes: [], spans: [] }));
+      newStart = newFrom - (from - start);
+    }
+    const { at } = passage;
+    passage.was = text.sliceString(at, end);
+    passage.changes.push({ from: from - at, to: to - at, insert: inserted.toString() });
+    const spans = formatting.spans(newFrom + 1, newTo + 1).filter(({ value }) => value);
+    for (const span of shiftSpans(spans, -newStart)) passage.spans.push(span);
+  });
+  return passages;
+}
+
+/** The passage at its place in another text, if its sentences are there whole, and only once. */
+export function relocate(passage: Passage, text: string): Passage | undefined {
+  const { was } = passage;
+  if (!was) return text ? undefined : { ...passage, at: 0 };
+  const isEnd = (at: number) =>
+    !at || at === text.length || /^.\n|^[.!?。]\s/s.test(text.slice(at - 1, at + 1));
+  const isStart = (at: number) => isEnd(at) || (/\s/.test(text[at - 1]) && isEnd(at - 1));
+  const places: number[] = [];
+  for (let at = -1; places.length < 2 && (at = text.indexOf(was, at + 1)) >= 0; )
+    if (isStart(at) && isEnd(at + was.length)) places.push(at);
+  return places.length === 1 ? { ...passage, at: places[0] } : undefined;
+}
+
+/** One edit that makes the changes of some passages to a text of this length. */
+export function editOf(passages: Passage[], length: number): [ChangeSet, Span[]] {
+  const specs = passages.flatMap(({ at, changes }) =>
+    changes.map(({ from, to, insert }) => ({ from: at + from, to: at + to, insert: textOf(insert) })),
+  );
+  const changes = ChangeSet.of(specs, length);
+  return [changes, passages.flatMap(({ at, spans }) => shiftSpans(spans, changes.mapPos(at, -1)))];
+}
+
+/** The words that some edits leave behind, for when not even their sentences are known. */
+export function wordsOf(edits: Step[][]): string[] {
+  const typed: { at: number; chars: string[] }[] = [];
   for (const step of edits.flatMap((steps) => steps.toReversed())) {
-    const last = passages.at(-1);
+    const last = typed.at(-1);
     const offset = last ? step.at - last.at : -1;
     if (last && offset >= 0 && offset <= last.chars.length) {
       last.chars = [
@@ -15,10 +77,19 @@ export function passagesOf(edits: Step[][]): Step[] {
         ...last.chars.slice(offset + step.delete),
       ];
     } else {
-      passages.push({ at: step.at, chars: [...step.insert] });
+      typed.push({ at: step.at, chars: [...step.insert] });
     }
   }
-  return passages
-    .filter(({ chars }) => chars.length)
-    .map(({ at, chars }) => ({ at, delete: 0, insert: chars.join("") }));
+  return typed.map(({ chars }) => chars.join("")).filter((words) => words);
+}
+
+/** A range widened to whole sentences. Typing on a blank line goes with the sentence before it. */
+function sentencesAround(text: Text, from: number, to: number): [start: number, end: number] {
+  const before = text.sliceString(Math.max(0, from - CONTEXT_UNITS), from);
+  const earlier = [...before.trimEnd().matchAll(ENDS)].at(-1);
+  const start = from - before.length + (earlier ? earlier.index + 1 : 0);
+  const first = Math.max(0, to - 1);
+  const after = text.sliceString(first, to + CONTEXT_UNITS);
+  const later = [...after.matchAll(ENDS)].find(({ index }) => first + index >= to);
+  return [start, first + (later?.index ?? after.length)];
 }

@@ -4,7 +4,8 @@ import { ChangeSet, Text } from "@codemirror/state";
 import { Formatting, mapSpans, type Span } from "../format/formatting";
 import { toFormats, toSlot, toSpans } from "../format/wire";
 import type { Formats, Step } from "../peer/types";
-import { toChanges, toSteps, toUnits } from "./units";
+import { editOf, type Passage, passagesOf } from "./passages";
+import { difference, toChanges, toSteps, toUnits } from "./units";
 
 interface Edit {
   changes: ChangeSet;
@@ -50,6 +51,22 @@ export class Queue {
   get changes(): ChangeSet {
     const none = ChangeSet.empty(this.confirmed.length);
     return this.edits.reduce((all, edit) => all.compose(edit.changes), none);
+  }
+
+  get passages(): Passage[] {
+    return passagesOf(this.confirmed, this.changes, this.shownFormatting);
+  }
+
+  /**
+   * Puts some passages in place of all the edits, and `confirmed` in place of the peer's text. Returns
+   * what that does to the text on screen.
+   */
+  retype(passages: Passage[], typedOn: number, confirmed = this.confirmed): ChangeSet {
+    const { shown } = this;
+    this.edits = [];
+    this.rebase(difference(this.confirmed, confirmed));
+    if (passages.length) this.push(...editOf(passages, confirmed.length), typedOn);
+    return difference(shown, this.shown);
   }
 
   push(changes: ChangeSet, spans: readonly Span[], typedOn: number) {

@@ -8,9 +8,10 @@ import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
 import type { Formats, Marks, Moment, Reply } from "../peer/types";
 import type { Outbox } from "./outbox";
-import { passagesOf } from "./passages";
+import { type Passage, relocate, wordsOf } from "./passages";
 import { Queue } from "./queue";
-import { compose, difference, textOf, toPoints } from "./units";
+import { strand } from "./stranded";
+import { compose, textOf, toPoints } from "./units";
 
 /** So many steps are applied in a few milliseconds, after which keystrokes get their turn. */
 const STEPS_AT_ONCE = 48;
@@ -66,7 +67,7 @@ export class Writer {
   private lingering?: number;
 
   constructor(
-    place: { dossier: string; document: string },
+    private readonly place: { dossier: string; document: string },
     private readonly outbox: Outbox,
     private screen?: Screen,
     /** A version to open first, so that the screen is told of each change since. */
@@ -177,31 +178,64 @@ export class Writer {
     }
   }
 
-  private open({ text, saved, steps, formats }: Opening) {
+  private open({ text, saved, steps, formats, version: present }: Opening) {
     const first = textOf(text);
     const queue = new Queue(first, steps.length ? undefined : toFormatting(first, formats));
     this.queue = queue;
-    const { version, edits: kept = [], formats: keptFormats = [] } = this.outbox.read() ?? {};
+    const { version, edits = [], formats: keptFormats = [], passages } = this.outbox.read() ?? {};
     this.seen = version?.operations ?? 0;
-    // On a text that they were not made for, deletions could strike anything.
-    const edits =
-      typeof saved === "number" ? kept.slice(saved) : passagesOf(kept).map((step) => [step]);
-    const formatsOfEdits = typeof saved === "number" ? keptFormats.slice(saved) : [];
-    for (const [index, steps] of edits.entries())
-      queue.pushSteps(steps, formatsOfEdits[index], this.seen);
+    if (typeof saved === "number") {
+      for (let index = saved; index < edits.length; index++)
+        queue.pushSteps(edits[index], keptFormats[index], this.seen);
+    } else if (passages) {
+      queue.retype(this.findPlaces(passages, text), present.operations);
+    } else {
+      // An earlier release kept the edits alone, so nothing says where they belong.
+      for (const insert of wordsOf(edits))
+        strand(this.place.document, { was: "", changes: [{ from: 0, to: 0, insert }] });
+    }
     this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
   }
 
-  private reopen(queue: Queue, { text, saved }: Opening) {
+  private reopen(queue: Queue, { text, saved, version }: Opening) {
     queue.confirm(saved ?? 0);
     const theirs = textOf(text);
     // They differ only if the peer's home has been put back from a backup.
-    if (!theirs.eq(queue.confirmed)) this.applyChanges(difference(queue.confirmed, theirs));
+    if (theirs.eq(queue.confirmed)) return;
+    const changes = queue.retype(this.findPlaces(queue.passages, text), version.operations, theirs);
+    this.screen?.change(changes, queue.shownFormatting);
+  }
+
+  /** Those of some passages that have a place in a text. The others are stranded. */
+  private findPlaces(passages: Passage[], text: string): Passage[] {
+    const placed: Passage[] = [];
+    for (const passage of passages) {
+      const [found, last] = [relocate(passage, text), placed.at(-1)];
+      if (found && (!last || found.at >= last.at + last.was.length)) placed.push(found);
+      else strand(this.place.document, passage);
+    }
+    return placed;
+  }
+
+  /**
+   * Strands the typing in each sentence that an exclusion changes. It may be the rest of a figure whose
+   * start has just gone, and nothing would mark it, since it would be signed after the exclusion.
+   */
+  private strandTouchedBy(theirs: ChangeSet) {
+    const queue = this.queue!;
+    const { passages } = queue;
+    const touched = passages.filter(({ at, was }) => theirs.touchesRange(at, at + was.length));
+    if (!touched.length) return;
+    for (const passage of touched) strand(this.place.document, passage);
+    const others = passages.filter((it) => !touched.includes(it));
+    const changes = queue.retype(others, queue.first!.typedOn);
+    this.screen?.change(changes, queue.shownFormatting);
   }
 
   /** Applies the steps, and then any formats, which are those of the whole document. */
-  private async catchUp({ version, steps }: News, formats?: Formats) {
+  private async catchUp({ version, steps, changes_verdicts }: News, formats?: Formats) {
     const queue = this.queue!;
+    if (changes_verdicts && queue.length) this.strandTouchedBy(compose(queue.confirmed, steps));
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask();
       const theirs = compose(queue.confirmed, steps.slice(done, done + STEPS_AT_ONCE));
@@ -257,8 +291,9 @@ export class Writer {
     clearTimeout(this.keeping);
     this.keeping = undefined;
     const { queue, version } = this;
-    if (!queue || !version) return !queue;
-    const isKept = this.outbox.write({ version, edits: queue.steps, formats: queue.formats });
+    if (!queue) return true;
+    const { steps: edits, formats, passages } = queue;
+    const isKept = this.outbox.write({ version, edits, formats, passages });
     this.lacksRoom.value = !isKept;
     return isKept;
   };

@@ -17,6 +17,7 @@ mod news;
 mod own_work;
 mod presence;
 mod protocol;
+mod queue_history;
 mod receipts;
 mod resume;
 mod search;

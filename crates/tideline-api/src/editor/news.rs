@@ -1,8 +1,8 @@
 //! What has happened to a dossier since an editor was last told.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tideline_core::{Document, Dossier, Op, Update};
+use tideline_core::{Document, Dossier, Key, Op, Update, View};
 
 use super::{
     protocol::{Step, steps_between},
@@ -45,6 +45,15 @@ impl News {
         self.updates.as_ref().is_none_or(|updates| updates.iter().any(|it| it.permissions))
     }
 
+    /// Whether it excludes or restores any of one person's edits.
+    pub fn changes_verdicts_of(&self, dossier: &Dossier, who: Key) -> bool {
+        let Some(updates) = &self.updates else {
+            let then = view_after(dossier, self.since.0);
+            return authors_with_new_verdicts(dossier, &then).contains(&who);
+        };
+        updates.iter().any(|it| it.excluded.contains_key(&who) || it.restored.contains_key(&who))
+    }
+
     /// What it did to one document. `dossier` must be as it was after the last update.
     pub fn steps(&self, dossier: &Dossier, document: &Document) -> Vec<Step> {
         let Some(updates) = &self.updates else {
@@ -58,4 +67,10 @@ impl News {
         let changes = changes.filter(|change| change.document == document.id);
         changes.map(|it| Step { at: it.at, delete: it.delete, insert: it.insert.clone() }).collect()
     }
+}
+
+/// The authors of the edits that an earlier version held, and that count in it or now but not both.
+pub(super) fn authors_with_new_verdicts(dossier: &Dossier, then: &View) -> BTreeSet<Key> {
+    let firsts = then.edits_that_differ(&dossier.now()).into_iter().map(|piece| piece.first());
+    firsts.filter(|&op| then.holds(op)).map(|op| dossier.graph().author(op)).collect()
 }

@@ -9,6 +9,8 @@
 //!    permissions, nor past what the same person typed in another window.
 //! 5. Formatting travels with the edit that it belongs to, and both are saved or neither. The peer
 //!    [corrects](super::formats) the editor's formatting before it says anything more about the text.
+//! 6. Typing that is not saved yet is never moved past an exclusion in its own sentence, nor onto a
+//!    version that it was not typed on unless its sentence is there. The editor shows it as unsaved.
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Char, Op, View, graph::Graph};
@@ -72,9 +74,16 @@ pub(super) enum Reply {
         version: Moment,
         steps: Vec<Step>,
         formats: Formats,
+        /// Whether any edit that counted at the editor's version no longer does, or the reverse.
+        changes_verdicts: bool,
     },
     /// What others did. Each step applies to the result of the one before.
-    Steps { version: Moment, steps: Vec<Step> },
+    Steps {
+        version: Moment,
+        steps: Vec<Step>,
+        /// Whether some of this person's own edits have ceased to count, or count again.
+        changes_verdicts: bool,
+    },
     /// All the formatting within some ranges of slots, each given by its start and its end.
     Formats { ranges: Vec<[u32; 2]>, formats: Formats },
     /// The edit is durable.

@@ -1,5 +1,6 @@
 //! Which of an editor's unconfirmed edits were saved. The graph is the only record that is sure to
-//! be as durable as the edits themselves, so the answer is read from there.
+//! be as durable as the edits themselves, so the answer is read from there. Like edits
+//! from two windows are told apart by [the history of queues](super::queue_history).
 
 use tideline_core::{
     Char, Dossier, Edit, Key, Log, Op,
@@ -22,11 +23,13 @@ pub(super) fn recognize(
     (me, root): (Key, Char),
     since: Op,
     unconfirmed: &[Vec<Step>],
+    may_be_ours: impl Fn(Op) -> bool,
 ) -> (usize, Cut) {
     let graph = dossier.graph();
     let mut saved = 0;
     let mut version = graph.before(since);
-    let mut signed = own_ops(dossier, me, since).filter_map(|op| Stroke::of(dossier, root, op));
+    let strokes = own_ops(dossier, me, since).filter_map(|op| Stroke::of(dossier, root, op));
+    let mut signed = strokes.take_while(|stroke| may_be_ours(stroke.op));
     // An edit that only formats is known to be saved if a later one is. Otherwise it is sent again.
     for (index, steps) in unconfirmed.iter().enumerate().filter(|(_, steps)| !steps.is_empty()) {
         let Some(last) = take_edit(&mut signed, steps) else { break };
@@ -119,7 +122,7 @@ mod tests {
             author.replace(&splice, &step.insert).unwrap();
             author.seal().unwrap().commit();
         }
-        let (saved, version) = recognize(&dossier, (ann.key(), root), since, unconfirmed);
+        let (saved, version) = recognize(&dossier, (ann.key(), root), since, unconfirmed, |_| true);
         (saved, dossier.at(version).text(root))
     }
 

@@ -43,7 +43,7 @@ pub(super) async fn search(
     Query(Wanted { words }): Query<Wanted>,
 ) -> Result<Response, Problem> {
     let scan = move |dossier: &Dossier| {
-        let (view, wanted) = (dossier.now(), Vec::from_iter(words.chars().flat_map(fold)));
+        let (view, wanted) = (dossier.now(), letters_of(&words));
         let hits = view.documents().into_iter().flat_map(|document| {
             let text = chars_of(&view, document.root);
             Vec::from_iter(hits_in(&document.id.to_string(), &text, &wanted).take(HITS))
@@ -65,40 +65,65 @@ fn hits_in(document: &str, text: &[char], wanted: &[char]) -> impl Iterator<Item
 
 /// The positions of each stretch of a text that [folds](fold) to the wanted letters.
 fn places_in(text: &[char], wanted: &[char]) -> impl Iterator<Item = Range<usize>> {
-    let end_of_match = move |start: usize| {
-        let mut letters = (start..text.len()).flat_map(|at| fold(text[at]).map(move |it| (at, it)));
-        let mut last = None;
-        for &letter in wanted {
-            let (at, _) = letters.next().filter(|it| it.1 == letter)?;
-            // An accent that is a character of its own begins no match.
-            last = Some(at).filter(|_| last.is_some() || at == start);
-            last?;
-        }
-        let accents = text[last? + 1..].iter().take_while(|&&it| is_accent(it)).count();
-        Some(last? + 1 + accents)
-    };
-    (0..text.len()).filter_map(move |start| Some(start..end_of_match(start)?))
+    let (positions, letters) = folded(text.iter().copied());
+    let starts = 0..if wanted.is_empty() { 0 } else { letters.len() };
+    starts.filter(move |&start| letters[start..].starts_with(wanted)).map(move |start| {
+        let end = positions[start + wanted.len() - 1] + 1;
+        positions[start]..end + text[end..].iter().take_while(|&&it| is_accent(it)).count()
+    })
 }
 
-/// A character in lower case and without accents, and a curly quote as a straight one.
-fn fold(char: char) -> impl Iterator<Item = char> {
-    let ascii = char.is_ascii().then(|| char.to_ascii_lowercase());
-    let parts = ascii.is_none().then(|| char.nfd().flat_map(char::to_lowercase));
-    let plain = |letter| match letter {
-        'ø' => 'o',
-        'ł' => 'l',
-        'đ' => 'd',
-        'ς' => 'σ',
-        '‘' | '’' => '\'',
-        '“' | '”' => '"',
-        _ => letter,
-    };
-    ascii.into_iter().chain(parts.into_iter().flatten().filter(|&it| !is_accent(it)).map(plain))
+fn letters_of(words: &str) -> Vec<char> {
+    folded(words.chars()).1
+}
+
+/// The letters that a text folds to, with one space for several, after the position of each.
+fn folded(text: impl Iterator<Item = char>) -> (Vec<usize>, Vec<char>) {
+    let (mut positions, mut letters) = (Vec::new(), Vec::new());
+    for (at, char) in text.enumerate() {
+        fold(char, |letter| {
+            if letter != ' ' || letters.last() != Some(&' ') {
+                positions.push(at);
+                letters.push(letter);
+            }
+        });
+    }
+    (positions, letters)
+}
+
+/// Gives the plain letters that someone would type for a character, which are none if it takes no room.
+fn fold(char: char, mut give: impl FnMut(char)) {
+    if char.is_ascii_graphic() {
+        return give(char.to_ascii_lowercase());
+    }
+    for letter in char.nfkd().flat_map(char::to_lowercase) {
+        match letter {
+            'ø' => give('o'),
+            'ł' => give('l'),
+            'đ' => give('d'),
+            'ς' => give('σ'),
+            'ß' => "ss".chars().for_each(&mut give),
+            'æ' => "ae".chars().for_each(&mut give),
+            'œ' => "oe".chars().for_each(&mut give),
+            '‘' | '’' => give('\''),
+            '“' | '”' => give('"'),
+            '\u{2010}'..='\u{2015}' | '\u{2212}' => give('-'),
+            _ if is_accent(letter) || is_invisible(letter) => {}
+            _ if letter.is_whitespace() => give(' '),
+            _ => give(letter),
+        }
+    }
 }
 
 /// Whether a mark is one that Latin, Greek and Cyrillic letters take. Those of other scripts are vowels.
 fn is_accent(char: char) -> bool {
     matches!(char, '\u{300}'..='\u{36f}')
+}
+
+/// Soft hyphens, spaces of no width, and marks of direction.
+fn is_invisible(char: char) -> bool {
+    matches!(char, '\u{ad}' | '\u{61c}' | '\u{2060}' | '\u{feff}')
+        || matches!(char, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 #[cfg(test)]
@@ -109,12 +134,21 @@ mod tests {
     fn a_search_forgives_case_and_accents_and_keeps_positions_true() {
         let text = Vec::from_iter("Café, CAFE\u{301}, cafe in Łódź. O’Neil".chars());
         let find = |words: &str| {
-            let wanted = Vec::from_iter(words.chars().flat_map(fold));
+            let wanted = letters_of(words);
             Vec::from_iter(places_in(&text, &wanted).map(|it| (it.start, it.end)))
         };
         assert_eq!(find("cafè"), [(0, 4), (6, 11), (13, 17)]);
         assert_eq!(find(", "), [(4, 6), (11, 13)]);
         assert_eq!(find("lodz. o'n"), [(21, 30)]);
         assert_eq!(find(""), []);
+    }
+
+    #[test]
+    fn a_search_forgives_the_spaces_hyphens_and_ligatures_of_typesetting() {
+        let text =
+            Vec::from_iter("s.\u{a0} 12 in\u{ad}dem\u{200b}nity\nnon\u{2011}\u{fb01}nal".chars());
+        for words in ["s. 12", "indemnity non-final", "inal", "non-f"] {
+            assert_eq!(places_in(&text, &letters_of(words)).count(), 1, "{words}");
+        }
     }
 }

@@ -11,6 +11,7 @@ use std::{
 
 use tideline_core::{Char, Document, Dossier, Key, Op, Replaced, Revision, Role, Spans};
 use tideline_node::{Event, unix_seconds};
+use tideline_store::Records;
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
 use super::{
@@ -19,9 +20,10 @@ use super::{
     find_document,
     formats::Told,
     marks::{Marks, Scene},
-    news::News,
+    news::{News, authors_with_new_verdicts},
     presence::Company,
     protocol::{Moment, Reply, Request, Step, steps_between},
+    queue_history::{QueueHistory, next_seq},
     resume,
     watching::Watching,
 };
@@ -67,6 +69,11 @@ pub(super) struct Session {
     document: Document,
     writers: Writers,
     turn: Turn,
+    /// The name of the editor's queue of edits.
+    queue: String,
+    records: Records,
+    /// Where this person's log ended after the last save here. If it still does, no other has signed.
+    saved_up_to: Option<u32>,
     events: Receiver<Event>,
     news: News,
     sent: Sent,
@@ -92,6 +99,9 @@ impl Session {
             document: find_document(&desk.dossier().now(), document)?,
             writers,
             turn: Turn::default(),
+            queue: String::new(),
+            records: desk.open.records(),
+            saved_up_to: None,
             events: desk.open.watch(),
             news: News::after(desk.dossier()),
             sent: Sent::default(),
@@ -121,7 +131,8 @@ impl Session {
         }
         match request {
             Some(Request::Open { writer, version, unconfirmed }) => {
-                self.turn = self.writers.take_turn(writer);
+                self.turn = self.writers.take_turn(writer.clone());
+                self.queue = writer;
                 Handled::Opening(desk.dossier().clone().into(), version, unconfirmed)
             }
             Some(Request::Edit { base, steps, formats, typed_on }) => {
@@ -146,15 +157,20 @@ impl Session {
         }
         let (steps, own) = (news.steps(dossier, &self.document), (self.me, self.document.root));
         self.told.iter_mut().for_each(|told| told.note_steps(steps.iter()));
+        let changes_verdicts = news.changes_verdicts_of(dossier, self.me);
         if news.may_change_permissions() || resume::has_typed(dossier, own, news.since) {
-            return Some(Reply::Steps { version: self.start_afresh(dossier), steps });
+            return Some(Reply::Steps {
+                version: self.start_afresh(dossier),
+                steps,
+                changes_verdicts,
+            });
         }
         if steps.is_empty() {
             return None;
         }
         self.sent.add(&steps, dossier.graph().end().0);
         self.has_new_text = true;
-        Some(Reply::Steps { version: Moment::now(dossier.graph()), steps })
+        Some(Reply::Steps { version: Moment::now(dossier.graph()), steps, changes_verdicts })
     }
 
     /// A copy of the dossier for [`Session::tell_formats`], if the editor's formatting may be wrong.
@@ -178,13 +194,17 @@ impl Session {
         let (graph, root) = (dossier.graph(), self.document.root);
         let (saved, then) = match from.and_then(|it| it.locate(graph, self.set_aside)) {
             Some(since) if since < graph.end() => {
+                let queues = QueueHistory::load(&self.records);
+                let may_be_ours = |op| queues.may_be_from(&self.queue, graph, op);
                 let (saved, version) =
-                    resume::recognize(dossier, (self.me, root), since, unconfirmed);
+                    resume::recognize(dossier, (self.me, root), since, unconfirmed, may_be_ours);
                 (Some(saved), Some(dossier.at(version)))
             }
             present => (present.map(|_| 0), None),
         };
         let steps = then.as_ref().map(|then| steps_between(then, &dossier.now(), root));
+        let changes_verdicts =
+            then.as_ref().is_some_and(|then| !authors_with_new_verdicts(dossier, then).is_empty());
         let (told, formats) = Told::everything(dossier, root);
         self.told = Some(told);
         Reply::Opened {
@@ -193,6 +213,7 @@ impl Session {
             version: self.start_afresh(dossier),
             steps: steps.unwrap_or_default(),
             formats,
+            changes_verdicts,
         }
     }
 
@@ -251,12 +272,17 @@ impl Session {
             |length: u32, it: &Replaced| (length + it.inserted).saturating_sub(it.deleted);
         let slots = 1 + replaced.iter().fold(desk.dossier().length(root), lengthen);
         formats.spans.iter_mut().for_each(|span| span.slots.end = span.slots.end.min(slots));
+        let seq = next_seq(graph, self.me);
+        if self.saved_up_to != Some(seq) {
+            QueueHistory::load(&self.records).begin_stretch(&self.records, &self.queue, seq);
+        }
         desk.sign(|author| {
             watched_since.iter().for_each(|&op| author.recorder().watched_since(op));
             seen.iter().for_each(|seen| author.recorder().limit_to(seen));
             author.revise(&[Revision::Replace { root, replacements }])?;
             author.format(root, &replaced, &formats)
         })?;
+        self.saved_up_to = Some(next_seq(desk.dossier().graph(), self.me));
         if let Some(told) = &mut self.told {
             told.note_steps(steps.iter().rev());
             told.note_formats(&formats);

@@ -38,7 +38,7 @@ pub(super) struct Unread {
 struct UnreadDocument {
     id: String,
     name: String,
-    /// Whether this person has never marked it as read, and did not make it.
+    /// Whether this person has never marked it as read while it was listed, and did not make it.
     is_new: bool,
     /// Whether it is no longer listed.
     is_deleted: bool,
@@ -48,7 +48,7 @@ struct UnreadDocument {
     authors: Vec<Person>,
     /// Those whose work in it has ceased to count.
     excluded: Vec<Person>,
-    /// The new comments and replies, with those that mention this person first.
+    /// The new or reworded comments and replies, with those that mention this person first.
     remarks: Vec<UnreadRemark>,
 }
 
@@ -75,8 +75,8 @@ pub(super) struct MarkRead {
 struct Activity {
     authors: BTreeSet<Key>,
     excluded: BTreeSet<Key>,
-    /// The first of the new remarks, each with the character at which its thread begins.
-    remarks: Vec<(Op, Char)>,
+    /// The new and the reworded remarks, each with the character at which its thread begins.
+    remarks: BTreeSet<(Op, Char)>,
 }
 
 /// The documents that have changed since they were last marked as read.
@@ -170,14 +170,18 @@ fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<C
     let mut activities = BTreeMap::<Char, Activity>::new();
     for piece in then.edits_that_differ(now) {
         let (op, author) = (piece.first(), graph.author(piece.first()));
-        let (thread, counts) = (threads.get(&op).copied(), now.counts(op));
+        let remark = match piece.effect() {
+            Effect::Edit(&Edit::Set { setting: Setting::Remark(reworded, _), .. }) => reworded,
+            _ => op,
+        };
+        let (thread, counts) = (threads.get(&remark).copied(), now.counts(op));
         if counts && author == me && !then.holds(op) {
             continue;
         }
         for char in chars_touched(graph, &piece).into_iter().chain(thread) {
             let activity = activities.entry(dossier.root_of(char)).or_default();
             if counts { &mut activity.authors } else { &mut activity.excluded }.insert(author);
-            activity.remarks.extend(thread.map(|first| (op, first)));
+            activity.remarks.extend(thread.map(|first| (remark, first)));
         }
     }
     activities
@@ -227,7 +231,7 @@ fn describe(
     Some(UnreadDocument {
         id: graph.id(made).to_string(),
         name: name.into(),
-        is_new: !then.holds(made),
+        is_new: !was_listed,
         is_deleted: !is_listed,
         former_name: (was_listed && former_name != name).then(|| former_name.into()),
         authors: people(activity.authors),

@@ -9,7 +9,10 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::{Char, Dossier, Edit, Op, Replaced, Revision, Setting, Spans, View};
+use tideline_core::{
+    Char, Dossier, Edit, Key, Log, Op, Replaced, Revision, Setting, Spans, View,
+    graph::{Effect, Piece},
+};
 use utoipa::ToSchema;
 
 use super::{claimed_times::ClaimedTimes, find_document, view_after};
@@ -34,7 +37,9 @@ pub(super) struct NamedVersion {
 pub(super) enum Versioning {
     /// Gives the present version this name.
     Name(String),
-    /// Takes this name away. The version stays in the history.
+    /// Gives a name to what this peer showed when it held so many operations, or fails if it cannot.
+    Label { name: String, operations: u32 },
+    /// Takes away the name of the version with this id or name. The version stays in the history.
     Unname(String),
     /// Makes a document read as it did, by new edits. Later versions stay in the history.
     Restore { document: String, version: String },
@@ -98,27 +103,17 @@ pub(super) async fn change(
         })?;
         Ok(Json(desk.signed(first)))
     };
-    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier), sign).await
+    let me = service.peer.key();
+    service.plan_and_sign(&dossier, move |dossier| request.plan(dossier, me), sign).await
 }
 
 impl Versioning {
-    fn plan(self, dossier: &Dossier) -> Result<Plan, Problem> {
-        let (graph, view) = (dossier.graph(), dossier.now());
-        let is_taken = |name: &str| view.named_versions().any(|it| it.1 == name);
+    fn plan(self, dossier: &Dossier, me: Key) -> Result<Plan, Problem> {
+        let view = dossier.now();
         match self {
-            Self::Name(name) if is_taken(&name) => {
-                Err(Kind::Conflict.because("a version has that name already", "choose another"))
-            }
-            Self::Name(name) => {
-                lookup::new_name(&name)?;
-                let mut past = view.essentials().tips(graph);
-                past.retain(|&op| graph.entry_of(op).is_none());
-                Ok(Plan::Set(view.set(Setting::Version(name, true)), past))
-            }
-            Self::Unname(name) if is_taken(&name) => {
-                Ok(Plan::Set(view.set(Setting::Version(name, false)), Vec::new()))
-            }
-            Self::Unname(_) => Err(Kind::NotFound.because("no version has that name", "reload")),
+            Self::Name(name) => plan_naming(dossier, me, name, u32::MAX),
+            Self::Label { name, operations } => plan_naming(dossier, me, name, operations),
+            Self::Unname(typed) => plan_unnaming(&view, &typed),
             Self::Restore { document, version } => {
                 let root = find_document(&view, &document)?.root;
                 let (then, _) = find_version(dossier, &version)?;
@@ -132,6 +127,56 @@ impl Versioning {
                 Ok(Plan::Restore { root, revision, replaced, formats })
             }
         }
+    }
+}
+
+/// An edit whose history reads as the dossier did after so many operations.
+fn plan_naming(dossier: &Dossier, me: Key, name: String, operations: u32) -> Result<Plan, Problem> {
+    let (graph, now, shown) = (dossier.graph(), dossier.now(), view_after(dossier, operations));
+    lookup::new_name(&name)?;
+    if now.named_versions().any(|it| it.1 == name) {
+        return Err(Kind::Conflict.because("a version has that name already", "choose another"));
+    }
+    let mut past = shown.essentials().tips(graph);
+    past.retain(|&op| graph.entry_of(op).is_none());
+    let edit = now.set(Setting::Version(name, true));
+    if operations < graph.end().0 {
+        // Every edit follows its author's own, the latest permissions, and the setting that it replaces.
+        let logs = graph.branches().filter(|(_, it)| it.log == Log::Permissions || it.author == me);
+        let replaced = if let Edit::Set { replaces, .. } = edit { replaces } else { None };
+        let tips = logs.map(|(_, branch)| branch.tip()).chain(replaced).chain(past.clone());
+        if shown.edits_that_differ(&dossier.at(graph.history(tips))).iter().any(is_visible) {
+            let cause = "the documents have changed since that version was shown";
+            return Err(
+                Kind::Conflict.because(cause, "open the history again, and name what it shows")
+            );
+        }
+    }
+    Ok(Plan::Set(edit, past))
+}
+
+/// Whether a piece changes the text, formatting, name or listing of a document.
+fn is_visible(piece: &Piece) -> bool {
+    match piece.effect() {
+        Effect::Edit(Edit::Set { setting, .. }) => {
+            matches!(setting, Setting::DocumentName(..) | Setting::DocumentDeleted(..))
+        }
+        Effect::Edit(Edit::Format(_)) | Effect::NewDocument { .. } => true,
+        _ => piece.chars().next().is_some(),
+    }
+}
+
+/// Two people who were apart can have given one name to two versions. Each is unnamed by itself.
+fn plan_unnaming(view: &View, typed: &str) -> Result<Plan, Problem> {
+    let is_meant =
+        |&(op, name): &(Op, &str)| name == typed || view.graph().id(op).to_string() == typed;
+    match Vec::from_iter(view.named_versions().filter(is_meant))[..] {
+        [(op, name)] => {
+            let setting = Setting::Version(name.into(), false);
+            Ok(Plan::Set(Edit::Set { setting, replaces: Some(op) }, Vec::new()))
+        }
+        [] => Err(Kind::NotFound.because("no version has that name", "reload")),
+        _ => Err(Kind::Invalid.because("several versions have that name", "give the id of one")),
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a version shows: documents, comments and names.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use super::{View, catalogue::Subject, directory::number_namesakes};
 use crate::{Char, Edit, Key, Op, OpId, Setting, bits::stretches, graph::Effect};
@@ -208,14 +208,22 @@ impl<'a> View<'a> {
     }
 
     /// The names of versions, each after the edit whose [history](crate::graph::Graph::history) it names.
+    /// A name stands until a setting of the same name replaces it, so two versions can share one.
     pub fn named_versions(&self) -> impl Iterator<Item = (Op, &'a str)> {
-        let named = |op| match self.graph().piece(op).effect() {
-            Effect::Edit(Edit::Set { setting: Setting::Version(name, true), .. }) => {
-                Some((op, &**name))
+        let settings = Vec::from_iter(self.settings().of_versions().filter_map(|op| {
+            match self.graph().piece(op).effect() {
+                Effect::Edit(Edit::Set { setting: Setting::Version(name, names), replaces }) => {
+                    Some((op, &**name, *names, *replaces))
+                }
+                _ => None,
             }
-            _ => None,
-        };
-        self.settings().of_versions().filter_map(named)
+        }));
+        let replaced = BTreeSet::from_iter(
+            settings.iter().filter_map(|&(_, name, _, replaces)| Some((replaces?, name))),
+        );
+        let named =
+            settings.into_iter().filter_map(|(op, name, names, _)| names.then_some((op, name)));
+        named.filter(move |named| !replaced.contains(named))
     }
 
     /// The edit that gives a setting a new value in place of the one in force.

@@ -48,10 +48,10 @@ impl Settings {
             .map_while(|(subject, op)| matches!(subject, Subject::Hub(_)).then_some(op))
     }
 
-    /// The setting in force for each name that a version has ever had.
+    /// Every setting that gives a version a name or takes one away.
     pub fn of_versions(&self) -> impl Iterator<Item = Op> {
-        self.down_from(Subject::Version([u8::MAX; 32]))
-            .map_while(|(subject, op)| matches!(subject, Subject::Version(_)).then_some(op))
+        let [first, last] = [0, u8::MAX].map(|byte| Subject::Version([byte; 32]));
+        self.0.range((first, EARLIEST)..=(last, LATEST)).map(|&(_, (.., op))| op)
     }
 
     /// The id of each exhibit.

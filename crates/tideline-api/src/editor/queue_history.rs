@@ -1,0 +1,52 @@
+//! Which queue of edits signed each stretch of this person's log.
+//!
+//! Two windows can type the same key at the same place, and the graph does not say whose was saved.
+//! So before a queue signs, unless it was the last to, that is written down as durably as the edit.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Key, Log, Op, graph::Graph};
+use tideline_store::{Durability, Records};
+
+const RECORD: &str = "queues";
+/// Older stretches are forgotten, and their edits are then known by their content alone.
+const REMEMBERED: usize = 256;
+
+/// Where in the log each stretch begins, with the name of its queue, from the oldest.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct QueueHistory(Vec<(u32, String)>);
+
+impl QueueHistory {
+    /// A record that cannot be read is taken for an empty one.
+    pub fn load(records: &Records) -> Self {
+        let bytes = records.get(RECORD).ok().flatten().unwrap_or_default();
+        serde_json::from_slice(&bytes).unwrap_or_default()
+    }
+
+    /// Records that `queue` signs from `seq` on. A disk that refuses this does not stop the edit.
+    pub fn begin_stretch(mut self, records: &Records, queue: &str, seq: u32) {
+        if self.queue_at(seq) == Some(queue) {
+            return;
+        }
+        self.0.retain(|&(start, _)| start < seq);
+        self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
+        self.0.push((seq, queue.into()));
+        if let Ok(bytes) = serde_json::to_vec(&self) {
+            _ = records.put(RECORD, &bytes, Durability::Durable);
+        }
+    }
+
+    /// Whether one of this person's operations is not known to be another queue's.
+    pub fn may_be_from(&self, queue: &str, graph: &Graph, op: Op) -> bool {
+        self.queue_at(graph.position(op).1).is_none_or(|signer| signer == queue)
+    }
+
+    fn queue_at(&self, seq: u32) -> Option<&str> {
+        self.0.iter().rfind(|&&(start, _)| start <= seq).map(|(_, queue)| queue.as_str())
+    }
+}
+
+/// The place in their log of this person's next edit.
+pub(super) fn next_seq(graph: &Graph, me: Key) -> u32 {
+    let branches = graph.branches_of(me, Log::Edits).iter();
+    branches.map(|&id| graph.branch(id).seqs.end).max().unwrap_or(0)
+}
