@@ -111,10 +111,8 @@ export class Editor implements Screen {
     return this.view ? paragraphsOf(this.view.state.doc, formattingOf(this.view.state)) : [];
   }
 
-  readonly undo: StateCommand = ({ state, dispatch }) =>
-    this.replay("undo", state, dispatch);
-  readonly redo: StateCommand = ({ state, dispatch }) =>
-    this.replay("redo", state, dispatch);
+  readonly undo: StateCommand = ({ state, dispatch }) => this.replay("undo", state, dispatch);
+  readonly redo: StateCommand = ({ state, dispatch }) => this.replay("redo", state, dispatch);
 
   run(command: StateCommand) {
     if (!this.view) return;

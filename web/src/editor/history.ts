@@ -124,7 +124,8 @@ function removesPartition(state: EditorState, changes: ChangeSet): boolean {
   changes.iterChanges((from, to, start, end) => {
     const [gone, line] = [state.sliceDoc(from, to), state.doc.lineAt(from)];
     const joinsCells = gone.split("\n")[0].includes("\t") && styleOf(state, line).kind === "row";
-    const joinsWords = start && start === end && /^\S\S$/.test(result.sliceString(start - 1, end + 1));
+    const joinsWords =
+      start && start === end && /^\S\S$/.test(result.sliceString(start - 1, end + 1));
     removes ||= joinsCells || (!!joinsWords && /[\t\n]/.test(gone));
   });
   return removes;

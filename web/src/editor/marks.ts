@@ -84,7 +84,13 @@ export function drawMarks(marks: Marks, locate: (points: number) => number, doss
       locate(head),
     ),
   ]);
-  return [authorship.of(written), provisional.of(own), threads.of(subjects), commented.of(union(subjects)), cursors.of(present)];
+  return [
+    authorship.of(written),
+    provisional.of(own),
+    threads.of(subjects),
+    commented.of(union(subjects)),
+    cursors.of(present),
+  ];
 }
 
 const commentedMark = Decoration.mark({ class: "commented" });

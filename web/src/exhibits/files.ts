@@ -34,7 +34,9 @@ export async function typeOfHeld({ id: dossier }: Dossier, exhibit: string): Pro
 
 /** The type of a file by its first bytes, if it is a kind that is shown. */
 export async function typeOf(content: Blob): Promise<string> {
-  const start = String.fromCharCode(...new Uint8Array(await content.slice(0, SIGNATURE_BYTES).arrayBuffer()));
+  const start = String.fromCharCode(
+    ...new Uint8Array(await content.slice(0, SIGNATURE_BYTES).arrayBuffer()),
+  );
   const [type] = Object.entries(SIGNATURES).find(([, signature]) => signature.test(start)) ?? [];
   return type ?? "application/octet-stream";
 }

@@ -62,7 +62,7 @@ export async function request<T>(method: "GET" | "POST", path: string, body?: un
 export async function startOf(path: string, bytes: number): Promise<Blob> {
   const reader = (await send("GET", path)).body!.getReader();
   let start = new Blob();
-  for (let part; start.size < bytes && (part = (await reader.read()).value); )
+  for (let part; start.size < bytes && (part = (await reader.read()).value);)
     start = new Blob([start, part]);
   await reader.cancel();
   return start;

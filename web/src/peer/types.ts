@@ -2844,6 +2844,8 @@ export interface components {
             who: string;
         };
         Reply: {
+            /** @description Whether any edit that counted at the editor's version no longer does, or the reverse. */
+            changes_verdicts: boolean;
             formats: components["schemas"]["Formats"];
             saved?: number | null;
             steps: components["schemas"]["Step"][];
@@ -2852,6 +2854,8 @@ export interface components {
             type: "opened";
             version: components["schemas"]["Moment"];
         } | {
+            /** @description Whether some of this person's own edits have ceased to count, or count again. */
+            changes_verdicts: boolean;
             steps: components["schemas"]["Step"][];
             /** @enum {string} */
             type: "steps";
@@ -3175,10 +3179,10 @@ export interface components {
             id: string;
             /** @description Whether it is no longer listed. */
             is_deleted: boolean;
-            /** @description Whether this person has never marked it as read, and did not make it. */
+            /** @description Whether this person has never marked it as read while it was listed, and did not make it. */
             is_new: boolean;
             name: string;
-            /** @description The new comments and replies, with those that mention this person first. */
+            /** @description The new or reworded comments and replies, with those that mention this person first. */
             remarks: components["schemas"]["UnreadRemark"][];
         };
         UnreadRemark: {
@@ -3231,7 +3235,14 @@ export interface components {
             /** @description Gives the present version this name. */
             name: string;
         } | {
-            /** @description Takes this name away. The version stays in the history. */
+            /** @description Gives a name to what this peer showed when it held so many operations, or fails if it cannot. */
+            label: {
+                name: string;
+                /** Format: int32 */
+                operations: number;
+            };
+        } | {
+            /** @description Takes away the name of the version with this id or name. The version stays in the history. */
             unname: string;
         } | {
             /** @description Makes a document read as it did, by new edits. Later versions stay in the history. */

@@ -67,7 +67,10 @@ function Versions({ dossier, document, latest }: Of & { latest: number }) {
                   () => {
                     // What is named must be what is on screen, whatever has arrived since.
                     setVersion(latest);
-                    openDialog("Name the latest version", <NameVersion dossier={dossier} operations={latest} />);
+                    openDialog(
+                      "Name the latest version",
+                      <NameVersion dossier={dossier} operations={latest} />,
+                    );
                   },
                 ],
                 version !== latest && [

@@ -57,7 +57,8 @@ export function Search({ dossier }: Within) {
       )}
       {words && exhibits.unknown > 0 && !exhibits.isReading && (
         <p class="soft">
-          Not searched, though it may be a PDF under another name: {count(exhibits.unknown, "exhibit")} that this laptop does not hold.
+          Not searched, though it may be a PDF under another name:{" "}
+          {count(exhibits.unknown, "exhibit")} that this laptop does not hold.
         </p>
       )}
       <ul class="cards hits">

@@ -54,7 +54,9 @@ export function NameVersion({ dossier, operations }: Within & { operations: numb
   return (
     <Form
       action="Name it"
-      submit={({ name }) => dossier.post("versions", { label: { name: name.trim(), operations } }).then(closeDialog)}
+      submit={({ name }) =>
+        dossier.post("versions", { label: { name: name.trim(), operations } }).then(closeDialog)
+      }
       cancel={closeDialog}
     >
       <Field label="Name" hint="Everyone can then read every document exactly as you see it now.">

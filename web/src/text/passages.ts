@@ -50,7 +50,7 @@ export function relocate(passage: Passage, text: string): Passage | undefined {
     !at || at === text.length || /^.\n|^[.!?。]\s/s.test(text.slice(at - 1, at + 1));
   const isStart = (at: number) => isEnd(at) || (/\s/.test(text[at - 1]) && isEnd(at - 1));
   const places: number[] = [];
-  for (let at = -1; places.length < 2 && (at = text.indexOf(was, at + 1)) >= 0; )
+  for (let at = -1; places.length < 2 && (at = text.indexOf(was, at + 1)) >= 0;)
     if (isStart(at) && isEnd(at + was.length)) places.push(at);
   return places.length === 1 ? { ...passage, at: places[0] } : undefined;
 }
@@ -58,7 +58,11 @@ export function relocate(passage: Passage, text: string): Passage | undefined {
 /** One edit that makes the changes of some passages to a text of this length. */
 export function editOf(passages: Passage[], length: number): [ChangeSet, Span[]] {
   const specs = passages.flatMap(({ at, changes }) =>
-    changes.map(({ from, to, insert }) => ({ from: at + from, to: at + to, insert: textOf(insert) })),
+    changes.map(({ from, to, insert }) => ({
+      from: at + from,
+      to: at + to,
+      insert: textOf(insert),
+    })),
   );
   const changes = ChangeSet.of(specs, length);
   return [changes, passages.flatMap(({ at, spans }) => shiftSpans(spans, changes.mapPos(at, -1)))];
