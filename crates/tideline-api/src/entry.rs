@@ -19,12 +19,10 @@ use axum::{Extension, Json, extract::State};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tideline_core::OpId;
-use tideline_store::{Durability, Home};
 use utoipa::ToSchema;
 
-use crate::{Access, Answer, Kind, Problem, Service, service::random_bytes};
+use crate::{Access, Answer, Kind, Problem, Service, reentry::Pass, service::random_bytes};
 
-const TOKEN_RECORD: &str = "token";
 const PAGE_FILE: &str = "editor.html";
 /// Short enough to copy by hand, and far too long to guess within its lifetime.
 const CODE_BYTES: usize = 10;
@@ -59,12 +57,6 @@ pub(crate) struct EntryCode {
     code: String,
 }
 
-/// What follows `Authorization: Bearer`.
-#[derive(Serialize, ToSchema)]
-pub(crate) struct Token {
-    pub token: String,
-}
-
 /// Prepares to let a browser in.
 #[utoipa::path(post, path = "/api/entry",
     request_body = Destination, responses((status = OK, body = Entry)))]
@@ -81,20 +73,20 @@ pub(crate) async fn offer_entry(
     service.offer_entry(&access, dossier).map(Json)
 }
 
-/// Trades an entry code for the token. This alone needs no token.
+/// Trades an entry code for the token.
 #[utoipa::path(post, path = "/api/enter", security(()),
-    request_body = EntryCode, responses((status = OK, body = Token)))]
+    request_body = EntryCode, responses((status = OK, body = Pass)))]
 pub(crate) async fn enter(
     State(service): State<Service>,
     access: Option<Extension<Arc<Access>>>,
     Json(EntryCode { code }): Json<EntryCode>,
-) -> Answer<Token> {
+) -> Answer<Pass> {
     let Extension(access) = access.ok_or_else(not_running)?;
     if !service.entry_codes.spend(&code) {
         let cause = "that code is wrong, already used, or more than ten minutes old";
         return Err(Kind::Unauthenticated.because(cause, "`tideline open` makes another"));
     }
-    Ok(Json(Token { token: access.token.clone() }))
+    Pass::new(service.peer.home(), &access.token).map(Json)
 }
 
 impl Service {
@@ -134,17 +126,6 @@ impl EntryCodes {
     }
 }
 
-/// The API's token. It stays the same from run to run, so that an open editor outlives a restart.
-pub(crate) fn token(home: &Home) -> Result<String, Problem> {
-    if let Some(secret) = home.records().get(TOKEN_RECORD)? {
-        return Ok(hex::encode(secret));
-    }
-    let secret = random_bytes()?;
-    // On a full disk it lasts for this run alone.
-    _ = home.records().put(TOKEN_RECORD, &secret, Durability::Cache);
-    Ok(hex::encode(secret))
-}
-
-fn not_running() -> Problem {
+pub(crate) fn not_running() -> Problem {
     Kind::Conflict.because("no peer is running on this home", "start one with `tideline up`")
 }

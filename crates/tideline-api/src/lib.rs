@@ -35,6 +35,7 @@ mod permissions;
 mod problem;
 mod queues;
 mod reachability;
+mod reentry;
 mod sealing;
 mod server;
 mod service;
@@ -47,6 +48,7 @@ pub use content::{
     decoding::Decoded,
     documents::{Character, Document, DocumentText, Edit, Import, Imported},
     excluded::{Excluded, Passage, PassageCount, PassageFilter},
+    misplaced::Misplacement,
     unfinished::{AcceptUnfinished, Unfinished},
 };
 pub use damage::{AcceptLoss, Damage};

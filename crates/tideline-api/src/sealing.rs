@@ -9,11 +9,7 @@ use tideline_store::{Home, Seed};
 use tokio::sync::{Mutex, Notify};
 use utoipa::ToSchema;
 
-use crate::{
-    Answer, Kind, Problem, Service,
-    entry::{Token, token},
-    keychain,
-};
+use crate::{Answer, Kind, Problem, Service, keychain, reentry::Pass};
 
 /// Anything shorter could be guessed by someone who has seized the disk.
 const SHORTEST_PASSPHRASE: usize = 12;
@@ -50,6 +46,8 @@ pub(crate) struct Unlocking {
     /// Locked during a guess, so that guesses are slow and only one at a time takes memory.
     pub home: Arc<Mutex<Home>>,
     pub unlocked: Arc<Notify>,
+    /// The token that the API will ask for once it is served.
+    pub token: String,
 }
 
 impl RecoveryPhrase {
@@ -131,17 +129,17 @@ pub(crate) async fn seal(
 
 /// Opens a sealed home, and lets in the browser that asks. Until then, nothing else is answered.
 #[utoipa::path(post, path = "/api/unlock", security(()),
-    request_body = Passphrase, responses((status = OK, body = Token)))]
+    request_body = Passphrase, responses((status = OK, body = Pass)))]
 pub(crate) async fn unlock(
-    State(Unlocking { home, unlocked }): State<Unlocking>,
+    State(Unlocking { home, unlocked, token }): State<Unlocking>,
     Json(Passphrase { passphrase }): Json<Passphrase>,
-) -> Answer<Token> {
+) -> Answer<Pass> {
     let home = home.lock_owned().await;
     let guess = move || {
         home.unlock(&passphrase)?;
-        let token = token(&home);
+        let pass = Pass::new(&home, &token);
         unlocked.notify_one();
-        Ok(Json(Token { token: token? }))
+        pass.map(Json)
     };
     tokio::task::spawn_blocking(guess).await.map_err(Problem::unexpected)?
 }

@@ -31,8 +31,9 @@ use crate::{
     lobby::{Lobby, Place},
     metrics, moving, network,
     permissions::{acts, charters, dismissal, history, invitations, names, people},
-    problem,
+    problem, reentry,
     sealing::{self, Unlocking},
+    service::random_bytes,
     status,
 };
 
@@ -117,6 +118,7 @@ fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(network::contacts, network::steer))
         .routes(routes!(metrics::metrics))
         .routes(routes!(entry::offer_entry))
+        .routes(routes!(reentry::pass))
         .routes(routes!(sealing::seal))
         .merge(editor::routes())
         .merge(exhibits::routes())
@@ -124,7 +126,9 @@ fn routes() -> OpenApiRouter<Service> {
 
 /// What can be asked without the token.
 fn open_routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(entry::enter))
+    OpenApiRouter::new()
+        .routes(routes!(entry::enter))
+        .routes(routes!(reentry::challenge, reentry::reenter))
 }
 
 /// What can be asked while the home is sealed.
@@ -171,6 +175,8 @@ impl Modify for Conventions {
 pub struct Server {
     listener: std::net::TcpListener,
     address: SocketAddr,
+    /// It is new for each run, since an open editor sends it to whoever has the port next.
+    token: String,
 }
 
 impl Server {
@@ -187,7 +193,8 @@ impl Server {
             kind.because(cause, "give --api another port; port 0 picks a free one")
         })?;
         let address = listener.local_addr().map_err(Problem::unexpected)?;
-        Ok(Self { listener: listener.into_std().map_err(Problem::unexpected)?, address })
+        let token = hex::encode(random_bytes()?);
+        Ok(Self { listener: listener.into_std().map_err(Problem::unexpected)?, address, token })
     }
 
     /// Where it listens.
@@ -195,16 +202,19 @@ impl Server {
         self.address
     }
 
-    /// What a client needs in order to use this server for an unlocked home.
-    pub fn access(&self, home: &Home) -> Result<Access, Problem> {
-        Ok(Access { address: self.address, token: entry::token(home)? })
+    /// What a client needs in order to use this server.
+    pub fn access(&self) -> Access {
+        Access { address: self.address, token: self.token.clone() }
     }
 
     /// Serves only the editor's screen that asks for the passphrase, until that has been given.
     pub async fn await_passphrase(&self, home: &Home) -> Result<(), Problem> {
         let (path, unlocked) = (home.path().to_owned(), Arc::new(Notify::new()));
-        let unlocking =
-            Unlocking { home: Arc::new(home.clone().into()), unlocked: unlocked.clone() };
+        let unlocking = Unlocking {
+            home: Arc::new(home.clone().into()),
+            unlocked: unlocked.clone(),
+            token: self.token.clone(),
+        };
         let api = Router::from(sealed_routes())
             .layer(map_response(problem::explain_rejection))
             .fallback(async move || Problem::from(tideline_store::Error::Sealed(path)))

@@ -117,7 +117,7 @@ export function drawCollisions(state: EditorState, collisions: Collision[]) {
     const from = toUnits(state.doc, at);
     const isThere = state.sliceDoc(from, from + text.length) === text;
     const mark = Decoration.mark({ class: "collided", id });
-    return isThere ? mark.range(from, from + text.length) : (drawn.get(id) ?? []);
+    return isThere && text ? mark.range(from, from + text.length) : (drawn.get(id) ?? []);
   });
   return collided.of(marks);
 }

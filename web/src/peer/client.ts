@@ -8,7 +8,8 @@ import {
   type Route,
   type Trailing,
 } from "./routes";
-import type { Kind, Problem as Refusal } from "./types";
+import { keepSecret, prove } from "./secret";
+import type { Kind, Pass, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
 
@@ -16,14 +17,35 @@ function token(): string {
   return localStorage.getItem("token") ?? "";
 }
 
+async function keep({ token, secret }: Pass) {
+  localStorage.setItem("token", token);
+  // A browser that cannot store it is still in until the peer restarts.
+  await keepSecret(secret).catch(console.warn);
+}
+
 /** Trades a one-time code for the token, which this browser then keeps. */
 export async function enter(code: string) {
-  localStorage.setItem("token", (await post("enter", { code })).token);
+  await keep(await post("enter", { code }));
 }
 
 /** Opens a sealed home, which also lets this browser in. */
 export async function unlock(passphrase: string) {
-  localStorage.setItem("token", (await post("unlock", { passphrase })).token);
+  await keep(await post("unlock", { passphrase }));
+}
+
+/** Any site can send the browser here with a token, so none is kept until the peer has accepted it. */
+async function enterWithToken(offered: string) {
+  await keep(await (await send("GET", address("pass"), undefined, offered)).json());
+}
+
+/** Gets the token of a peer that has restarted, and says whether that worked. */
+async function reenter(): Promise<boolean> {
+  const path = address("reentry");
+  const { challenge } = await (await send("GET", path)).json();
+  const proof = await prove(challenge);
+  if (proof)
+    localStorage.setItem("token", (await (await send("POST", path, { proof })).json()).token);
+  return !!proof;
 }
 
 /**
@@ -34,9 +56,8 @@ export async function enterByAddress() {
   const [, kind, secret, route] = /^#(code|token)=(\w+)\/?(.*)/.exec(location.hash) ?? [];
   if (!kind) return;
   location.replace(`#/${route}`);
-  if (kind === "token") localStorage.setItem("token", secret);
   // A spent code is no trouble to a browser that is already in, and any other will ask for one.
-  else await enter(secret).catch(console.warn);
+  await (kind === "token" ? enterWithToken : enter)(secret).catch(console.warn);
 }
 
 export class Problem extends Error {
@@ -53,14 +74,14 @@ export class Problem extends Error {
 
 /** Answers with JSON, a file or nothing, as the route's description says. */
 export async function request<T>(method: "GET" | "POST", path: string, body?: unknown): Promise<T> {
-  const response = await send(method, path, body);
+  const response = await sendWithToken(method, path, body);
   const isJson = response.headers.get("content-type") === "application/json";
   return isJson ? response.json() : (response.blob() as Promise<T>);
 }
 
 /** At least so many bytes of a file, unless it is shorter. */
 export async function startOf(path: string, bytes: number): Promise<Blob> {
-  const reader = (await send("GET", path)).body!.getReader();
+  const reader = (await sendWithToken("GET", path)).body!.getReader();
   let start = new Blob();
   for (let part; start.size < bytes && (part = (await reader.read()).value);)
     start = new Blob([start, part]);
@@ -68,13 +89,24 @@ export async function startOf(path: string, bytes: number): Promise<Blob> {
   return start;
 }
 
-async function send(method: string, path: string, body?: unknown): Promise<Response> {
+/** A token lasts only as long as the peer runs, so a refusal of it is worth one more try. */
+async function sendWithToken(method: string, path: string, body?: unknown): Promise<Response> {
+  try {
+    return await send(method, path, body, token());
+  } catch (problem) {
+    const isRefused = problem instanceof Problem && problem.kind === "unauthenticated";
+    if (!isRefused || !(await reenter().catch(() => false))) throw problem;
+    return send(method, path, body, token());
+  }
+}
+
+async function send(method: string, path: string, body?: unknown, bearer = ""): Promise<Response> {
   const isFile = body instanceof Blob;
   const response = await fetch(path, {
     method,
     body: isFile ? body : JSON.stringify(body),
     headers: {
-      authorization: `Bearer ${token()}`,
+      authorization: `Bearer ${bearer}`,
       "content-type": isFile ? "application/octet-stream" : "application/json",
     },
   }).catch(() => {

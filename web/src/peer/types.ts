@@ -1317,7 +1317,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Trades an entry code for the token. This alone needs no token. */
+        /** Trades an entry code for the token. */
         post: operations["enter"];
         delete?: never;
         options?: never;
@@ -1412,6 +1412,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/pass": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Gives a caller who has the token what it needs to get the next run's. */
+        get: operations["pass"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/preview-dismissal": {
         parameters: {
             query?: never;
@@ -1440,6 +1457,24 @@ export interface paths {
         get: operations["progress"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/reentry": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** This run's challenge, which nobody can foresee. */
+        get: operations["challenge"];
+        put?: never;
+        /** Trades the answer to this run's challenge for the token. */
+        post: operations["reenter"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1598,6 +1633,13 @@ export interface components {
             /** @description How many of the dossier's are held for want of an ancestor. */
             held: number;
         };
+        Challenge: {
+            challenge: string;
+        };
+        ChallengeAnswer: {
+            /** @description In hexadecimal, the HMAC-SHA-256 under the secret of the `Host`, a space and the challenge. */
+            proof: string;
+        };
         /** @description Someone's standing before and after. */
         Change: {
             after?: components["schemas"]["Standing"] | null;
@@ -1695,6 +1737,7 @@ export interface components {
             follows_move: boolean;
             /** @description The same on every peer. It changes if the text or the wordings do, so nobody chooses unseen. */
             id: string;
+            misplacement?: components["schemas"]["Misplacement"] | null;
             /** @description How it reads now. */
             text: string;
             /** @description What can be chosen in place of `text`. */
@@ -2448,6 +2491,11 @@ export interface components {
                 [key: string]: components["schemas"]["Removal"];
             };
         };
+        /**
+         * @description How words have come to be in the wrong place.
+         * @enum {string}
+         */
+        Misplacement: "ragged_row" | "stray_text";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /** @description The id of the last, which would differ if the home were put back from a backup. */
@@ -2647,6 +2695,13 @@ export interface components {
             state: components["schemas"]["SyncState"];
             /** @description Why operations that are needed are being turned away, in either direction. */
             stuck?: string | null;
+        };
+        /** @description What a browser is given when it is let in. */
+        Pass: {
+            /** @description The key, in hexadecimal, with which to answer a later run's challenge. */
+            secret: string;
+            /** @description What follows `Authorization: Bearer`, until this peer stops. */
+            token: string;
         };
         /** @description What one author's excluded edits would add, take away or replace at one place. */
         Passage: {
@@ -3131,10 +3186,6 @@ export interface components {
             /** @description The last operation on each branch of each author. */
             names: string[];
         };
-        /** @description What follows `Authorization: Bearer`. */
-        Token: {
-            token: string;
-        };
         /** @description The charter in force, by key. It is the same on every peer that holds the same operations. */
         Trustees: {
             /** @description Its id. The first charter is the create, whose id is the dossier's. */
@@ -3319,6 +3370,8 @@ export type Attribute = components['schemas']['Attribute'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
 export type BundleRead = components['schemas']['BundleRead'];
+export type Challenge = components['schemas']['Challenge'];
+export type ChallengeAnswer = components['schemas']['ChallengeAnswer'];
 export type Change = components['schemas']['Change'];
 export type ChangeHubs = components['schemas']['ChangeHubs'];
 export type Character = components['schemas']['Character'];
@@ -3394,6 +3447,7 @@ export type LogLine = components['schemas']['LogLine'];
 export type MarkRead = components['schemas']['MarkRead'];
 export type Marks = components['schemas']['Marks'];
 export type Members = components['schemas']['Members'];
+export type Misplacement = components['schemas']['Misplacement'];
 export type Moment = components['schemas']['Moment'];
 export type Move = components['schemas']['Move'];
 export type MovePreview = components['schemas']['MovePreview'];
@@ -3408,6 +3462,7 @@ export type Notice = components['schemas']['Notice'];
 export type Omissions = components['schemas']['Omissions'];
 export type OwnName = components['schemas']['OwnName'];
 export type Partner = components['schemas']['Partner'];
+export type Pass = components['schemas']['Pass'];
 export type Passage = components['schemas']['Passage'];
 export type PassageCount = components['schemas']['PassageCount'];
 export type PassageFilter = components['schemas']['PassageFilter'];
@@ -3451,7 +3506,6 @@ export type Synced = components['schemas']['Synced'];
 export type TextChange = components['schemas']['TextChange'];
 export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
-export type Token = components['schemas']['Token'];
 export type Trustees = components['schemas']['Trustees'];
 export type Unchoose = components['schemas']['Unchoose'];
 export type Unfinished = components['schemas']['Unfinished'];
@@ -6250,7 +6304,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Token"];
+                    "application/json": components["schemas"]["Pass"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -6478,6 +6532,34 @@ export interface operations {
             };
         };
     };
+    pass: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Pass"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     preview_dismissal: {
         parameters: {
             query?: never;
@@ -6525,6 +6607,66 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Progress"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    challenge: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Challenge"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    reenter: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ChallengeAnswer"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Pass"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -6588,7 +6730,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Token"];
+                    "application/json": components["schemas"]["Pass"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -59,14 +59,19 @@ export function Collisions({ total, listed, ...props }: Props & Listing) {
 }
 
 function Card({ dossier, surface, collision }: Props & { collision: Collision }) {
-  const { id, document, at, text, wordings } = collision;
+  const { id, document, at, text, wordings, misplacement } = collision;
   const { isBusy, failure, run } = useAction();
   const [isWriting, setIsWriting] = useState(false);
   const choose = (how: Pick<Choose, "wording" | "text">) =>
-    settle({ dossier, surface }, { collision: id, document, ...how });
+    misplacement
+      ? dossier
+          .post("choose", { collision: id, document, ...how })
+          .finally(() => dossier.readReview())
+      : settle({ dossier, surface }, { collision: id, document, ...how });
+  const shown = (words: string) => (misplacement ? words.replaceAll("\t", " │ ") : words);
   const names = (authors: Person[]) =>
     listOf(authors.map((person) => (person.key === dossier.me ? "you" : nameOf(person))));
-  const texts = wordings.map(({ text }) => text);
+  const texts = wordings.map(({ text }) => shown(text));
   const canEdit = dossier.canEdit.value;
   return (
     <article class="thread collision">
@@ -77,15 +82,25 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
         title="Show in the document"
         onClick={() => surface.reveal(at, 0)}
       >
-        <Words text={text} others={texts} />
+        <Words text={shown(text)} others={texts} />
       </button>
       {wordings.map(({ authors, text: wording }, index) => (
-        <div class="wording" role="group" aria-label={`As ${names(authors)} had it`}>
+        <div
+          class="wording"
+          role="group"
+          aria-label={misplacement ? "It could read" : `As ${names(authors)} had it`}
+        >
           <small>
-            As <bdi>{names(authors)}</bdi> had it
+            {misplacement ? (
+              "It could read"
+            ) : (
+              <>
+                As <bdi>{names(authors)}</bdi> had it
+              </>
+            )}
           </small>
           <p class="words" dir="auto">
-            <Words text={wording} others={texts.length > 1 ? texts : [text]} />
+            <Words text={shown(wording)} others={texts.length > 1 ? texts : [shown(text)]} />
           </p>
           {canEdit && (
             <button disabled={isBusy} onClick={() => run(() => choose({ wording: index }))}>
@@ -109,16 +124,22 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
           <button class="quiet" disabled={isBusy} onClick={() => run(() => choose({}))}>
             Keep it as it reads
           </button>
-          <button class="quiet" onClick={() => setIsWriting(true)}>
-            Edit…
-          </button>
+          {!misplacement && (
+            <button class="quiet" onClick={() => setIsWriting(true)}>
+              Edit…
+            </button>
+          )}
         </div>
       )}
     </article>
   );
 }
 
-function causeOf({ follows_exclusion, follows_move }: Collision): string {
+function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): string {
+  if (misplacement === "ragged_row")
+    return "This row has more or fewer cells than its table, so a figure may be under the wrong heading.";
+  if (misplacement)
+    return "Words that were typed elsewhere have landed at the end of a new footnote or row.";
   if (follows_exclusion) return "An edit to it was excluded.";
   if (follows_move) return "It was moved here while someone changed it where it was.";
   return "It was changed on several computers at once.";

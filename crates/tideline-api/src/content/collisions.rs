@@ -9,7 +9,11 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Choice, Dossier, Reversal, Ruling};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{diff, surveys::Place};
+use super::{
+    diff,
+    misplaced::{Layout, Mending, Misplacement},
+    surveys::Place,
+};
 use crate::{Answer, Kind, Person, Problem, Service, Signed, lookup, service::Desk};
 
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
@@ -45,6 +49,8 @@ pub struct Collision {
     pub follows_exclusion: bool,
     /// Whether someone moved it here while another changed it where it was.
     pub follows_move: bool,
+    /// How its words came to be in the wrong place, if that is what is wrong. Its wordings then have no authors.
+    pub misplacement: Option<Misplacement>,
     /// What can be chosen in place of `text`.
     pub wordings: Vec<Wording>,
 }
@@ -88,6 +94,11 @@ pub struct Unchoose {
     pub choice: String,
 }
 
+enum Settling {
+    Choice(Box<Choice>),
+    Mending(Mending),
+}
+
 /// The collisions in the documents that are not deleted.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/collisions",
     params(("dossier" = String, Path), Scope), responses((status = OK, body = Collisions)))]
@@ -99,7 +110,9 @@ pub(crate) async fn collisions(
     let surveys = service.surveys.clone();
     let list = move |dossier: &Dossier| {
         let places = within(surveys.places(dossier), scope.document.as_deref());
-        Ok(Json(Collisions::at(dossier, &places)))
+        let mut collisions = Collisions::at(dossier, &places);
+        Layout::all(dossier, scope.document.as_deref()).for_each(|it| collisions.add(it.marks()));
+        Ok(Json(collisions))
     };
     service.view(&dossier, list).await
 }
@@ -113,9 +126,25 @@ pub(crate) async fn choose(
     Json(request): Json<Choose>,
 ) -> Answer<Signed> {
     let surveys = service.surveys.clone();
-    let plan = move |dossier: &Dossier| request.plan(dossier, surveys.places(dossier));
-    let sign = |desk: &mut Desk, choice: Choice| {
-        let op = desk.sign(|author| author.choose(&choice))?;
+    let plan = move |dossier: &Dossier| {
+        let mut layouts = Layout::all(dossier, request.document.as_deref());
+        let is_named = request.collision.len() >= PLACE_DIGITS;
+        match is_named.then(|| layouts.find_map(|it| it.plan(&request))).flatten() {
+            Some(mending) => mending.map(Settling::Mending),
+            None => {
+                request.plan(dossier, surveys.places(dossier)).map(Box::new).map(Settling::Choice)
+            }
+        }
+    };
+    let sign = |desk: &mut Desk, settling: Settling| {
+        let first = desk.dossier().graph().end();
+        let op = desk.sign(|author| match settling {
+            Settling::Choice(choice) => author.choose(&choice),
+            Settling::Mending(Mending { root, revision, replaced, formats }) => {
+                author.revise(&[revision])?;
+                author.format(root, &replaced, &formats).map(|()| first)
+            }
+        })?;
         Ok(Json(desk.signed(op)))
     };
     service.plan_and_sign(&dossier, plan, sign).await
@@ -181,6 +210,20 @@ impl Choose {
 }
 
 impl Collisions {
+    /// Counts some more, and lists as many as there is room for.
+    fn add(&mut self, mut more: impl ExactSizeIterator<Item = Collision>) {
+        self.total += more.len();
+        let size = |it: &Collision| it.text.len() * (1 + it.wordings.len());
+        let mut bytes: usize = self.listed.iter().map(size).sum();
+        while self.listed.len() < LISTED
+            && bytes <= LISTED_BYTES
+            && let Some(next) = more.next()
+        {
+            bytes += size(&next);
+            self.listed.push(next);
+        }
+    }
+
     pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
         let (mut listed, mut bytes) = (Vec::<Collision>::new(), 0);
         let mut unlisted = places.len();
@@ -233,6 +276,7 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         text,
         follows_exclusion: collision.follows_exclusion,
         follows_move: collision.follows_move,
+        misplacement: None,
         wordings,
     }
 }

@@ -7,6 +7,7 @@ mod diff;
 pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;
+pub(crate) mod misplaced;
 mod surroundings;
 pub(crate) mod surveys;
 pub(crate) mod unfinished;

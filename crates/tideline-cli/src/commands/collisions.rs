@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use tideline_api::{Choose, Collision, Collisions, Unchoose, count, list};
+use tideline_api::{Choose, Collision, Collisions, Misplacement, Unchoose, count, list};
 
 use super::{Context, Outcome};
 use crate::client::within;
@@ -71,11 +71,17 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         (_, true) => "a move",
         _ => "a merge",
     };
-    let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {cause} has left:")];
+    let trouble = match collision.misplacement {
+        Some(Misplacement::RaggedRow) => "a row does not fit its table's headings".into(),
+        Some(Misplacement::StrayText) => "words have strayed into a new footnote or row".into(),
+        None => format!("{cause} has left"),
+    };
+    let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {trouble}:")];
     lines.extend(quoted(text));
     for (number, wording) in (1..).zip(wordings) {
         let authors = list(&wording.authors, "and");
         lines.push(match wording.text.trim().is_empty() {
+            _ if wording.authors.is_empty() => format!("  {number}. It could read:"),
             true => format!("  {number}. {authors} had deleted it."),
             false => format!("  {number}. As {authors} had it:"),
         });

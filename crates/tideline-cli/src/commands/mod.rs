@@ -7,6 +7,7 @@ mod collisions;
 mod consequences;
 mod damage;
 mod dossiers;
+mod editor_address;
 mod exhibits;
 mod folders;
 mod history;

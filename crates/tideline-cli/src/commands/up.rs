@@ -12,7 +12,7 @@ use tideline_store::{Home, LockedHome};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use super::{Outcome, browser};
+use super::{Outcome, browser, editor_address};
 use crate::{
     arguments::Up,
     console::Console,
@@ -42,7 +42,14 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     }
     // A second peer is told of the first, before any address that they share can fail it.
     let turn = take_turn(home).await?;
-    let server = bind(up.api, USUAL_API, Server::bind).await?;
+    let server = match (up.api, editor_address::last(home)) {
+        (None, Some(last)) => editor_address::bind_again(last).await?,
+        (asked, _) => bind(asked, USUAL_API, Server::bind).await?,
+    };
+    // Whoever asks for any free port does not expect to find it again.
+    if up.api.is_none_or(|asked| asked.port() != 0) {
+        editor_address::remember(home, server.address(), console);
+    }
     let was_locked = asks_in_browser && home.needs_passphrase()?;
     let turn = if was_locked {
         drop(turn);
@@ -68,7 +75,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
         let discovery = !up.no_discovery;
         service.go_online(Network { listen, advertise, discovery, port_mapping: up.map_port }).await
     });
-    let (listen, access) = (listen.await?, server.access(home)?);
+    let (listen, access) = (listen.await?, server.access());
     // With a full disk the peer can still serve others, though commands cannot find it.
     home::announce(home, &access).unwrap_or_else(|problem| console.complain(&problem));
 

@@ -1,0 +1,251 @@
+//! Words that a merge has left in the wrong place, though every sentence reads as someone wrote it:
+//! figures under another heading, and text inside a footnote or a row that it was not typed in.
+//!
+//! These are listed and settled along with the collisions. They follow from the text and its
+//! formatting alone, so settling one is an ordinary edit, and no record of it is needed.
+
+mod ragged;
+mod strays;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::{Deserialize, Serialize};
+use tideline_core::{Attribute, Char, Document, Dossier, Replaced, Revision, Span, Spans};
+use utoipa::ToSchema;
+
+use super::collisions::{Choose, Collision, Wording};
+use crate::{Kind, Problem};
+
+/// The editor shows a row with more cells than this as a plain paragraph.
+const MOST_CELLS: usize = 63;
+
+/// How words have come to be in the wrong place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Misplacement {
+    /// A row has more or fewer cells than the first of its table.
+    RaggedRow,
+    /// They were typed where someone else was beginning a footnote or a row, and are now inside it.
+    StrayText,
+}
+
+/// A paragraph that is a row or the text of a footnote.
+struct Paragraph {
+    positions: Range<usize>,
+    /// How many cells it has, if it is a row.
+    cells: Option<usize>,
+}
+
+/// One place that is marked. What could be done about it is worked out only if it is listed.
+struct Finding {
+    /// The index of its paragraph.
+    paragraph: usize,
+    fault: Fault,
+}
+
+enum Fault {
+    /// The first row of its table is the paragraph with this index.
+    Ragged { first_row: usize },
+    /// The text from this position on was not typed in it.
+    Stray { from: usize },
+}
+
+/// The ways to settle a finding.
+struct Offer {
+    /// The text that is marked.
+    positions: Range<usize>,
+    /// The splices behind each wording, which lie within those positions.
+    wordings: Vec<Vec<Splice>>,
+    /// The splices that keep the words where they are, and end the mark.
+    keeping: Vec<Splice>,
+}
+
+/// Splices are listed in reading order, and each position is in the text before any of them.
+struct Splice {
+    deleted: Range<usize>,
+    inserted: Insert,
+}
+
+enum Insert {
+    Tabs(usize),
+    /// The text at these positions, with its formatting.
+    Copy(Range<usize>),
+}
+
+/// One document's text and formatting.
+pub(super) struct Layout<'a> {
+    dossier: &'a Dossier,
+    document: Document,
+    text: Vec<char>,
+    spans: Spans,
+    paragraphs: Vec<Paragraph>,
+}
+
+/// The edit that settles a finding.
+pub(super) struct Mending {
+    pub root: Char,
+    pub revision: Revision,
+    pub replaced: Vec<Replaced>,
+    pub formats: Spans,
+}
+
+impl<'a> Layout<'a> {
+    /// The documents that have rows or footnotes: all that are listed, or the one with this id.
+    pub fn all(dossier: &'a Dossier, id: Option<&str>) -> impl Iterator<Item = Self> {
+        let documents = dossier.now().documents().into_iter();
+        let wanted = documents.filter(move |it| id.is_none_or(|id| it.id.to_string() == id));
+        wanted.filter_map(|document| Self::of(dossier, document))
+    }
+
+    fn of(dossier: &'a Dossier, document: Document) -> Option<Self> {
+        let (view, root) = (dossier.now(), document.root);
+        let spans = view.has_formats(root).then(|| view.spans(root))?;
+        let styles = BTreeMap::from_iter(spans.iter().filter_map(|(attribute, slots, value)| {
+            let is_wanted = value == "row" || value.starts_with("note ");
+            let style = (slots.start as usize, (slots.end as usize, value == "row"));
+            (attribute == Attribute::PARAGRAPH && is_wanted).then_some(style)
+        }));
+        let text = Vec::from_iter((!styles.is_empty()).then(|| view.text(root))?.chars());
+        let (mut paragraphs, mut start) = (Vec::new(), 0);
+        for line in text.split(|&char| char == '\n') {
+            let style = styles.range(..=start).next_back().filter(|(_, (end, _))| start < *end);
+            let positions = start..start + line.len();
+            start = positions.end + 1;
+            if let Some((_, &(_, is_row))) = style {
+                let cells = is_row.then(|| line.split(|&char| char == '\t').count());
+                paragraphs
+                    .push(Paragraph { positions, cells: cells.filter(|&it| it <= MOST_CELLS) });
+            }
+        }
+        Some(Self { dossier, document, text, spans, paragraphs })
+    }
+
+    /// The places that are marked. Each is described only when it is taken.
+    pub fn marks(&self) -> impl ExactSizeIterator<Item = Collision> {
+        self.findings().into_iter().map(|finding| self.describe(&finding))
+    }
+
+    /// The edit that a choice asks for, if it is a choice for one of this document's marks.
+    pub fn plan(&self, choice: &Choose) -> Option<Result<Mending, Problem>> {
+        let is_meant = |it: &Finding| self.id_of(it).starts_with(&choice.collision);
+        let mut meant = self.findings().into_iter().filter(is_meant);
+        let finding = meant.next().filter(|_| meant.next().is_none())?;
+        let offer = self.offer(&finding);
+        let splices = match (choice.wording, &choice.text) {
+            (None, None) => Some(&offer.keeping),
+            (Some(index), None) => offer.wordings.get(index),
+            (_, Some(_)) => None,
+        };
+        let unoffered =
+            || Kind::Invalid.because("that is not on offer here", "edit the text instead");
+        Some(splices.ok_or_else(unoffered).and_then(|splices| self.mend(splices)))
+    }
+
+    /// At most one for each paragraph. Stray text comes first, since it may be what makes a row ragged.
+    fn findings(&self) -> Vec<Finding> {
+        let faults = BTreeMap::from_iter(ragged::find(self).into_iter().chain(strays::find(self)));
+        faults.into_iter().map(|(paragraph, fault)| Finding { paragraph, fault }).collect()
+    }
+
+    fn offer(&self, finding: &Finding) -> Offer {
+        match finding.fault {
+            Fault::Ragged { first_row } => ragged::offer(self, finding.paragraph, first_row),
+            Fault::Stray { from } => strays::offer(self, finding.paragraph, from),
+        }
+    }
+
+    /// It changes if the paragraph or its place does, so nobody chooses unseen.
+    fn id_of(&self, finding: &Finding) -> String {
+        let positions = &self.paragraphs[finding.paragraph].positions;
+        let measure = match finding.fault {
+            Fault::Ragged { first_row } => self.paragraphs[first_row].cells.unwrap_or(0),
+            Fault::Stray { from } => from,
+        };
+        let text = self.spell(positions.clone());
+        let identity = format!("{} {} {measure} {text}", self.document.id, positions.start);
+        blake3::hash(identity.as_bytes()).to_string()
+    }
+
+    fn describe(&self, finding: &Finding) -> Collision {
+        let Offer { positions, wordings, .. } = self.offer(finding);
+        let wording = |splices: &Vec<Splice>| {
+            let (mut text, mut done) = (String::new(), positions.start);
+            for Splice { deleted, inserted } in splices {
+                text += &(self.spell(done..deleted.start) + &self.spell_insert(inserted));
+                done = deleted.end;
+            }
+            Wording { authors: Vec::new(), text: text + &self.spell(done..positions.end) }
+        };
+        Collision {
+            id: self.id_of(finding),
+            document: self.document.id.to_string(),
+            document_name: self.document.name.clone(),
+            at: positions.start as u32,
+            text: self.spell(positions.clone()),
+            follows_exclusion: false,
+            follows_move: false,
+            misplacement: Some(match finding.fault {
+                Fault::Ragged { .. } => Misplacement::RaggedRow,
+                Fault::Stray { .. } => Misplacement::StrayText,
+            }),
+            wordings: wordings.iter().map(wording).collect(),
+        }
+    }
+
+    fn mend(&self, splices: &[Splice]) -> Result<Mending, Problem> {
+        let root = self.document.root;
+        let (mut replacements, mut replaced) = (Vec::new(), Vec::new());
+        let mut formats = Spans { values: self.spans.values.clone(), spans: Vec::new() };
+        let (mut added, mut removed) = (0, 0);
+        for splice in splices {
+            let (at, deleted) = (splice.deleted.start as u32, splice.deleted.len() as u32);
+            let text = self.spell_insert(&splice.inserted);
+            let inserted = text.chars().count() as u32;
+            if let Insert::Copy(source) = &splice.inserted {
+                formats.spans.extend(self.spans_of_copy(source, at + added - removed));
+            }
+            replacements.push((self.dossier.splice(root, at, deleted)?, text));
+            replaced.push(Replaced { at, deleted, inserted });
+            (added, removed) = (added + inserted, removed + deleted);
+        }
+        Ok(Mending { root, revision: Revision::Replace { root, replacements }, replaced, formats })
+    }
+
+    /// The formatting of some text, for a copy of it at position `at`.
+    fn spans_of_copy(&self, source: &Range<usize>, at: u32) -> impl Iterator<Item = Span> {
+        let (first, end) = (source.start as u32 + 1, source.end as u32 + 1);
+        self.spans.spans.iter().filter_map(move |span| {
+            let [from, to] =
+                [span.slots.start, span.slots.end].map(|it| it.clamp(first, end) - first);
+            (from < to).then_some(Span { slots: at + 1 + from..at + 1 + to, ..*span })
+        })
+    }
+
+    fn spell(&self, positions: Range<usize>) -> String {
+        self.text[positions].iter().collect()
+    }
+
+    fn spell_insert(&self, insert: &Insert) -> String {
+        match insert {
+            Insert::Tabs(count) => "\t".repeat(*count),
+            Insert::Copy(source) => self.spell(source.clone()),
+        }
+    }
+
+    /// Whether the paragraph with this index comes straight after the one before it in the list.
+    fn adjoins_previous(&self, index: usize) -> bool {
+        index > 0
+            && self.paragraphs[index - 1].positions.end + 1
+                == self.paragraphs[index].positions.start
+    }
+}
+
+impl Splice {
+    fn deleting(deleted: Range<usize>) -> Self {
+        Self { deleted, inserted: Insert::Tabs(0) }
+    }
+
+    fn inserting(at: usize, inserted: Insert) -> Self {
+        Self { deleted: at..at, inserted }
+    }
+}
