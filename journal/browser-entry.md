@@ -14,5 +14,5 @@ The page leads on to the editor with a one-time code, so the browser's history h
 sandbox may be unable to read the home, so the terminal also prints a code to type. It is kept out of the printed address, because
 a click on that starts a process with the address as its argument.
 
-Still open: while the peer is stopped, another user can listen on its port, and an editor that is left open will send them the token.
+While the peer is stopped another user can listen on its port, so [a token now lasts for one run](bugs/taken_port_gives_away_the_token.md).
 Closing that takes a peer that proves itself to the page, and a bookmark would still load the other user's page.

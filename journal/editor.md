@@ -69,14 +69,10 @@ layout, painting and CodeMirror. Skipping the parse for edits off screen made no
 
 ## Known limits
 
-- Unsaved text is written to the browser's storage every 100 ms, but not while a removal is being applied. A browser
-  that crashes loses what it had not written. The storage belongs to the peer's address, so after a change of port the
-  text waits there until the old port is used again.
-- A page that was closed cannot know which of its edits it had sent. If another window then types the same words at the
-  same place, they are taken for its own and appear once.
+- Unsaved text is written to the browser's storage every 100 ms. A browser that crashes loses what it had not written.
 - An edit that crosses with one of the same person's in that document is sent back and tried again. If a program of theirs edits
   between every try, the typing stays unsaved, and red, until it stops.
-- If the home is put back from a backup under unsaved text, the text is kept but may land in the wrong place.
+- If the home is put back from a backup under unsaved text, the text is saved only [if its sentence is still there](bugs/typing_over_a_restored_home_alters_a_figure.md).
 - Cursors come only from the peers that one is connected to. An admin who is not among them is known to have seen an
   edit only once they sign something after it, so in a large dossier edits look provisional for longer than they are.
 - Evidence of an earlier version runs on to the next stored signatures, and so may hold later edits. The editor says

@@ -54,7 +54,7 @@ None of this has been measured on a quiet machine.
 
 ## In and out
 
-Everything comes in as HTML: the clipboard's, markdown-it's or Mammoth's. The page's policy forbids the browser's own parser, and we kept it so. htmlparser2 makes no elements, so there is nothing to sanitise.
+The clipboard and Markdown come in as HTML. Word files did too, through Mammoth, until [that lost words](bugs/word_import_changes_words.md). The page's policy forbids the browser's own parser, and we kept it so. htmlparser2 makes no elements, so there is nothing to sanitise.
 
 - **Which files are Markdown?** Only `.md` and `.markdown`, only in the editor's *Import*, and a box turns that off. The command line's `import` changes no byte, as before.
 - **Mammoth numbers every list from 1.** Paragraph 17 of a pleading became paragraph 1 after each heading. We now work out Word's label for each paragraph and pass it through as text. A label that our lists can show becomes a list; any other stays as characters.
@@ -72,5 +72,5 @@ Everything comes in as HTML: the clipboard's, markdown-it's or Mammoth's. The pa
 - Formatting is not compared for collisions, and a comparison of versions lists its changes in words, without their authors. Words that a choice of wording has to type again take the formatting of the character before it.
 - An excluded format on text that still counts is listed, but *Restore* brings back only the formatting of excluded text.
 - A row is one sentence, so two people who change different cells of it while apart are shown a collision.
-- Two people who add a column and a row at once get a row that is one cell short.
+- Two people who add a column and a row at once get a row that is one cell short, which is [marked](bugs/figure_under_the_wrong_heading.md).
 - `move` signs each span afresh, so a long link that an attacker has cut into many pieces costs its length for each.

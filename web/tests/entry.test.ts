@@ -1,12 +1,15 @@
 // Letting a browser in, without showing any secret to the other users of the machine.
 
 import { execFileSync, spawn } from "node:child_process";
+import { createHmac } from "node:crypto";
+import { once } from "node:events";
 import { chmodSync, existsSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { pathToFileURL } from "node:url";
 import { expect } from "@playwright/test";
 import { TIDELINE } from "./support/laptop";
-import { press, test } from "./support/office";
+import { press, test, truth } from "./support/office";
 
 test("the browser is started with only the path of a private page, which lets it in once", async ({
   office,
@@ -59,4 +62,42 @@ test("a browser that cannot read that page is let in by typing a code", async ({
   await page.getByLabel("Code").fill(entry.code);
   await press(page, "Enter");
   await expect(page.locator(".cards a")).toContainText("The harbour sale");
+});
+
+test("what a page sends to whoever has its port is of no use afterwards", async ({ office }) => {
+  const [ann] = await office.found("Text.");
+  const page = await office.open(ann);
+  const [{ challenge }, { secret }] = [await ann.ask("reentry"), await ann.ask("pass")];
+  await ann.kill();
+
+  // He refuses the token as a restarted peer would, and so is sent a proof as well.
+  const [tokens, proofs] = [new Set<string>(), new Set<string>()];
+  const squatter = createServer(async (request, response) => {
+    const token = /Bearer (\w+)/.exec(request.headers.authorization ?? "")?.[1];
+    if (token) tokens.add(token);
+    for await (const body of request) proofs.add(JSON.parse(body).proof);
+    const asksForChallenge = request.url === "/api/reentry" && request.method === "GET";
+    response.writeHead(asksForChallenge ? 200 : 401, { "content-type": "application/json" });
+    response.end(JSON.stringify({ challenge, kind: "unauthenticated", cause: "no", hint: "" }));
+  }).listen(Number(new URL(ann.origin).port), "127.0.0.1");
+  await expect.poll(() => proofs.size).toBeGreaterThan(0);
+  squatter.close().closeAllConnections();
+  await once(squatter, "close");
+  await ann.up();
+
+  expect([...tokens, ...proofs]).not.toContain(secret);
+  for (const token of tokens) {
+    const headers = { authorization: `Bearer ${token}`, connection: "close" };
+    expect((await fetch(`${ann.origin}/api/identity`, { headers })).status).toBe(401);
+  }
+  const proofAt = async (host: string) =>
+    createHmac("sha256", Buffer.from(secret, "hex"))
+      .update(`${host} ${(await ann.ask("reentry")).challenge}`)
+      .digest("hex");
+  for (const proof of [...proofs, await proofAt("127.0.0.1:1")])
+    await expect(ann.ask("reentry", { proof })).rejects.toThrow("not known here");
+  await ann.ask("reentry", { proof: await proofAt(new URL(ann.origin).host) });
+  await page.keyboard.type(" More.");
+  await expect.poll(() => office.text(ann)).toBe("Text. More.");
+  await expect(truth(page)).toHaveText(/^Saved/);
 });

@@ -354,7 +354,7 @@ pub struct Up {
     /// Where other peers connect [default: 0.0.0.0:7433, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
-    /// Where the local API listens [default: 127.0.0.1:7434, or any port if that is busy]
+    /// Where the local API listens [default: where it did last; at first 127.0.0.1:7434, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
     pub api: Option<SocketAddr>,
     /// Where others reach this peer if not at --listen, as through a forwarded port

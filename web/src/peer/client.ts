@@ -13,14 +13,17 @@ import type { Kind, Pass, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
 
-function token(): string {
-  return localStorage.getItem("token") ?? "";
-}
+let token = localStorage.getItem("token") ?? "";
 
-async function keep({ token, secret }: Pass) {
-  localStorage.setItem("token", token);
-  // A browser that cannot store it is still in until the peer restarts.
-  await keepSecret(secret).catch(console.warn);
+/** A browser that has no room to store a pass is still in, until the page or the peer is restarted. */
+async function keep(pass: Pass) {
+  token = pass.token;
+  try {
+    localStorage.setItem("token", token);
+    await keepSecret(pass.secret);
+  } catch (error) {
+    console.warn(error);
+  }
 }
 
 /** Trades a one-time code for the token, which this browser then keeps. */
@@ -43,8 +46,7 @@ async function reenter(): Promise<boolean> {
   const path = address("reentry");
   const { challenge } = await (await send("GET", path)).json();
   const proof = await prove(challenge);
-  if (proof)
-    localStorage.setItem("token", (await (await send("POST", path, { proof })).json()).token);
+  if (proof) token = (await (await send("POST", path, { proof })).json()).token;
   return !!proof;
 }
 
@@ -92,11 +94,11 @@ export async function startOf(path: string, bytes: number): Promise<Blob> {
 /** A token lasts only as long as the peer runs, so a refusal of it is worth one more try. */
 async function sendWithToken(method: string, path: string, body?: unknown): Promise<Response> {
   try {
-    return await send(method, path, body, token());
+    return await send(method, path, body, token);
   } catch (problem) {
     const isRefused = problem instanceof Problem && problem.kind === "unauthenticated";
     if (!isRefused || !(await reenter().catch(() => false))) throw problem;
-    return send(method, path, body, token());
+    return send(method, path, body, token);
   }
 }
 
@@ -167,7 +169,7 @@ export class Line<R extends Route<"get">> {
   private connect() {
     if (this.hasEnded) return;
     const url = new URL(`ws://${location.host}${this.path}`);
-    url.searchParams.set("token", token());
+    url.searchParams.set("token", token);
     this.socket = new WebSocket(url);
     this.socket.onopen = () => this.listener.opened?.();
     this.socket.onmessage = (event) => this.listener.heard(JSON.parse(event.data));

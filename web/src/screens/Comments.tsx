@@ -3,6 +3,7 @@ import { Failure, type Fields, Form } from "../parts/Form";
 import { useAction } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Thread } from "../peer/types";
+import { dotted } from "../text/direction";
 import { draftOf, keepDraft } from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
@@ -113,7 +114,7 @@ function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] 
         <Remark dossier={dossier} label="Change" draft={draft} say={reword} />
       ) : (
         <p dir="auto">
-          <WithMentions dossier={dossier} text={text} />
+          <WithMentions dossier={dossier} text={dotted(text)} />
         </p>
       )}
     </div>

@@ -5,6 +5,7 @@ import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import { Name } from "../parts/Name";
 import type { Ground, Passage } from "../peer/types";
+import { dotted } from "../text/direction";
 import { count, fromWholeWord, toWholeWord } from "../words";
 import type { Within } from "./Shell";
 
@@ -74,7 +75,7 @@ export function Excluded({ dossier }: Within) {
             <Name person={author} withKey />{" "}
             {text ? (
               <>
-                commented “<bdi>{text}</bdi>”
+                commented “<bdi>{dotted(text)}</bdi>”
               </>
             ) : (
               summary
@@ -121,7 +122,7 @@ function Card({ dossier, passage, act, isBusy }: CardProps) {
       <blockquote class="excerpt" dir="auto">
         {[...before].length < at ? fromWholeWord(before) : before}
         {deleted && <del>{deleted}</del>}
-        {text && <mark>{text}</mark>}
+        {text && <mark>{dotted(text)}</mark>}
         {isCutShort ? toWholeWord(after) : after}
       </blockquote>
       <Grounds grounds={grounds} />

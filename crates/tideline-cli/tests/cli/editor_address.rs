@@ -1,0 +1,39 @@
+//! The editor's address, under which a browser keeps unsaved typing.
+
+use std::{fs, net::TcpListener, process::Command};
+
+use anyhow::{Context, Result, ensure};
+use tideline_harness::{Process, Sandbox, process};
+
+use crate::founder;
+
+/// A port below those that the system hands out, so that no other test is given it meanwhile.
+fn quiet_address() -> Result<(String, TcpListener)> {
+    let first = 10_000 + std::process::id() % 10_000;
+    let mut addresses = (first..30_000).map(|port| format!("127.0.0.1:{port}"));
+    addresses.find_map(|it| TcpListener::bind(&it).ok().map(|held| (it, held))).context("no port")
+}
+
+#[test]
+fn a_home_keeps_its_editors_port_or_refuses_to_start() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let log = sandbox.path().join("up.log");
+    let up = |flags: &[&str]| {
+        let mut command = Command::new(process::program()?);
+        command.arg("--home").arg(ann.home()).args(["--json", "up", "--no-open", "--no-discovery"]);
+        Process::start(sandbox.enclose(command.args(["--listen", "127.0.0.1:0"]).args(flags)), &log)
+    };
+    let address = quiet_address()?.0;
+    up(&["--api", &address])?.shut_down()?;
+    let again = up(&[])?;
+    assert_eq!(again.api().host(), address);
+    again.shut_down()?;
+
+    let _squatter = TcpListener::bind(&address)?;
+    ensure!(up(&[]).is_err(), "it started on another port");
+    ensure!(fs::read_to_string(&log)?.contains("another program has this home's editor's address"));
+    up(&["--api", &quiet_address()?.0])?.shut_down()?;
+    ensure!(fs::read_to_string(&log)?.contains(&format!("waits for `--api {address}`")));
+    Ok(())
+}

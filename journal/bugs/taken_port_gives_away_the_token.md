@@ -1,0 +1,13 @@
+# Whoever listened on the port of a stopped peer got its token for good
+
+**How it showed.** The story `access/taken_port_gives_away_the_token`.
+
+**Cause.** An open editor sends the token to whatever has the port, and the token never changed.
+
+**Fix.** A token lasts for one run. A browser is also given a secret, which it stores as a key that cannot be read. After a restart it answers that run's challenge with it, bound to the page's address (`reentry.rs`).
+
+What remains: if the owner *loads* the address while the other user has it, the browser runs his page as ours. That page cannot read the secret, but can use it if it stays open until the peer returns, and can read unsaved typing or ask for the passphrase. A browser tells pages apart only by their address, so nothing that it stores can prevent this.
+
+**Cost.** Programs must read the token again after each restart. A browser needs a code once more after the upgrade.
+
+**Test.** "what a page sends to whoever has its port is of no use afterwards", in `web/tests/entry.test.ts`. Only the story was seen to fail without the fix.

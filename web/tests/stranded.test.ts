@@ -1,0 +1,83 @@
+// Unsaved typing whose text has changed under it is saved in its own sentence, or shown as unsaved.
+
+import { cpSync, rmSync } from "node:fs";
+import { expect, type Page } from "@playwright/test";
+import { ChangeSet } from "@codemirror/state";
+import { Formatting } from "../src/format/formatting";
+import { editOf, passagesOf, relocate } from "../src/text/passages";
+import { textOf } from "../src/text/units";
+import { press, sheet, shown, test, truth } from "./support/office";
+
+const banner = (page: Page) => page.getByRole("region", { name: "Typing that is not saved" });
+
+test("typing is placed only where its whole sentence is, and only if that is there once", () => {
+  const place = (old: string, from: number, to: number, insert: string, now: string) => {
+    const changes = ChangeSet.of({ from, to, insert }, old.length);
+    const [passage] = passagesOf(textOf(old), changes, Formatting.plain(changes.newLength));
+    const found = relocate(passage, now);
+    return found && editOf([found], now.length)[0].apply(textOf(now)).toString();
+  };
+  const old = "New. Pay 400 now. End.";
+  expect(place(old, 9, 12, "950", "Pay 400 now.\nMore.")).toBe("Pay 950 now.\nMore.");
+  expect(place(old, 9, 12, "950", "Do not Pay 400 now. End.")).toBeUndefined();
+  expect(place(old, 9, 12, "950", "Pay 400 now. Pay 400 now.")).toBeUndefined();
+  expect(place("Pay 40", 6, 6, "5", "Pay 400")).toBeUndefined();
+  expect(place("A\n\nB", 2, 2, "5", "Z\nA\n\nC")).toBe("Z\nA\n5\nC");
+  expect(place("A\n\nB", 2, 2, "5", "A\n7\nB")).toBeUndefined();
+  expect(place("", 0, 0, "5", "7")).toBeUndefined();
+});
+
+for (const isClosed of [false, true]) {
+  test(`over a restored home, a window that was ${isClosed ? "closed" : "open"} saves what fits and shows the rest`, async ({
+    office,
+  }) => {
+    const [ann] = await office.found("We owe 40\nThe end.");
+    const page = await office.open(ann);
+    const address = page.url();
+    await ann.kill();
+    cpSync(ann.home, `${ann.home}-backup`, { recursive: true });
+    await ann.up();
+    await office.insert(ann, 9, "7");
+    await expect(sheet(page)).toContainText("407");
+
+    await ann.kill();
+    await page.keyboard.type(" Truly.");
+    for (const key of ["Control+Home", "End", "5"]) await page.keyboard.press(key);
+    if (isClosed) await page.goto("about:blank");
+    rmSync(ann.home, { recursive: true });
+    cpSync(`${ann.home}-backup`, ann.home, { recursive: true });
+    await ann.up();
+    if (isClosed) await page.goto(address);
+    await expect.poll(() => office.text(ann)).toBe("We owe 40\nThe end. Truly.");
+    await expect.poll(() => shown(page)).toBe("We owe 40\nThe end. Truly.");
+    await expect(truth(page)).toContainText("Some of your typing is not saved");
+
+    await page.reload();
+    await expect(banner(page).getByRole("blockquote")).toHaveText("We owe 4075");
+    await press(page, "Discard");
+    await expect(truth(page)).toHaveText(/^Saved/);
+  });
+}
+
+test("the rest of a figure whose start was excluded while the window was closed is shown", async ({
+  office,
+}) => {
+  const [ann, dee] = await office.found("We pay 400", { Dee: "editor" });
+  const page = await office.open(dee);
+  const address = page.url();
+  await Promise.all([ann.disconnect(), dee.disconnect()]);
+  for (const role of ["reader", "editor"]) await office.ask(ann, "grant", { who: dee.key, role });
+  for (const key of ["Backspace", "Backspace", "Backspace", "9"]) await page.keyboard.press(key);
+  await expect.poll(() => office.text(dee)).toBe("We pay 9");
+  await expect(truth(page)).toHaveText(/^Saved/);
+  await dee.kill();
+  await page.keyboard.type("50");
+  await page.goto("about:blank");
+  await dee.up();
+  await office.sync(dee, ann);
+
+  await page.goto(address);
+  await expect(banner(page).getByRole("blockquote")).toHaveText("We pay 950");
+  await expect(sheet(page)).toHaveText("We pay 400");
+  expect(await office.text(dee)).toBe("We pay 400");
+});
