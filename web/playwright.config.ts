@@ -19,7 +19,9 @@ export default defineConfig({
   projects: [
     {
       name: "tests",
-      testMatch: chromium ? "*.test.ts" : ["conversion.test.ts", "queue.test.ts", "types.test.ts"],
+      testMatch: chromium
+        ? "*.test.ts"
+        : ["*conversion.test.ts", "outside-reader.test.ts", "queue.test.ts", "types.test.ts"],
     },
     { name: "60 Hz", testMatch: "bench.ts", timeout: 900_000 },
     {

@@ -1,6 +1,10 @@
 //! The editor's address, under which a browser keeps unsaved typing.
 
-use std::{fs, net::TcpListener, process::Command};
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    process::Command,
+};
 
 use anyhow::{Context, Result, ensure};
 use tideline_harness::{Process, Sandbox, process};
@@ -8,10 +12,10 @@ use tideline_harness::{Process, Sandbox, process};
 use crate::founder;
 
 /// A port below those that the system hands out, so that no other test is given it meanwhile.
-fn quiet_address() -> Result<(String, TcpListener)> {
+fn quiet_address() -> Result<String> {
     let first = 10_000 + std::process::id() % 10_000;
     let mut addresses = (first..30_000).map(|port| format!("127.0.0.1:{port}"));
-    addresses.find_map(|it| TcpListener::bind(&it).ok().map(|held| (it, held))).context("no port")
+    addresses.find(|it| TcpStream::connect(it).is_err()).context("no port")
 }
 
 #[test]
@@ -24,7 +28,7 @@ fn a_home_keeps_its_editors_port_or_refuses_to_start() -> Result<()> {
         command.arg("--home").arg(ann.home()).args(["--json", "up", "--no-open", "--no-discovery"]);
         Process::start(sandbox.enclose(command.args(["--listen", "127.0.0.1:0"]).args(flags)), &log)
     };
-    let address = quiet_address()?.0;
+    let address = quiet_address()?;
     up(&["--api", &address])?.shut_down()?;
     let again = up(&[])?;
     assert_eq!(again.api().host(), address);
@@ -33,7 +37,7 @@ fn a_home_keeps_its_editors_port_or_refuses_to_start() -> Result<()> {
     let _squatter = TcpListener::bind(&address)?;
     ensure!(up(&[]).is_err(), "it started on another port");
     ensure!(fs::read_to_string(&log)?.contains("another program has this home's editor's address"));
-    up(&["--api", &quiet_address()?.0])?.shut_down()?;
+    up(&["--api", &quiet_address()?])?.shut_down()?;
     ensure!(fs::read_to_string(&log)?.contains(&format!("waits for `--api {address}`")));
     Ok(())
 }
