@@ -158,7 +158,10 @@ impl Session {
         let (steps, own) = (news.steps(dossier, &self.document), (self.me, self.document.root));
         self.told.iter_mut().for_each(|told| told.note_steps(steps.iter()));
         let changes_verdicts = news.changes_verdicts_of(dossier, self.me);
-        if news.may_change_permissions() || resume::has_typed(dossier, own, news.since) {
+        if changes_verdicts
+            || news.may_change_permissions()
+            || resume::has_typed(dossier, own, news.since)
+        {
             return Some(Reply::Steps {
                 version: self.start_afresh(dossier),
                 steps,

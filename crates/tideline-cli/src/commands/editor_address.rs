@@ -31,10 +31,11 @@ pub async fn bind_again(address: SocketAddr) -> Result<Server, Problem> {
 }
 
 /// Makes an address the editor's from now on, and warns if it had another.
-pub fn remember(home: &Home, address: SocketAddr, console: Console) {
+pub fn remember(home: &Home, address: SocketAddr) {
     match last(home) {
         Some(old) if old == address => return,
-        Some(old) => console.warn(&format!(
+        // A peer that a program starts must say this too, for whoever reads its log.
+        Some(old) => Console { json: false }.warn(&format!(
             "the editor has moved; any typing that the browser had not saved waits for `--api {old}`"
         )),
         None => {}

@@ -48,7 +48,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     };
     // Whoever asks for any free port does not expect to find it again.
     if up.api.is_none_or(|asked| asked.port() != 0) {
-        editor_address::remember(home, server.address(), console);
+        editor_address::remember(home, server.address());
     }
     let was_locked = asks_in_browser && home.needs_passphrase()?;
     let turn = if was_locked {

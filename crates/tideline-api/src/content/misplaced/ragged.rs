@@ -5,6 +5,9 @@ use std::iter;
 
 use super::{Fault, Insert, Layout, Offer, Splice};
 
+/// Each wording repeats the row, so a longer one is offered none. It can be kept, or edited by hand.
+const REWORDED_CHARS: usize = 16_000;
+
 /// Each ragged row, by the index of its paragraph.
 pub(super) fn find(layout: &Layout) -> Vec<(usize, Fault)> {
     let (rows, mut first_row, mut found) = (&layout.paragraphs, 0, Vec::new());
@@ -31,16 +34,18 @@ pub(super) fn offer(layout: &Layout, row: usize, first_row: usize) -> Offer {
             Insert::Tabs(width - cells(index)),
         )
     };
+    let offered = if positions.len() <= REWORDED_CHARS { usize::MAX } else { 0 };
     if has < needs {
         let gap_at = |&at: &usize| vec![Splice::inserting(at, Insert::Tabs(needs - has))];
-        let wordings = starts.iter().map(gap_at).chain([vec![fill(row, needs)]]).collect();
+        let wordings =
+            starts.iter().map(gap_at).chain([vec![fill(row, needs)]]).take(offered).collect();
         return Offer { positions, wordings, keeping: vec![fill(row, needs)] };
     }
     let without = |first: usize| match starts.get(first + has - needs) {
         Some(&next) => vec![Splice::deleting(starts[first]..next)],
         None => vec![Splice::deleting(starts[first] - 1..positions.end)],
     };
-    let wordings = (0..=needs).map(without).collect();
+    let wordings = (0..=needs).map(without).take(offered).collect();
     let below =
         (first_row + 1..layout.paragraphs.len()).take_while(|&it| continues_table(layout, it));
     let narrower = iter::once(first_row).chain(below).filter(|&it| cells(it) < has);
