@@ -52,10 +52,13 @@ can simply appoint a puppet. They are all still heard, since one of them may hol
 Signing goes on. It makes at worst an innocent fork, and removing the person again is the remedy. `accept-loss` refuses while
 anyone is barred, unless told to readmit them.
 
+Three of these choices were later changed: [signing](bugs/removal_on_damaged_copy_excludes_old_work.md), [serving colleagues](bugs/barred_person_reads_through_colleague.md)
+and [what `accept-loss` forgets](bugs/accept_loss_readmits_removed.md).
+
 ## Limits
 
 - A barred person's new edits count until the revocation is back or is signed again, here as on every other laptop.
 - If the inventory is lost too, nobody is barred. The report says to check the members, and does not end by itself.
 - Edits that follow a lost edit of one's own cannot be applied, because their ids depend on it. They stay in the log and are
   applied if it ever comes back, but there is no command that prints their text.
-- Restoring a whole home from a backup restores its inventory too, and nothing here can notice.
+- Restoring a whole home from a backup restores its inventory too, so that is [noticed in another way](bugs/restored_home_serves_the_removed.md).

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, State},
 };
 use serde::{Deserialize, Serialize};
-use tideline_core::Dossier;
+use tideline_core::{Dossier, Key, Role};
 use tideline_node::OpenDossier;
 use utoipa::ToSchema;
 
@@ -19,7 +19,8 @@ pub struct Damage {
     pub dossier: String,
     /// At least this many operations were saved here and are not applied.
     pub missing: usize,
-    /// Who had been removed by a revocation that is missing. They are sent nothing new meanwhile.
+    /// Who had been removed by a revocation that is missing. They are sent nothing new, even once
+    /// the loss is accepted.
     pub barred: Vec<Person>,
     /// What is the matter, in sentences.
     pub message: String,
@@ -41,6 +42,13 @@ impl Damage {
         Some(Self::describe(open.dossier(), &open.damage()?))
     }
 
+    /// The bars that have outlasted an accepted loss, if any keeps out a seeming member.
+    fn of_bars(open: &OpenDossier) -> Option<Self> {
+        let barred = open.report().barred;
+        let damage = tideline_node::Damage { barred, ..Default::default() };
+        (!damage.barred.is_empty()).then(|| Self::describe(open.dossier(), &damage))
+    }
+
     pub(crate) fn describe(dossier: &Dossier, damage: &tideline_node::Damage) -> Self {
         let (view, id) = (dossier.now(), dossier.id());
         let barred = Vec::from_iter(damage.barred.iter().map(|&who| Person::of(&view, who)));
@@ -51,7 +59,9 @@ impl Damage {
             let missing = count(damage.missing, "saved operation");
             sentences.push(format!("It lacks at least {missing}{whose}."));
         }
-        if damage.has_unlisted_blocks {
+        if damage.has_lost_notices {
+            sentences.push("It has lost word of a removal, so check who is a member.".into());
+        } else if damage.has_unlisted_blocks {
             sentences.push("Not all that it lost is known, so check who is a member.".into());
         } else if damage.has_permissions && barred.is_empty() {
             sentences.push("A change of permissions is missing.".into());
@@ -59,6 +69,11 @@ impl Damage {
         sentences.extend(barred.iter().map(|person| {
             format!("A removal that kept {person} out is missing; they are sent nothing new.")
         }));
+        if damage.lacks_removal {
+            let why = "Nor is anyone else for now, even by bundle, since they could pass it on.";
+            let unnamed = "Nobody is sent anything new for now, even by bundle.";
+            sentences.push(if barred.is_empty() { unnamed } else { why }.into());
+        }
         let hint = format!(
             "sync with colleagues, or read a bundle from a backup; if nobody has what is missing, \
              run `tideline accept-loss {id:.8}`"
@@ -85,7 +100,8 @@ pub(crate) async fn list_damage(State(service): State<Service>) -> Answer<Vec<Da
     Ok(Json(all))
 }
 
-/// Stops waiting for what is missing, and answers with what that was. The damaged file is kept.
+/// Stops waiting for what is missing, and answers with what that was. The damaged file is kept, and
+/// so is every bar unless `readmit` is given.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/accept-loss",
     request_body = AcceptLoss, responses((status = OK, body = Damage)))]
 pub(crate) async fn accept_loss(
@@ -94,14 +110,23 @@ pub(crate) async fn accept_loss(
     Json(AcceptLoss { readmit }): Json<AcceptLoss>,
 ) -> Answer<Damage> {
     let accept = move |desk: &mut Desk| {
-        let sound = || Kind::Conflict.because("this copy is not damaged", "nothing need be done");
-        let damage = Damage::of(desk.open).ok_or_else(sound)?;
-        if let Some(person) = damage.barred.first().filter(|_| !readmit) {
-            let cause = format!("that would make {person} a member again; remove them first");
+        let damage = Damage::of(desk.open)
+            .or_else(|| Damage::of_bars(desk.open).filter(|_| readmit))
+            .ok_or_else(|| {
+                Kind::Conflict.because("this copy is not damaged", "nothing need be done")
+            })?;
+        // An admin can do better than a bar, which binds no colleague.
+        let can_remove = desk.require(Role::Admin).is_ok() && !readmit;
+        let view = desk.dossier().now();
+        let is_member = |&who: &Key| view.permissions().roster.role(who).is_some();
+        let barred = desk.open.damage().map(|it| it.barred).unwrap_or_default();
+        if let Some(who) = barred.into_iter().find(is_member).filter(|_| can_remove) {
+            let person = Person::of(&view, who);
+            let cause = format!("colleagues may take {person} for a member; remove them first");
             let hint = "use `tideline revoke`, or add --readmit if they may come back";
             return Err(Kind::Conflict.because(cause, hint));
         }
-        desk.open.accept_loss()?;
+        desk.open.accept_loss(readmit)?;
         Ok(Json(damage))
     };
     service.with(&dossier, accept).await

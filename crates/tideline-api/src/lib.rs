@@ -15,6 +15,7 @@
 //! | `editor` | What only the editor in `web/` needs |
 //! | `service`, `lookup`, `sharing`, `terms`, `fingerprint`, `problem` | What every handler works with |
 
+mod caveats;
 mod content;
 mod damage;
 mod dossiers;
@@ -84,6 +85,7 @@ pub use permissions::{
     names::{IdentityCheck, Naming},
     next_step::{NextStep, StepKind},
     people::{Members, People, Profile},
+    risks::Risks,
 };
 pub use problem::{Kind, Problem};
 pub use reachability::{HubStatus, Isolation, IsolationCause};

@@ -243,6 +243,7 @@ impl From<tideline_node::Error> for Problem {
             Error::Store(error) => return error.into(),
             Error::Refused(refusal) => return refusal.into(),
             Error::UnknownDossier(_) => (Kind::NotFound, "`tideline list` shows those that are"),
+            Error::UnsavedRemoval => (Kind::Failed, "free some space, or check the disk"),
             Error::Incomplete => {
                 (Kind::Conflict, "finish it with `tideline join` or `tideline sync`")
             }

@@ -8,7 +8,7 @@ use tideline_core::{
     Author, Dossier, Key, Op, OpId, Permissions, Refusal, Role,
     graph::{Cut, Name},
 };
-use tideline_node::{Error, OpenDossier, Peer, Summary};
+use tideline_node::{Error, Flaw, OpenDossier, Peer, Summary};
 use tideline_store::Records;
 use utoipa::ToSchema;
 
@@ -96,13 +96,15 @@ impl Service {
     }
 
     /// Answers a request from a copy of a dossier. However long that takes, no save waits for it.
+    /// If the copy is not whole and sound, a header says so.
     pub(crate) async fn view<R: IntoResponse>(
         &self,
         dossier: &str,
         answer: impl FnOnce(&Dossier) -> Result<R, Problem> + Send + 'static,
     ) -> Result<Response, Problem> {
-        let copy = self.copy(dossier).await?;
-        self.queues.of(copy.id()).run(move || answer(&copy).map(R::into_response)).await?
+        let copy = |desk: &mut Desk| Ok((desk.dossier().clone(), desk.open.flaw()));
+        let (copy, flaw) = self.with(dossier, copy).await?;
+        self.queues.of(copy.id()).run(move || Ok(admitting(flaw, answer(&copy)?))).await?
     }
 
     /// Plans some edits on a copy of a dossier, and then signs them as of that version: they do not
@@ -165,8 +167,11 @@ impl Service {
         dossier: &str,
         answer: impl FnOnce(&Dossier) -> Result<R, Problem> + Send + 'static,
     ) -> Result<Response, Problem> {
+        let earlier = self.with(dossier, |desk| Ok(desk.open.flaw())).await?;
         let copy = self.whole_copy(dossier).await?;
-        self.queues.of(copy.id()).run(move || answer(&copy).map(R::into_response)).await?
+        // Reading what is set aside may itself find damage.
+        let flaw = earlier.or(self.with(dossier, |desk| Ok(desk.open.flaw())).await?);
+        self.queues.of(copy.id()).run(move || Ok(admitting(flaw, answer(&copy)?))).await?
     }
 
     /// Runs slow work on a thread that no dossier is waiting for. Work whose cost follows a dossier's
@@ -188,6 +193,15 @@ impl Service {
         let (id, me) = (self.find(dossier).await?, self.peer.key());
         self.peer.with(id, move |open| work(&mut Desk { open, me, planned_on: None })).await?
     }
+}
+
+/// An answer that says so if it comes from a copy which lacks something.
+fn admitting(flaw: Option<Flaw>, answer: impl IntoResponse) -> Response {
+    let why = |flaw| match flaw {
+        Flaw::Damaged => "damaged",
+        Flaw::Incomplete => "incomplete",
+    };
+    (flaw.map(|flaw| [("tideline-partial-copy", why(flaw))]), answer).into_response()
 }
 
 /// An open dossier, with the person who is working on it.

@@ -12,6 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Alert, Answer, Damage, HubStatus, Isolation, Moved, Person, Service, Standing, Unfinished,
+    caveats,
     content::{dismissed::Dismissed, excluded, surveys::Surveys},
     exhibits,
     permissions::{alerts::Alerts, quotas, waivers},
@@ -48,6 +49,9 @@ pub struct Status {
     pub complete: bool,
     /// What its file has lost, until that is back or the loss is accepted.
     pub damage: Option<Damage>,
+    /// What this copy holds back or waits for, because it lost a removal or was restored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caveats: Vec<String>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
     /// Whether this peer is listening for others.
@@ -198,6 +202,7 @@ fn survey(
         moved: Moved::of(&view, &peer),
         standing: describe.standing().map(Standing::from),
         complete: report.complete,
+        caveats: caveats::of_copy(&view, me, &report),
         damage: report.damage.map(|damage| Damage::describe(dossier, &damage)),
         disk_full: report.disk_full,
         online,

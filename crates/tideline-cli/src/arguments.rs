@@ -126,13 +126,13 @@ pub enum Request {
         #[command(flatten)]
         motions: Motions,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Contest your own removal
     Contest {
         dossier: String,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Show the trustees, and the charters that await their votes
     Trustees { dossier: String },
@@ -146,7 +146,7 @@ pub enum Request {
         #[command(flatten)]
         motions: Motions,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Give someone's role and name to their new key, and remove the old one
     ///
@@ -162,7 +162,7 @@ pub enum Request {
         #[command(flatten)]
         motions: Motions,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Propose other trustees, and vote for that
     Propose {
@@ -176,7 +176,7 @@ pub enum Request {
         #[command(flatten)]
         motions: Motions,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Vote, as a trustee, for a charter, a grant or a revocation
     Vote {
@@ -188,7 +188,7 @@ pub enum Request {
         #[command(flatten)]
         motions: Motions,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Stop former trustees from undoing a charter; each trustee of that time runs this once
     Repair {
@@ -199,7 +199,7 @@ pub enum Request {
         #[command(flatten)]
         motions: Motions,
         #[command(flatten)]
-        consent: Consent,
+        consent: Signing,
     },
     /// Copy the documents, comments and people to a new dossier, and point the members at it
     ///
@@ -311,7 +311,7 @@ pub enum Request {
     /// Stop waiting for work that a damaged disk has lost, and that no colleague has
     AcceptLoss {
         dossier: String,
-        /// Go ahead even though someone's removal was lost, which makes them a member again
+        /// Serve those whose removal was lost as members again. Without this they stay barred
         #[arg(long)]
         readmit: bool,
         #[command(flatten)]
@@ -440,7 +440,7 @@ pub struct Grant {
     #[arg(long)]
     pub name: Option<String>,
     #[command(flatten)]
-    pub consent: Consent,
+    pub consent: Signing,
 }
 
 #[derive(Args)]
@@ -455,7 +455,7 @@ pub struct Revoke {
     #[arg(long, value_name = "WHO", conflicts_with_all = ["dossier", "who", "since"])]
     pub everywhere: Option<String>,
     #[command(flatten)]
-    pub consent: Consent,
+    pub consent: Signing,
 }
 
 /// What a trustee says of earlier decisions, when the trustees change.
@@ -474,6 +474,26 @@ pub struct Consent {
     /// Sign without asking
     #[arg(long, short)]
     pub yes: bool,
+}
+
+/// Consent to a change of permissions, and to the risks that a yes alone never runs.
+#[derive(Args, Clone, Copy)]
+pub struct Signing {
+    #[command(flatten)]
+    pub plain: Consent,
+    /// Remove someone although this copy is damaged, which may exclude the work that it has lost
+    #[arg(long)]
+    pub despite_damage: bool,
+    /// Vote although this copy was restored and a trustee is unheard, which may undo a final removal
+    #[arg(long)]
+    pub despite_restore: bool,
+}
+
+impl Signing {
+    /// The same, as the end of a path.
+    pub fn query(self) -> String {
+        format!("?despite_damage={}&despite_restore={}", self.despite_damage, self.despite_restore)
+    }
 }
 
 #[derive(Args)]

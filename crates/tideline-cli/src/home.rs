@@ -1,11 +1,17 @@
 //! Taking turns at a home. Whoever holds its lock is its peer; a peer that serves the API says
-//! where, in a record that only this user can read, and that needs no passphrase.
+//! where, in a record that only this user can read, and that needs no passphrase. The record is
+//! blanked rather than removed, so that a peer which starts on a full disk has room for it.
 
-use std::{path::PathBuf, pin::pin, time::Duration};
+use std::{
+    convert::Infallible,
+    path::PathBuf,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use indicatif::ProgressBar;
 use tideline_api::{Access, Kind, Problem, keychain};
-use tideline_store::{Durability, Error, Home, LockedHome};
+use tideline_store::{Error, Home, LockedHome};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -14,6 +20,10 @@ use tokio::{
 use crate::{client::Client, console::Console, passphrase};
 
 const ACCESS_RECORD: &str = "api";
+const ACCESS_RECORD_BYTES: usize = 512;
+/// Takes that record's place while the running peer cannot write it.
+const UNANNOUNCED_MARK: &str = "api-unannounced";
+const ANNOUNCE_RETRY: Duration = Duration::from_millis(250);
 /// Long enough for another command to open a large dossier, or to make a first copy.
 const PATIENCE: Duration = Duration::from_secs(120);
 const SILENT_WAIT: Duration = Duration::from_secs(1);
@@ -88,6 +98,7 @@ pub async fn take_turn(home: &Home) -> Result<Turn, Problem> {
 }
 
 async fn await_turn(home: &Home) -> Result<Turn, Problem> {
+    let began = Instant::now();
     loop {
         match home.lock(Duration::ZERO) {
             Ok(locked) => {
@@ -103,22 +114,53 @@ async fn await_turn(home: &Home) -> Result<Turn, Problem> {
         {
             return Ok(Turn::Running(access));
         }
+        if began.elapsed() > 8 * ANNOUNCE_RETRY
+            && home.public_records().contains(UNANNOUNCED_MARK)?
+        {
+            let cause =
+                "a peer is running on this home, but the disk is too full for it to say where";
+            return Err(Kind::DiskFull.because(cause, "free some space, or stop that peer"));
+        }
         sleep(RETRY).await;
     }
 }
 
-/// Tells later commands where the API is.
+/// Tells later commands where the API is, or else that it cannot be reached.
 pub fn announce(home: &Home, access: &Access) -> Result<(), Problem> {
-    let record = serde_json::to_vec(access).map_err(Problem::unexpected)?;
-    Ok(home.public_records().put(ACCESS_RECORD, &record, Durability::Cache)?)
+    let (records, record) = (home.public_records(), serde_json::to_vec(access));
+    let written = write_access(home, record.map_err(Problem::unexpected)?);
+    match written {
+        Ok(()) => records.remove(UNANNOUNCED_MARK)?,
+        Err(_) => records.mark(UNANNOUNCED_MARK, ACCESS_RECORD)?,
+    }
+    Ok(written?)
 }
 
-/// Undoes [`announce`].
+/// Tries to [`announce`] until that works, and then waits for ever.
+pub async fn announce_when_possible(home: &Home, access: &Access) -> Infallible {
+    while !announced(home).is_ok_and(|it| it.is_some_and(|it| it.address == access.address)) {
+        sleep(ANNOUNCE_RETRY).await;
+        _ = announce(home, access);
+    }
+    std::future::pending().await
+}
+
+/// Undoes [`announce`], and keeps the room for the next one if there is any.
 pub fn withdraw(home: &Home) -> Result<(), Problem> {
-    if announced(home)?.is_some() {
-        home.public_records().remove(ACCESS_RECORD)?;
+    let records = home.public_records();
+    if records.contains(UNANNOUNCED_MARK)? {
+        records.remove(UNANNOUNCED_MARK)?;
+    }
+    let is_due = announced(home)?.is_some() || !records.contains(ACCESS_RECORD)?;
+    if is_due && write_access(home, Vec::new()).is_err() {
+        records.remove(ACCESS_RECORD)?;
     }
     Ok(())
+}
+
+fn write_access(home: &Home, mut json: Vec<u8>) -> Result<(), Error> {
+    json.resize(json.len().max(ACCESS_RECORD_BYTES), b' ');
+    home.public_records().overwrite(ACCESS_RECORD, &json)
 }
 
 fn announced(home: &Home) -> Result<Option<Access>, Problem> {

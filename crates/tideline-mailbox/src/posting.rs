@@ -101,6 +101,9 @@ impl<'a, D: Disk> Post<'a, D> {
 
     fn add_work(&mut self, mailbox: &mut Mailbox, may_repair: bool) {
         self.add_members_notices(mailbox);
+        if self.replica.sendable().is_some() {
+            return;
+        }
         // Today's edits must not wait behind one newcomer's first copy.
         self.usual_coverage().into_iter().for_each(|usual| self.add_packs_beyond(usual));
         if may_repair {

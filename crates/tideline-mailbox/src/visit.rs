@@ -257,7 +257,7 @@ impl Visit {
         collector: Collector<D>,
         PageEnd { cursor, alarm, has_more }: PageEnd,
     ) -> Result<(), VisitError> {
-        let Collector { mailbox, replica, .. } = collector;
+        let Collector { mailbox, replica, now, .. } = collector;
         mailbox.cursor = cursor;
         // Someone who is back with an empty disk must not sign before all their own work is here.
         if !has_more && self.has_whole_copy && replica.access(replica.owner()) == Access::Member {
@@ -268,6 +268,7 @@ impl Visit {
             return Ok(());
         }
         (self.phase, self.has_heard, mailbox.alarm) = (Phase::Posting, true, alarm);
+        replica.note_listened(now);
         self.notices.clear();
         if self.awaits_receipt { Err(VisitError::Dropped) } else { Ok(()) }
     }

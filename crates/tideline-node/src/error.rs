@@ -20,6 +20,9 @@ pub enum Error {
     /// Nothing can be signed before the first copy is complete.
     #[error("the first copy of this dossier is not complete")]
     Incomplete,
+    /// Text that is written on notice of a removal must not outlast that notice.
+    #[error("word of a removal has come that this disk will not take, so nothing more is saved")]
+    UnsavedRemoval,
     /// The network could not be started.
     #[error(transparent)]
     Bind(#[from] tideline_net::BindError),

@@ -13,6 +13,16 @@ pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
 /// With this many it waits that long only since the load or the last snapshot. A busy dossier has no
 /// pause, and a crash would have them all replayed.
 pub const LONGEST_SNAPSHOT_LAG: u32 = 250_000;
+/// The room that each record of a dossier's notices keeps, so that about a hundred fit on a full disk.
+pub const NOTICES_RESERVE_BYTES: usize = 32 << 10;
+/// How many people the name of a file can hint at.
+pub const MARK_HINTS: usize = 16;
+/// How often something that could not be saved is tried again.
+pub const ROOM_REVIEW: Duration = Duration::from_secs(1);
+/// The longest wait after a visit to a hub that failed only because this disk was full.
+pub const MAIL_ROOM_PAUSE: Duration = Duration::from_secs(5);
+/// A full disk has room again when it takes this much.
+pub const ROOM_PROBE_BYTES: usize = 256 << 10;
 /// New operations are listed in the inventory within this long. A removal is listed at once.
 pub const INVENTORY_DELAY: Duration = Duration::from_secs(10);
 /// Excluded work that comes with no change of permissions is weighed for setting aside after this long.

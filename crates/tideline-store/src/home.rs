@@ -29,6 +29,7 @@ pub(crate) const RECORDS: &str = "records";
 const KEY_CHECK_RECORD: &str = "key-check";
 /// The extension of the file that says how far a log has been acknowledged.
 const MARK: &str = "mark";
+const RECOVERED_RECORD: &str = "recovered";
 const LOCK_RETRY: Duration = Duration::from_millis(5);
 
 /// What any process may do with a home, even while another has it locked.
@@ -112,11 +113,18 @@ impl Home {
         if !is_its_own {
             return Err(Error::OtherKey(self.path.clone()));
         }
+        let is_new = self.keyring.is_new()?;
         self.keyring.remember(seed);
         match passphrase {
-            Some(passphrase) => self.seal(passphrase),
-            None => key::keep(&self.path, &seed, None),
+            Some(passphrase) => self.seal(passphrase)?,
+            None => key::keep(&self.path, &seed, None)?,
         }
+        if is_new { self.records().put(RECOVERED_RECORD, &[], Durability::Durable) } else { Ok(()) }
+    }
+
+    /// Whether its key had another home before it was [recovered](Home::recover) into this one.
+    pub fn is_recovered(&self) -> bool {
+        self.records().contains(RECOVERED_RECORD).unwrap_or(true)
     }
 
     /// The records of the home as a whole.

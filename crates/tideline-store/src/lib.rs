@@ -32,6 +32,7 @@
 //! We assume of the disk only that what `fsync` has confirmed stays there, apart from occasional
 //! damage, which decryption catches. Every call blocks, so keep them off an asynchronous runtime.
 
+mod anchor;
 pub mod blobs;
 mod cipher;
 mod error;
@@ -45,6 +46,7 @@ mod ownership;
 mod passphrase;
 mod records;
 
+pub use anchor::Provenance;
 pub use error::{Damage, Error};
 pub use files::Durability;
 pub use format::FORMAT_VERSION;

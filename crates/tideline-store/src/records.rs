@@ -1,7 +1,9 @@
 //! Small named values, each a file of its own, so that reading one opens no database.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -47,6 +49,39 @@ impl Records {
         let file_name = self.file_name(name)?;
         let path = self.directory.join(&file_name);
         files::write(&path, &self.cipher(&file_name)?.encrypt(value).at(&path)?, durability)
+    }
+
+    /// Sets `name` to `value` durably, in the room that its last value took if that is enough. So
+    /// this can work on a full disk, but a failure or a power cut may leave the record damaged.
+    pub fn overwrite(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+        let file_name = self.file_name(name)?;
+        let path = self.directory.join(&file_name);
+        let bytes = self.cipher(&file_name)?.encrypt(value).at(&path)?;
+        let length = bytes.len() as u64;
+        if !path.metadata().is_ok_and(|file| file.len() >= length) {
+            return files::write(&path, &bytes, Durability::Durable);
+        }
+        let mut file = File::options().write(true).open(&path).at(&path)?;
+        file.write_all(&bytes).at(&path)?;
+        file.set_len(length).and_then(|()| file.sync_all()).at(&path)
+    }
+
+    /// Makes [`Records::contains`] true of `name` durably, though it has no value. This needs no room
+    /// on the disk, since it gives up the record `spare` for that if there is one.
+    pub fn mark(&self, name: &str, spare: &str) -> Result<(), Error> {
+        let path = self.directory.join(self.file_name(name)?);
+        let renamed = fs::rename(self.directory.join(self.file_name(spare)?), &path);
+        if files::if_present(renamed).at(&path)?.is_none() {
+            files::private_file().open(&path).at(&path)?;
+        }
+        files::sync_parent(&path).at(&path)
+    }
+
+    /// When the file of `name` was last touched in any way, as bytes that no copy of it will share.
+    pub(crate) fn change_time(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        let path = self.directory.join(self.file_name(name)?);
+        let file = files::if_present(path.metadata()).at(&path)?;
+        Ok(file.map(|it| [it.ctime(), it.ctime_nsec()].map(i64::to_le_bytes).concat()))
     }
 
     /// Forgets `name` durably, whether or not it was set. This works on a full disk.

@@ -51,7 +51,7 @@ pub(crate) struct Stranded {
     /// How many operations it holds. Even a block that cannot be decoded stands for something.
     pub operations: usize,
     /// The operations that it says are signed, if it can be decoded.
-    signed: Vec<Name>,
+    pub signed: Vec<Name>,
 }
 
 impl Stranded {

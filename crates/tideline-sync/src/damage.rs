@@ -8,58 +8,15 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Digest, Key, Log, Malformed,
-    codec::{Put, Reader},
+    Digest, Key, Log,
     graph::{Graph, Name},
     rule::Standing,
 };
 
-use crate::{Disk, Millis, Position, Replica, replica::Origin};
-
-/// What a disk should hold. The default says nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Inventory {
-    /// It covers every block before this position.
-    end: Position,
-    tips: BTreeSet<Name>,
-    /// Everyone who is removed, in order.
-    removed: Vec<Key>,
-    /// Every member, in order.
-    members: Vec<Key>,
-    /// The digest of each unapplied block that the user has given up waiting for.
-    given_up: Vec<Digest>,
-}
-
-impl Inventory {
-    /// Its bytes.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::from(self.end.to_le_bytes());
-        out.put_list(&Vec::from_iter(&self.tips), |tip, out| tip.encode(out));
-        for people in [&self.removed, &self.members] {
-            out.put_list(people, |key, out| out.put(&key.0));
-        }
-        out.put_list(&self.given_up, |digest, out| out.put(&digest.0));
-        out
-    }
-
-    /// Reads what [`Inventory::encode`] wrote.
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        const WHAT: &str = "an inventory";
-        let from = &mut Reader::new(bytes);
-        Ok(Self {
-            end: Position::from_le_bytes(from.array()?),
-            tips: BTreeSet::from_iter(from.list(usize::MAX, WHAT, Name::decode)?),
-            removed: from.list(usize::MAX, WHAT, Key::decode)?,
-            members: from.list(usize::MAX, WHAT, Key::decode)?,
-            given_up: from.list(usize::MAX, WHAT, Digest::decode)?,
-        })
-    }
-
-    /// Everyone whom it lists as removed, in order.
-    pub fn removed(&self) -> &[Key] {
-        &self.removed
-    }
-}
+use crate::{
+    Disk, Event, Inventory, Millis, Position, Replica, bars::Bars, blocks::Stranded,
+    replica::Origin,
+};
 
 /// What is wrong with a replica whose disk was damaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,21 +31,30 @@ pub struct Damage {
     pub has_permissions: bool,
     /// Whether blocks were lost that no inventory covers. Nothing can show that those are back.
     pub has_unlisted_blocks: bool,
-    /// Who looks like a member only because a removal is missing: theirs, or their sponsor's.
+    /// Whether notices were lost, and nothing says whom they removed.
+    pub has_lost_notices: bool,
+    /// Whether a removal is known to be missing, so that nobody is sent anything new.
+    pub lacks_removal: bool,
+    /// Whose removal is missing, and who looks like a member only because their sponsor's is.
     pub barred: Vec<Key>,
+    /// The people who are known to have work among what is missing.
+    pub authors: Vec<Key>,
 }
 
 /// The part of an inventory that a replica still lacks.
 #[derive(Debug, Default)]
 pub(crate) struct Loss {
-    lacking: Inventory,
+    pub lacking: Inventory,
     has_unlisted_blocks: bool,
 }
 
 impl Loss {
     /// The loss of a disk that had `inventory`, and has lost no block from `intact_from` on.
-    pub fn new(inventory: Inventory, intact_from: Position) -> Self {
-        Self { has_unlisted_blocks: intact_from > inventory.end, lacking: inventory }
+    pub fn new(mut inventory: Inventory, intact_from: Position) -> Self {
+        let has_unlisted_blocks = intact_from > inventory.end;
+        // There may have been a removal among them.
+        inventory.rollback.must_listen |= has_unlisted_blocks;
+        Self { has_unlisted_blocks, lacking: inventory }
     }
 
     /// Adds tips that were lost from somewhere other than the log.
@@ -99,9 +65,6 @@ impl Loss {
     /// Strikes off what `graph` holds.
     pub fn review(&mut self, graph: &Graph) {
         self.lacking.tips.retain(|tip| graph.locate(tip).is_none());
-        if !self.has_permissions() {
-            self.lacking.removed.clear();
-        }
     }
 
     /// Whether the user has given up waiting for the block with this digest.
@@ -109,7 +72,8 @@ impl Loss {
         self.lacking.given_up.binary_search(&digest).is_ok()
     }
 
-    fn has_permissions(&self) -> bool {
+    /// Whether a permission operation of the inventory is missing.
+    pub fn has_permissions(&self) -> bool {
         self.lacking.tips.iter().any(|tip| tip.log == Log::Permissions)
     }
 }
@@ -117,49 +81,60 @@ impl Loss {
 impl<D: Disk> Replica<D> {
     /// Whether something that was saved here is missing, or cannot be applied.
     pub fn is_damaged(&self) -> bool {
-        self.loss.has_unlisted_blocks || !self.loss.lacking.tips.is_empty() || self.stranded() > 0
+        let Loss { lacking, has_unlisted_blocks } = &self.loss;
+        *has_unlisted_blocks
+            || lacking.has_lost_notices
+            || !lacking.tips.is_empty()
+            || !lacking.bars.awaited.is_empty()
+            || self.stranded() > 0
     }
 
     /// What that is.
     pub fn damage(&self) -> Option<Damage> {
-        let (graph, tips) = (self.dossier.graph(), &self.loss.lacking.tips);
+        self.is_damaged().then_some(())?;
+        let (graph, lacking) = (self.dossier.graph(), &self.loss.lacking);
         let gap = |tip: &Name| tip.seq.saturating_sub(graph.longest_log_like(tip)) as usize + 1;
-        let members = self.dossier.roster().members().map(|(member, _)| member);
-        self.is_damaged().then(|| Damage {
-            missing: tips.iter().map(gap).sum::<usize>().max(self.stranded()),
+        let stranded = self.awaited_blocks().flat_map(|block| &block.signed);
+        let logs =
+            BTreeSet::from_iter(lacking.tips.iter().chain(stranded).map(|it| (it.author, it.log)));
+        let has_work = |who: &Key| logs.iter().any(|(author, _)| who.0.starts_with(author));
+        let permissions = self.dossier.permissions();
+        let barred = BTreeSet::from_iter(lacking.bars.missing(permissions).chain(self.barred()));
+        Some(Damage {
+            missing: lacking.tips.iter().map(gap).sum::<usize>().max(self.stranded()),
             stranded: self.stranded(),
-            has_own_work: tips.iter().any(|tip| self.signer.key().0.starts_with(&tip.author)),
-            has_permissions: self.loss.has_permissions(),
-            has_unlisted_blocks: self.loss.has_unlisted_blocks,
-            barred: members.filter(|&member| self.is_barred(member)).collect(),
+            has_own_work: lacking.tips.iter().any(|tip| self.owner().0.starts_with(&tip.author)),
+            has_permissions: logs.iter().any(|&(_, log)| log == Log::Permissions),
+            has_unlisted_blocks: self.loss.has_unlisted_blocks
+                || self.awaited_blocks().any(|block| block.signed.is_empty()),
+            has_lost_notices: lacking.has_lost_notices,
+            lacks_removal: self.lacks_removal(),
+            barred: barred.into_iter().collect(),
+            authors: permissions.ledger.named().filter(has_work).collect(),
         })
     }
 
-    /// Whether `peer` had been removed before permission operations were lost, or is a newcomer whom
-    /// no member of that time let in. Until those are back it is sent nothing new, whatever the
-    /// roster says.
+    /// Whether `peer` is sent nothing new whatever the roster says, because the disk has lost their
+    /// removal or that of whoever let them in.
     pub fn is_barred(&self, peer: Key) -> bool {
-        let Inventory { removed, members, .. } = &self.loss.lacking;
-        let (ledger, roster) = (self.dossier.graph().ledger(), self.dossier.roster());
-        let was_member = |who| members.binary_search(&who).is_ok();
-        let is_vouched_for = || {
-            let mut grants = ledger.seats_of(peer).iter().map(|seat| seat.grant);
-            grants.any(|grant| roster.stands(grant) && was_member(ledger.get(grant).author))
-        };
-        removed.binary_search(&peer).is_ok()
-            || !(removed.is_empty() || was_member(peer) || is_vouched_for())
+        self.loss.lacking.bars.bars(peer)
     }
 
-    /// Everyone who is removed or barred, in order. When this changes, the host should save the
-    /// inventory at once.
-    pub fn removed(&self) -> Vec<Key> {
-        let people = self.dossier.roster().people();
-        let removed = people.filter(|(_, standing)| matches!(standing, Standing::Removed(_)));
-        let mut removed = Vec::from_iter(removed.map(|(who, _)| who));
-        removed.extend(&self.loss.lacking.removed);
-        removed.sort_unstable();
-        removed.dedup();
-        removed
+    /// The people whom the roster takes for members, and who are barred.
+    pub fn barred(&self) -> Vec<Key> {
+        let members = self.dossier.permissions().roster.members().map(|(member, _)| member);
+        members.filter(|&member| self.is_barred(member)).collect()
+    }
+
+    /// Whether `saved` lists just the removals and bars that there are now. If not, the host should
+    /// save the inventory at once.
+    pub fn has_removals_of(&self, saved: &Inventory) -> bool {
+        let Bars { awaited, given_up, .. } = self.bars_to_keep();
+        awaited == saved.bars.awaited && given_up == saved.bars.given_up
+    }
+
+    fn bars_to_keep(&self) -> Bars {
+        self.loss.lacking.bars.to_keep(self.dossier.permissions())
     }
 
     /// What the disk should hold, whose next block will be at `end`. It includes what is missing.
@@ -180,12 +155,11 @@ impl<D: Disk> Replica<D> {
             // A later inventory knows no more of the lost blocks than the one that missed them.
             end: if *has_unlisted_blocks { lacking.end } else { end },
             tips: held.chain(lacking.tips.iter().copied()).collect(),
-            removed: self.removed(),
-            members: if lacking.removed.is_empty() {
-                self.dossier.roster().members().map(|(member, _)| member).collect()
-            } else {
-                lacking.members.clone()
-            },
+            bars: self.bars_to_keep(),
+            covers_notices: true,
+            has_lost_notices: lacking.has_lost_notices,
+            survivors: lacking.survivors.clone(),
+            rollback: self.rollback.clone(),
             given_up: lacking.given_up.clone(),
         }
     }
@@ -195,24 +169,59 @@ impl<D: Disk> Replica<D> {
         self.loss.has_unlisted_blocks = true;
     }
 
-    /// Stops waiting for what is missing, and so lifts every bar. Stranded blocks stay on the disk,
-    /// and are still applied if their ancestors ever come.
+    /// Notes that the host cannot read the notices that it kept. The inventory says whom they removed,
+    /// unless it is lost too.
+    pub fn note_unreadable_notices(&mut self, now: Millis) {
+        if !self.loss.lacking.covers_notices {
+            self.note_unsaved_notices(None, now);
+        }
+    }
+
+    /// Notes that the host held notices which it could not save. They removed `subjects`, if that
+    /// much is known.
+    pub fn note_unsaved_notices(&mut self, subjects: Option<&[Key]>, now: Millis) {
+        let (permissions, lacking) = (self.dossier.permissions(), &mut self.loss.lacking);
+        lacking.has_lost_notices |= subjects.is_none();
+        for &who in subjects.unwrap_or_default() {
+            if !matches!(permissions.roster.standing(who), Some(Standing::Removed(_))) {
+                lacking.bars.add(permissions, who);
+            }
+        }
+        // Text that was written on notice of a removal does not link it, and so has survived.
+        lacking.survivors = Some(Vec::new());
+        self.events.push_back(Event::InventoryChanged);
+        self.review_access(now);
+    }
+
+    /// Stops waiting for what is missing. Whoever is barred stays so. Stranded blocks stay on the
+    /// disk, and are still applied if their ancestors ever come.
     pub fn accept_loss(&mut self, now: Millis) {
+        if self.damage().is_some_and(|it| it.has_permissions || it.has_unlisted_blocks) {
+            self.note_forgotten_votes();
+        }
         let mut given_up = Vec::from_iter(self.index.stranded.iter().map(|it| it.digest));
         given_up.sort_unstable();
-        self.loss = Loss::new(Inventory { given_up, ..Inventory::default() }, 0);
+        let mut bars = std::mem::take(&mut self.loss.lacking.bars);
+        bars.give_up();
+        self.loss = Loss::new(Inventory { given_up, bars, ..Inventory::default() }, 0);
         self.give_up_set_aside();
+        self.review_access(now);
+    }
+
+    /// Lifts the bars that have outlasted an accepted loss, so that the roster alone decides.
+    pub fn lift_bars(&mut self, now: Millis) {
+        self.loss.lacking.bars.given_up.clear();
         self.review_access(now);
     }
 
     /// How many operations are in blocks that cannot be applied, and are still waited for.
     pub fn stranded(&self) -> usize {
-        self.count_stranded(false)
+        self.awaited_blocks().map(|block| block.operations).sum()
     }
 
     /// How many are in such blocks that the user has given up.
     pub fn given_up(&self) -> usize {
-        self.count_stranded(true)
+        self.index.stranded.iter().map(|block| block.operations).sum::<usize>() - self.stranded()
     }
 
     /// Applies the stranded blocks that now can be, and removes those that are no longer needed.
@@ -231,9 +240,7 @@ impl<D: Disk> Replica<D> {
         }
     }
 
-    fn count_stranded(&self, is_given_up: bool) -> usize {
-        let blocks = self.index.stranded.iter();
-        let wanted = blocks.filter(|block| self.loss.is_given_up(block.digest) == is_given_up);
-        wanted.map(|block| block.operations).sum()
+    fn awaited_blocks(&self) -> impl Iterator<Item = &Stranded> {
+        self.index.stranded.iter().filter(|block| !self.loss.is_given_up(block.digest))
     }
 }

@@ -73,12 +73,17 @@ impl<D: Disk> Replica<D> {
         self.sessions.values_mut().for_each(Session::permissions_changed);
         let peers = Vec::from_iter(self.peers());
         while peers.iter().any(|&peer| self.hold_notices_from(peer, now)) {}
+        let may_send_more = self.review_soundness();
         for peer in peers {
             let (access, request) = (self.access(peer), self.request_for(peer));
             let is_reversed = self.with_session(peer, now, |session, local| {
-                (session.access() != access)
-                    .then(|| session.reverse_access(local, request))
-                    .is_some()
+                let is_reversed = session.access() != access;
+                if is_reversed {
+                    session.reverse_access(local, request);
+                } else if may_send_more && access == Access::Member {
+                    session.restart(local, request);
+                }
+                is_reversed
             });
             if is_reversed == Some(true) && access == Access::Outsider {
                 self.events.push_back(Event::CutOff(peer));

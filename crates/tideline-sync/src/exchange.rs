@@ -129,6 +129,7 @@ impl<D: Disk> Replica<D> {
             essentials: &self.essentials,
             permissions: self.dossier.permissions(),
             copy: self.copy_state(),
+            sendable: self.sendable(),
             no_room_for: &self.no_room_for,
             partners: self.sessions.len(),
             is_receiving_bulk: self.is_receiving_bulk(now),
@@ -212,6 +213,7 @@ impl<D: Disk> Replica<D> {
             self.handle_bad_frame(peer, now);
         }
         self.review_own_work(peer);
+        self.hear_trustee(peer, false);
         self.pull_news(now);
         handled
     }
@@ -229,12 +231,14 @@ impl<D: Disk> Replica<D> {
                 let request = self.request_for(peer);
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
             }
+            Message::Flushed(_) if self.finish_listening_to(peer, now) => {}
             Message::Flushed(end) => {
                 let has_sent_all =
                     self.with_session(peer, now, |it, local| it.on_flushed(local, end));
                 let is_whole = end.status.is_some_and(|status| status.copy == CopyState::Complete);
                 if has_sent_all == Some(true) && is_whole && self.may_complete_copy(peer) {
                     self.complete();
+                    self.hear_trustee(peer, true);
                 }
             }
             Message::Stored(end) => {
@@ -333,6 +337,9 @@ impl<D: Disk> Replica<D> {
             Err(NotTaken::Disk(_)) => Decline::Disk,
         };
         self.note_decline(why);
+        if let Decline::Space(_) = why {
+            self.note_shortage(now);
+        }
         let session = self.sessions.get_mut(&peer);
         if let Some(session) = session.filter(|it| it.timing_of_pack(epoch) == Timing::InPhase) {
             session.decline(spare, why);
@@ -441,7 +448,13 @@ impl<D: Disk> Replica<D> {
             .accounts
             .values()
             .filter_map(|account| account.served.empty_until(limits::SERVED, now));
-        ticks.chain(refills).chain(self.next_clearance(now)).chain(self.next_overdue(now)).min()
+        let room = self.shortage.map(|shortage| shortage.review_at);
+        ticks
+            .chain(refills)
+            .chain(room)
+            .chain(self.next_clearance(now))
+            .chain(self.next_overdue(now))
+            .min()
     }
 
     /// Does whatever has fallen due.
@@ -453,6 +466,7 @@ impl<D: Disk> Replica<D> {
             sessions.values_mut().filter_map(|session| session.tick(local)).min()
         });
         earliest.into_iter().for_each(|due| self.load.on_timer(now - due));
+        self.review_shortage(now);
         self.pull_news(now);
     }
 

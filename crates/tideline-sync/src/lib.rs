@@ -21,6 +21,7 @@
 mod access;
 mod admission;
 mod backstop;
+mod bars;
 mod blocks;
 mod bucket;
 mod clearances;
@@ -30,6 +31,7 @@ mod enforcement;
 mod exchange;
 mod fair_share;
 mod incoming;
+mod inventory;
 pub mod limits;
 mod load;
 mod loader;
@@ -39,6 +41,8 @@ mod preview;
 mod progress;
 mod quotas;
 mod replica;
+mod rollback;
+mod room;
 mod session;
 mod sessionless;
 pub mod set_aside;
@@ -49,9 +53,10 @@ mod tree;
 pub use access::{Access, credentials, is_genuine_chain};
 pub use admission::QuotaUse;
 pub use blocks::{Disk, Position};
-pub use damage::{Damage, Inventory};
+pub use damage::Damage;
 pub use exchange::{Handled, Violation};
 pub use incoming::Incoming;
+pub use inventory::Inventory;
 pub use loader::Loader;
 pub use message::{
     CopyState, Decline, End, Hello, Message, Place, Query, Status, Tie, TipSummary, Tips,

@@ -90,6 +90,12 @@ pub(crate) const RELAYED: Quota = Quota::daily(RELAYED_BYTES, 8 << 10);
 pub(crate) const UNSAVED_QUOTA_BYTES: u64 = 4 * MIB;
 /// With less free space than this, no account may take more of the disk than it leaves free.
 pub(crate) const SPARE_DISK_BYTES: u64 = RELAYED_BYTES;
+
+/// The free space that so much more work of someone who has some set aside calls for. A division
+/// holds the old and the new of both logs for a moment.
+pub(crate) fn room_to_set_aside(bytes: u64) -> u64 {
+    4 * (bytes + LOADED_EXCLUDED_BYTES)
+}
 /// The excluded edits kept for someone who may not edit: about 350,000 keystrokes.
 pub const ALLOWANCE_BYTES: u64 = 16 * MIB;
 /// The branches with nothing but excluded work that are kept for one account, in each log.

@@ -102,9 +102,9 @@ pub struct Status {
 pub enum CopyState {
     /// Nothing is amiss.
     Complete = 0,
-    /// Its first copy is still arriving.
+    /// Its first copy is still arriving, or it is restored and sends nothing until it has listened.
     Incomplete = 1,
-    /// Some of its operations follow a damaged block, and can be neither applied nor sent.
+    /// Some of its operations follow a damaged block or a lost removal, and cannot be sent.
     Damaged = 2,
 }
 

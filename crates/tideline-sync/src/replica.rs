@@ -18,6 +18,8 @@ use crate::{
     limits,
     load::Load,
     notice::NoticePacer,
+    rollback::Rollback,
+    room::Shortage,
     session::{Essentials, Growth, Session, Source},
     set_aside::SetAside,
 };
@@ -31,6 +33,8 @@ pub enum Event {
     Completed,
     /// The [notices to keep](Replica::notices_to_keep) may have changed, and with them who is served.
     NoticesChanged,
+    /// The [inventory](Replica::inventory) has changed though the graph has not, and should be saved.
+    InventoryChanged,
     /// A connected peer is no longer a member. The host must drop all that it has queued for them but
     /// a hello, before it polls again.
     CutOff(Key),
@@ -99,6 +103,9 @@ pub struct Replica<D> {
     pub(crate) disk: D,
     pub(crate) index: BlockIndex,
     pub(crate) loss: Loss,
+    pub(crate) rollback: Rollback,
+    /// See [`Replica::sendable`].
+    pub(crate) sendable: Option<Cut>,
     pub(crate) set_aside: SetAside,
     pub(crate) is_complete: bool,
     pub(crate) lists_changes: bool,
@@ -108,6 +115,7 @@ pub struct Replica<D> {
 
     pub(crate) sessions: BTreeMap<Key, Session>,
     pub(crate) load: Load,
+    pub(crate) shortage: Option<Shortage>,
     /// No partner that waits to send a bulk is pinged before then.
     pub(crate) next_ping: Millis,
     /// The sponsors whose allowance is used up. Our tips tell every member.
@@ -124,7 +132,7 @@ pub struct Replica<D> {
 impl<D: Disk> Replica<D> {
     /// Takes over a loaded dossier. `is_complete` is false until a first copy has been.
     pub fn new(signer: Signer, loaded: Loader, disk: D, is_complete: bool, now: Millis) -> Self {
-        let (dossier, index, loss, manifest) = loaded.finish();
+        let (dossier, index, mut loss, manifest) = loaded.finish();
         let mut replica = Self {
             signer,
             is_complete: is_complete && !dossier.graph().ledger().is_empty(),
@@ -133,10 +141,13 @@ impl<D: Disk> Replica<D> {
             dossier,
             disk,
             index,
+            rollback: std::mem::take(&mut loss.lacking.rollback),
             loss,
+            sendable: None,
             notice_pacer: NoticePacer::default(),
             sessions: BTreeMap::new(),
             load: Load::default(),
+            shortage: None,
             next_ping: 0,
             no_room_for: manifest.sponsors(),
             set_aside: SetAside::new(manifest),
@@ -147,6 +158,7 @@ impl<D: Disk> Replica<D> {
             events: VecDeque::new(),
         };
         replica.release_held(now);
+        replica.review_soundness();
         replica
     }
 
@@ -185,8 +197,9 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn copy_state(&self) -> CopyState {
         match self.is_complete {
             _ if self.stranded() > 0 => CopyState::Damaged,
-            true => CopyState::Complete,
-            false => CopyState::Incomplete,
+            true if self.sendable.is_none() => CopyState::Complete,
+            true if !self.must_listen() => CopyState::Damaged,
+            _ => CopyState::Incomplete,
         }
     }
 
@@ -421,6 +434,13 @@ impl<D: Disk> Replica<D> {
         });
         // First, so that nobody hears of operations that came along with their own removal.
         if update.permissions {
+            if source == Source::User {
+                // The user has decided afresh about whomever these are about.
+                let entries = pieces().filter_map(|piece| graph.entry_of(piece.first()));
+                for who in entries.filter_map(|entry| graph.ledger().get(entry).who()) {
+                    self.loss.lacking.bars.given_up.remove(&who);
+                }
+            }
             self.no_room_for = self.set_aside.manifest.sponsors();
             self.review_access(now);
         }

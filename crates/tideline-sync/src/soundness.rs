@@ -3,6 +3,12 @@
 //! Whatever is worked out from a copy with a [`Flaw`] may be wrong for want of what it lacks: the
 //! work that a revocation keeps, the text that is exported, the people who are carried into a move.
 //! So all of those ask here first. Typing and reading never do, since the owner must be able to work.
+//!
+//! It also says what the copy may send. One that knows of a missing removal cannot pass that on, so
+//! a colleague would hand its new text to the person removed. It therefore sends only what cannot have
+//! been written after the removal, which is enough for two damaged copies to mend each other.
+
+use tideline_core::graph::Cut;
 
 use crate::{Disk, Replica};
 
@@ -23,5 +29,43 @@ impl<D: Disk> Replica<D> {
         } else {
             (!self.is_complete).then_some(Flaw::Incomplete)
         }
+    }
+
+    /// All that members may be sent, by any route, unless they may be sent everything.
+    pub fn sendable(&self) -> Option<&Cut> {
+        self.sendable.as_ref()
+    }
+
+    /// Whether a removal is known to be missing.
+    pub fn lacks_removal(&self) -> bool {
+        let lacking = &self.loss.lacking;
+        lacking.has_lost_notices
+            || lacking.bars.missing(self.dossier.permissions()).next().is_some()
+    }
+
+    /// Brings the bars and [`Replica::sendable`] up to date. Says whether more may be sent than before.
+    pub(crate) fn review_soundness(&mut self) -> bool {
+        let (graph, lacks_permissions) = (self.dossier.graph(), self.loss.has_permissions());
+        let lacking = &mut self.loss.lacking;
+        lacking.bars.review(self.dossier.permissions(), lacks_permissions);
+        if lacking.bars.awaited.is_empty() && !lacking.has_lost_notices {
+            lacking.survivors = None;
+        } else if lacking.survivors.is_none() {
+            // What followed a lost operation is stranded with it, but what followed a notice is not.
+            let tips = if lacks_permissions { graph.whole().tips(graph) } else { Vec::new() };
+            lacking.survivors = Some(tips.into_iter().map(|tip| graph.name(tip)).collect());
+        }
+        let sendable = if self.must_listen() {
+            Some(Cut::default())
+        } else if self.lacks_removal() {
+            // Joining blocks would leave an old edit with no signature but that of a new one.
+            self.index.tail.clear();
+            let survivors = self.loss.lacking.survivors.iter().flatten();
+            Some(graph.cut_of(survivors.filter_map(|tip| graph.locate(tip))))
+        } else {
+            None
+        };
+        let before = std::mem::replace(&mut self.sendable, sendable);
+        before.is_some_and(|it| self.sendable.as_ref().is_none_or(|now| !it.covers(now)))
     }
 }

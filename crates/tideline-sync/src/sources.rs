@@ -19,6 +19,7 @@ impl<D: Disk> Replica<D> {
         let must_be_asked = |session: &&Session| {
             session.is_in_reserve()
                 && (!self.is_complete
+                    || self.must_listen()
                     || session.access() == Access::Outsider
                     || session.may_be_syncing())
         };

@@ -366,6 +366,7 @@ impl Fleet {
                 // What is in a pipe is on the wire, so there is nothing to take back from anyone.
                 Event::Updated(_)
                 | Event::NoticesChanged
+                | Event::InventoryChanged
                 | Event::QuotasSpent
                 | Event::CutOff(_) => {}
                 Event::Dismissed(peer) => self.disconnect(who, peer),

@@ -65,7 +65,10 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Stops waiting for what is missing, and answers with what that was. The damaged file is kept. */
+        /**
+         * Stops waiting for what is missing, and answers with what that was. The damaged file is kept, and
+         *     so is every bar unless `readmit` is given.
+         */
         post: operations["accept_loss"];
         delete?: never;
         options?: never;
@@ -1888,7 +1891,10 @@ export interface components {
          *     all of it has come back from a colleague or a bundle, or the loss is accepted.
          */
         Damage: {
-            /** @description Who had been removed by a revocation that is missing. They are sent nothing new meanwhile. */
+            /**
+             * @description Who had been removed by a revocation that is missing. They are sent nothing new, even once
+             *     the loss is accepted.
+             */
             barred: components["schemas"]["Person"][];
             /** @description The dossier's id. */
             dossier: string;
@@ -1952,7 +1958,7 @@ export interface components {
         };
         /** @description What removing someone everywhere would change. Each dossier then takes its own revocation. */
         Dismissal: {
-            /** @description The dossiers of which they are a member. Never empty. */
+            /** @description The dossiers of which they are a member, or whose copy cannot tell. Never empty. */
             dossiers: components["schemas"]["Prospect"][];
             /** @description Their whole key. */
             key: string;
@@ -3033,6 +3039,8 @@ export interface components {
         Status: {
             /** @description What needs attention. */
             alerts: components["schemas"]["Alert"][];
+            /** @description What this copy holds back or waits for, because it lost a removal or was restored. */
+            caveats?: string[];
             /** @description Whether the first copy is complete. Until it is, nothing can be signed. */
             complete: boolean;
             damage?: components["schemas"]["Damage"] | null;
@@ -4141,6 +4149,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -4178,6 +4190,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -4699,6 +4715,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -5255,7 +5275,12 @@ export interface operations {
     };
     preview: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -5360,6 +5385,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -5427,6 +5456,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -5464,6 +5497,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -5565,6 +5602,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -5634,6 +5675,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -6217,6 +6262,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -6254,6 +6303,10 @@ export interface operations {
             query?: {
                 /** @description The `outline` of the preview, as for `sign`, which also takes one that is too long for a URL. */
                 shown?: string;
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
             };
             header?: never;
             path: {
@@ -6562,7 +6615,12 @@ export interface operations {
     };
     preview_dismissal: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Sign a removal on a damaged copy, though it may exclude work that the disk has lost. */
+                despite_damage?: boolean;
+                /** @description Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds. */
+                despite_restore?: boolean;
+            };
             header?: never;
             path?: never;
             cookie?: never;

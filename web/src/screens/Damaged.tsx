@@ -13,7 +13,8 @@ export function Damaged({ dossier, damage }: Within & { damage: Damage }) {
         <summary>Nobody has what is missing</summary>
         <p>
           Accepting the loss ends this warning. The damaged file stays on this computer.
-          {damage.barred.length > 0 && " First remove those people again, under People."}
+          {damage.barred.length > 0 &&
+            " Colleagues may still serve the people named, so an admin should remove them again first, under People."}
         </p>
         <Form action="Accept the loss" submit={() => dossier.post("accept-loss", {})} />
       </details>

@@ -77,7 +77,8 @@ export function Sync({ dossier }: Within) {
   );
 }
 
-function obstacles({ complete, disk_full, held }: Status, isReachable: boolean): string[] {
+function obstacles(status: Status, isReachable: boolean): string[] {
+  const { complete, disk_full, held, caveats = [] } = status;
   return [
     !isReachable &&
       "Tideline is not running on this computer, so nothing is being saved or sent. Start it again.",
@@ -85,6 +86,7 @@ function obstacles({ complete, disk_full, held }: Status, isReachable: boolean):
     disk_full &&
       "The disk is full, so nothing new can be saved. Free some space; nothing saved is lost.",
     held > 0 && `Waiting for earlier work to arrive before showing ${count(held, "edit")}.`,
+    ...caveats,
   ].filter((obstacle) => typeof obstacle === "string");
 }
 

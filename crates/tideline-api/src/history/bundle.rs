@@ -144,9 +144,11 @@ pub(crate) fn between(
     let (graph, permissions) = (dossier.graph(), dossier.permissions());
     let is_held = |entry| permissions.op_of(entry).is_some_and(|op| have.contains(graph, op));
     // An earlier version is evidence for outsiders, and must show nothing that came later.
-    let is_present = want.covers(&graph.whole());
+    let is_present = want.covers(&graph.whole()) || extent == Extent::Damaged;
     let mut urgent = permissions.urgent();
-    urgent.retain(|&it| permissions.op_of(it).map_or(is_present, |op| want.contains(graph, op)));
+    urgent.retain(|&it| {
+        is_present || permissions.op_of(it).is_some_and(|op| want.contains(graph, op))
+    });
     let entries = permissions.with_past(urgent, is_held);
     let notices = entries.into_iter().filter_map(|entry| permissions.notice(entry)).collect();
     let packs = graph.packs(&mut have, want)?;

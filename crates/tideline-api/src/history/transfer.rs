@@ -96,7 +96,8 @@ pub(crate) async fn write_bundle(
     let copy = service.whole_copy(&dossier).await?;
     let extent = |desk: &mut Desk| desk.require_complete().map(|()| Extent::of(desk.open));
     let extent = service.with(&dossier, extent).await?;
-    let pack = move || bundle::between(&copy, Cut::default(), &copy.graph().whole(), extent);
+    let (copy, want) = service.shareable(&dossier, copy).await?;
+    let pack = move || bundle::between(&copy, Cut::default(), &want, extent);
     service.aside(pack).await?
 }
 
@@ -107,14 +108,27 @@ pub(crate) async fn missing(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Json(names): Json<Names>,
-) -> Result<Response, Problem> {
-    let names = names.parse()?;
-    let pack = move |dossier: &Dossier| {
-        let graph = dossier.graph();
+) -> Result<Vec<u8>, Problem> {
+    let (names, copy) = (names.parse()?, service.copy(&dossier).await?);
+    let (copy, want) = service.shareable(&dossier, copy).await?;
+    let pack = move || {
+        let graph = copy.graph();
         let have = graph.history(names.iter().filter_map(|it| graph.locate(it)));
-        bundle::between(dossier, have, &graph.whole(), Extent::Part)
+        let extent = if want.covers(&graph.whole()) { Extent::Part } else { Extent::Damaged };
+        bundle::between(&copy, have, &want, extent)
     };
-    service.view(&dossier, pack).await
+    service.aside(pack).await?
+}
+
+impl Service {
+    /// `copy` and all that it holds. But while a removal is missing, a bundle holds nothing new,
+    /// since whoever reads it could pass that on to the person removed.
+    async fn shareable(&self, dossier: &str, copy: Dossier) -> Result<(Dossier, Cut), Problem> {
+        let part =
+            |desk: &mut Desk| Ok(desk.open.shareable().map(|it| (desk.dossier().clone(), it)));
+        let whole = copy.graph().whole();
+        Ok(self.with(dossier, part).await?.unwrap_or((copy, whole)))
+    }
 }
 
 /// Takes in a bundle, with every check of a sync and none of its budgets. Given the whole id of a

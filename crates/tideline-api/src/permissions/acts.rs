@@ -15,6 +15,7 @@ use super::{
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     outline::Outline,
     plan::Plan,
+    risks::Risks,
 };
 use crate::{Answer, Kind, Problem, Removal, Service, Signed, service::Desk};
 
@@ -66,144 +67,159 @@ pub struct Granted {
 
 /// What an act would change. Nothing is signed.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/preview",
+    params(("dossier" = String, Path), Risks),
     request_body = Intention, responses((status = OK, body = Consequences)))]
 pub(crate) async fn preview(
     State(service): State<Service>,
     Path(dossier): Path<String>,
+    Query(risks): Query<Risks>,
     Json(intention): Json<Intention>,
 ) -> Answer<Consequences> {
-    service.foresee(&dossier, intention).await.map(Json)
+    service.foresee(&dossier, intention, risks).await.map(Json)
 }
 
 /// Signs exactly the operations that a preview described. Whatever its subject has signed since is not
 /// kept. If anyone else has changed its effect, nothing is signed.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/sign",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Consent, responses((status = OK, body = Granted)))]
 pub(crate) async fn sign(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(mut agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(Consent { act, shown }): Json<Consent>,
 ) -> Answer<Granted> {
     agreement.shown = Some(shown);
-    service.act_and_invite(&dossier, act, agreement).await.map(Json)
+    service.act_and_invite(&dossier, act, agreement, risks).await.map(Json)
 }
 
 /// Gives someone a role.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/grant",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Grant, responses((status = OK, body = Granted)))]
 pub(crate) async fn grant(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<Grant>,
 ) -> Answer<Granted> {
-    service.act_and_invite(&dossier, Intention::Grant(request), agreement).await.map(Json)
+    service.act_and_invite(&dossier, Intention::Grant(request), agreement, risks).await.map(Json)
 }
 
 /// Removes someone.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/revoke",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Revoke, responses((status = OK, body = Acted)))]
 pub(crate) async fn revoke(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<Revoke>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::Revoke(request), agreement).await.map(Json)
+    service.act(&dossier, Intention::Revoke(request), agreement, risks).await.map(Json)
 }
 
 /// Takes the next step toward making a removal final, or adopts one that lapsed.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/confirm",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Subject, responses((status = OK, body = Acted)))]
 pub(crate) async fn confirm(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<Subject>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::Confirm(request), agreement).await.map(Json)
+    service.act(&dossier, Intention::Confirm(request), agreement, risks).await.map(Json)
 }
 
 /// Contests one's own removal.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/contest",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     responses((status = OK, body = Acted)))]
 pub(crate) async fn contest(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::Contest, agreement).await.map(Json)
+    service.act(&dossier, Intention::Contest, agreement, risks).await.map(Json)
 }
 
 /// Removes someone if they are still a member, and casts a trustee's vote to make that final.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/vote-out",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = VoteOut, responses((status = OK, body = Acted)))]
 pub(crate) async fn vote_out(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<VoteOut>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::VoteOut(request), agreement).await.map(Json)
+    service.act(&dossier, Intention::VoteOut(request), agreement, risks).await.map(Json)
 }
 
 /// Replaces a lost key.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/replace-key",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = ReplaceKey, responses((status = OK, body = Granted)))]
 pub(crate) async fn replace_key(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<ReplaceKey>,
 ) -> Answer<Granted> {
-    service.act_and_invite(&dossier, Intention::ReplaceKey(request), agreement).await.map(Json)
+    service
+        .act_and_invite(&dossier, Intention::ReplaceKey(request), agreement, risks)
+        .await
+        .map(Json)
 }
 
 /// Writes a new charter, and votes for it.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/propose",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Propose, responses((status = OK, body = Acted)))]
 pub(crate) async fn propose(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<Propose>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::Propose(request), agreement).await.map(Json)
+    service.act(&dossier, Intention::Propose(request), agreement, risks).await.map(Json)
 }
 
 /// Votes for a charter, or for a grant or revocation.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/vote",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Vote, responses((status = OK, body = Acted)))]
 pub(crate) async fn vote(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<Vote>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::Vote(request), agreement).await.map(Json)
+    service.act(&dossier, Intention::Vote(request), agreement, risks).await.map(Json)
 }
 
 /// Votes for the charter that would repair the line, writing it if nobody has.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/repair",
-    params(("dossier" = String, Path), Agreement),
+    params(("dossier" = String, Path), Agreement, Risks),
     request_body = Repair, responses((status = OK, body = Acted)))]
 pub(crate) async fn repair(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Query(agreement): Query<Agreement>,
+    Query(risks): Query<Risks>,
     Json(request): Json<Repair>,
 ) -> Answer<Acted> {
-    service.act(&dossier, Intention::Repair(request), agreement).await.map(Json)
+    service.act(&dossier, Intention::Repair(request), agreement, risks).await.map(Json)
 }
 
 impl Service {
@@ -212,11 +228,14 @@ impl Service {
         &self,
         dossier: &str,
         intention: Intention,
+        risks: Risks,
     ) -> Result<Consequences, Problem> {
+        let report = self.with(dossier, |desk| Ok(desk.open.report())).await?;
         let copies = |desk: &mut Desk| Ok((copy_to_plan_on(desk)?, desk.open.whole_copy()));
         let ((copy, whole_copy), peer) = (self.with(dossier, copies).await?, self.peer.clone());
         let foresee = move || {
             let plan = Plan::make(&intention, &copy, peer.signer())?;
+            risks.check(&plan, &report)?;
             let outline = Outline::of(&plan)?;
             // Work that is set aside comes back if the revocation behind it falls.
             let whole = if plan.only_grants() { None } else { whole_copy()? };
@@ -235,11 +254,13 @@ impl Service {
         dossier: &str,
         intention: Intention,
         agreement: Agreement,
+        risks: Risks,
     ) -> Result<Acted, Problem> {
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
             let before = copy_to_plan_on(desk)?;
             let (plan, meanwhile) = agreement.plan(&intention, &before, peer.signer())?;
+            risks.check(&plan, &desk.open.report())?;
             desk.sign(|author| plan.sign(author))?;
             let view = desk.dossier().now();
             Ok(Acted {
@@ -257,9 +278,10 @@ impl Service {
         dossier: &str,
         intention: Intention,
         agreement: Agreement,
+        risks: Risks,
     ) -> Result<Granted, Problem> {
         let ticket = self.peer.ticket(self.find(dossier).await?).to_string();
-        Ok(Granted { acted: self.act(dossier, intention, agreement).await?, ticket })
+        Ok(Granted { acted: self.act(dossier, intention, agreement, risks).await?, ticket })
     }
 }
 

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::{Query, State},
+};
 use serde::{Deserialize, Serialize};
 use tideline_core::Key;
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Consequences, Intention, Kind, Problem, Revoke, Service, Subject, Summary, lookup,
-    service::Desk,
+    Answer, Consequences, Intention, Kind, Problem, Revoke, Risks, Service, Subject, Summary,
+    lookup, service::Desk,
 };
 
 /// What removing someone everywhere would change. Each dossier then takes its own revocation.
@@ -17,7 +20,7 @@ use crate::{
 pub struct Dismissal {
     /// Their whole key.
     pub key: String,
-    /// The dossiers of which they are a member. Never empty.
+    /// The dossiers of which they are a member, or whose copy cannot tell. Never empty.
     pub dossiers: Vec<Prospect>,
 }
 
@@ -33,10 +36,11 @@ pub struct Prospect {
 }
 
 /// What removing someone from all of this peer's dossiers would change. Nothing is signed.
-#[utoipa::path(post, path = "/api/preview-dismissal",
+#[utoipa::path(post, path = "/api/preview-dismissal", params(Risks),
     request_body = Subject, responses((status = OK, body = Dismissal)))]
 pub(crate) async fn preview_dismissal(
     State(service): State<Service>,
+    Query(risks): Query<Risks>,
     Json(Subject { who, .. }): Json<Subject>,
 ) -> Answer<Dismissal> {
     let key = identify(&service, &who).await?;
@@ -46,13 +50,16 @@ pub(crate) async fn preview_dismissal(
             let permissions = desk.dossier().permissions();
             Ok(permissions.roster.role(key).max(permissions.applied_roster.role(key)).is_some())
         };
-        if service.with(&dossier.id, is_member).await? {
+        // A dossier that cannot be opened must not leave the person in all the others.
+        if service.with(&dossier.id, is_member).await.unwrap_or(false) {
             // Work that has not arrived by the preview is not kept, so whoever is at hand is asked.
             service.peer.refresh(service.find(&dossier.id).await?).await;
             let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
-            let outcome = service.foresee(&dossier.id, removal).await;
+            let outcome = service.foresee(&dossier.id, removal, risks).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, consequences, problem });
+        } else if let Err(problem) = service.with(&dossier.id, knows_its_members).await {
+            dossiers.push(Prospect { dossier, consequences: None, problem: Some(problem) });
         }
     }
     if dossiers.is_empty() {
@@ -61,10 +68,20 @@ pub(crate) async fn preview_dismissal(
     Ok(Json(Dismissal { key: key.to_string(), dossiers }))
 }
 
+/// Fails if a grant may be among what the copy lacks.
+fn knows_its_members(desk: &mut Desk) -> Result<(), Problem> {
+    match desk.open.damage() {
+        Some(damage) if damage.has_permissions || damage.has_unlisted_blocks => {
+            desk.require_sound()
+        }
+        _ => desk.require_complete(),
+    }
+}
+
 /// A name must mean the same person in every dossier that has it.
 async fn identify(service: &Service, who: &str) -> Result<Key, Problem> {
     let mut keys = BTreeSet::new();
-    for dossier in service.summaries().await? {
+    for dossier in service.summaries().await?.iter().filter(|it| it.unreadable.is_none()) {
         let who = who.to_owned();
         let copy = service.copy(&dossier.id).await?;
         match service.aside(move || lookup::person(&copy.now(), &who)).await? {

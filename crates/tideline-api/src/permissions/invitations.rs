@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::{
     acts::{Acted, Agreement},
     intention::{Grant, Intention},
+    risks::Risks,
 };
 use crate::{Answer, Kind, Problem, Role, Service, fingerprint::fingerprint, lookup};
 
@@ -116,7 +117,8 @@ pub(crate) async fn requests(
     let (copy, invitations) = (service.copy(&dossier).await?, service.peer.invitations(id).await?);
     let standing = |key| copy.permissions().roster.standing(key);
     let waiting = waiting(&invitations, standing);
-    let unanswered = invitations.iter().filter(|invitation| invitation.requests.is_empty());
+    let unanswered =
+        invitations.iter().filter(|it| it.requests.is_empty() && it.approved.is_none());
     Ok(Json(JoinRequests {
         requests: waiting.map(|(it, key)| JoinRequest::of(it, key, standing(key))).collect(),
         unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
@@ -169,7 +171,9 @@ pub(crate) async fn approve(
     }
     let grant =
         Grant { who: key, role: invitation.role.into(), name: Some(invitation.name.clone()) };
-    let acted = service.act(&dossier, Intention::Grant(grant), Agreement::default()).await?;
+    let acted = service
+        .act(&dossier, Intention::Grant(grant), Agreement::default(), Risks::default())
+        .await?;
 
     // The copy goes first, so that it is there when the newcomer hears.
     let is_told = !has_hubs

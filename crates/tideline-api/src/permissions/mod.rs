@@ -23,5 +23,6 @@ pub(crate) mod plan;
 pub(crate) mod quotas;
 pub(crate) mod remedies;
 pub(crate) mod replacement;
+pub(crate) mod risks;
 pub(crate) mod unsettled;
 pub(crate) mod waivers;

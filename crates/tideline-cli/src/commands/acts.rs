@@ -10,7 +10,7 @@ use tideline_core::Key;
 
 use super::{Context, Outcome, consequences::describe};
 use crate::{
-    arguments::{Consent, Grant, Revoke},
+    arguments::{Consent, Grant, Revoke, Signing},
     client::within,
 };
 
@@ -19,18 +19,18 @@ impl Context {
         let is_whole_key = key.parse::<Key>().is_ok();
         let act = Intention::Grant(api::Grant { who: key, role: role.into(), name });
         let mut shown = None;
-        if !self.console.json || (consent.yes && !is_whole_key) {
-            let consequences = self.preview(&dossier, &act).await?;
+        if !self.console.json || (consent.plain.yes && !is_whole_key) {
+            let consequences = self.preview(&dossier, &act, consent).await?;
             self.console.say(describe(&consequences))?;
             let is_routine = is_whole_key && is_plain_invitation(&consequences);
             let must_ask = self.console.is_attended() && !is_routine;
             if must_ask {
-                self.ask_to_sign(consent).await?;
+                self.ask_to_sign(consent.plain).await?;
             }
             // With nobody to ask, the peer refuses a promotion unless it is given the whole key.
-            shown = (consent.yes || must_ask || is_whole_key).then_some(consequences.outline);
+            shown = (consent.plain.yes || must_ask || is_whole_key).then_some(consequences.outline);
         }
-        self.report_grant(&self.carry_out(&dossier, act, shown).await?)
+        self.report_grant(&self.carry_out(&dossier, act, shown, consent).await?)
     }
 
     pub async fn revoke(&mut self, revoke: Revoke) -> Outcome {
@@ -42,22 +42,22 @@ impl Context {
     }
 
     /// Shows what an act would change, and signs just that if the user agrees.
-    pub async fn act(&mut self, dossier: &str, act: Intention, consent: Consent) -> Outcome {
+    pub async fn act(&mut self, dossier: &str, act: Intention, consent: Signing) -> Outcome {
         if !matches!(act, Intention::Grant(_) | Intention::Contest) {
             self.refresh(dossier).await?;
         }
         let mut shown = None;
         if !self.console.json {
-            let consequences = self.preview(dossier, &act).await?;
+            let consequences = self.preview(dossier, &act, consent).await?;
             Droppable::refusal(&consequences.droppable).map_or(Ok(()), Err)?;
             self.console.say(describe(&consequences))?;
-            self.ask_to_sign(consent).await?;
+            self.ask_to_sign(consent.plain).await?;
             shown = Some(consequences.outline);
         }
         if matches!(act, Intention::Grant(_) | Intention::ReplaceKey(_)) {
-            return self.report_grant(&self.carry_out(dossier, act, shown).await?);
+            return self.report_grant(&self.carry_out(dossier, act, shown, consent).await?);
         }
-        self.console.report(&self.carry_out(dossier, act, shown).await?, outcome)
+        self.console.report(&self.carry_out(dossier, act, shown, consent).await?, outcome)
     }
 
     /// Has the peer sign what was shown. If nothing was, it does what the act means now.
@@ -66,12 +66,13 @@ impl Context {
         dossier: &str,
         act: Intention,
         shown: Option<String>,
+        consent: Signing,
     ) -> Result<T, Problem> {
         let (verb, request) = match shown {
             Some(shown) => ("sign", json!(api::Consent { act, shown })),
             None => route(&act),
         };
-        self.client.post(&within(dossier, verb), &request).await
+        self.client.post(&(within(dossier, verb) + &consent.query()), &request).await
     }
 
     fn report_grant(&self, granted: &Granted) -> Outcome {
@@ -85,16 +86,18 @@ impl Context {
     }
 
     /// One dossier that refuses must not leave the person in all the others.
-    async fn revoke_everywhere(&mut self, who: String, consent: Consent) -> Outcome {
-        let Dismissal { key, dossiers } =
-            self.client.post("/api/preview-dismissal", &json!({ "who": who })).await?;
+    async fn revoke_everywhere(&mut self, who: String, consent: Signing) -> Outcome {
+        let Dismissal { key, dossiers } = self
+            .client
+            .post(&format!("/api/preview-dismissal{}", consent.query()), &json!({ "who": who }))
+            .await?;
         for it in &dossiers {
             let refusal = it.problem.iter().map(|problem| format!("Not possible: {problem}."));
             let lines = it.consequences.iter().flat_map(describe).chain(refusal);
             self.console.say([format!("In {}:", it.dossier)])?;
             self.console.say(lines.map(|line| format!("  {line}")))?;
         }
-        self.ask_to_sign(consent).await?;
+        self.ask_to_sign(consent.plain).await?;
         let act = Intention::Revoke(api::Revoke { who: key, since: None });
         let mut done = std::collections::BTreeMap::new();
         let mut failures = Vec::new();
@@ -102,7 +105,7 @@ impl Context {
             let shown = consequences.filter(|_| !self.console.json).map(|it| it.outline);
             let revoked = match problem {
                 Some(problem) => Err(problem),
-                None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown).await,
+                None => self.carry_out::<Acted>(&dossier.id, act.clone(), shown, consent).await,
             };
             match revoked {
                 Ok(revoked) => {
@@ -117,7 +120,7 @@ impl Context {
         if failures.is_empty() {
             return Ok(());
         }
-        let cause = format!("they are still a member of {}", failures.join("; "));
+        let cause = format!("they may still be a member of {}", failures.join("; "));
         Err(Kind::Conflict.because(cause, "ask an admin of each to remove them"))
     }
 
@@ -131,8 +134,13 @@ impl Context {
         self.console.report(&signed, |signed| vec![saved(signed)])
     }
 
-    async fn preview(&self, dossier: &str, act: &Intention) -> Result<Consequences, Problem> {
-        self.client.post(&within(dossier, "preview"), act).await
+    async fn preview(
+        &self,
+        dossier: &str,
+        act: &Intention,
+        consent: Signing,
+    ) -> Result<Consequences, Problem> {
+        self.client.post(&(within(dossier, "preview") + &consent.query()), act).await
     }
 
     /// A question may go unanswered for hours, and other commands must not wait for that.

@@ -20,11 +20,29 @@ impl Context {
         Err(problem)
     }
 
+    /// Says on standard error if what is about to be read is half a first copy.
+    pub async fn warn_of_half_copy(&self, dossier: &str) -> Outcome {
+        let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
+        if !status.complete && status.damage.is_none() {
+            self.console.alarm(
+                "Only part of this dossier has arrived, so its text may be old or missing.",
+                "finish the first copy with `tideline join` or `tideline sync`",
+            );
+        }
+        Ok(())
+    }
+
     pub async fn accept_loss(&self, dossier: &str, readmit: bool, consent: Consent) -> Outcome {
         let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
-        if let Some(damage) = status.damage.filter(|damage| readmit || damage.barred.is_empty()) {
-            let readmitted = damage.barred.iter().map(|it| format!("{it} will be a member again."));
-            self.console.say(std::iter::once(damage.message.clone()).chain(readmitted))?;
+        if let Some(Damage { message, barred, .. }) = status.damage {
+            let fate = match readmit {
+                true => "may be a member again",
+                false => {
+                    "stays barred here, but colleagues who never had the removal will serve them"
+                }
+            };
+            let fates = barred.iter().map(|person| format!("{person} {fate}."));
+            self.console.say(std::iter::once(message).chain(fates))?;
             self.console.ask("Accept the loss?", "nothing was changed", consent)?;
         }
         let path = within(&status.dossier, "accept-loss");

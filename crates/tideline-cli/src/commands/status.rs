@@ -50,6 +50,7 @@ fn saved(status: &Status) -> Vec<String> {
         lines.push(format!("         To keep it as it is and end this warning: {command}"));
     }
     lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
+    lines.extend(status.caveats.iter().map(|caveat| format!("Copy     {caveat}")));
     lines
 }
 

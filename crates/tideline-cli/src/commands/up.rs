@@ -76,7 +76,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
         service.go_online(Network { listen, advertise, discovery, port_mapping: up.map_port }).await
     });
     let (listen, access) = (listen.await?, server.access());
-    // With a full disk the peer can still serve others, though commands cannot find it.
+    // With a full disk the peer can still serve others, and commands find it once there is room.
     home::announce(home, &access).unwrap_or_else(|problem| console.complain(&problem));
 
     let api = format!("http://{}", access.address);
@@ -84,7 +84,8 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let opens_browser = !up.no_open && !was_locked;
     greet(&ready, opens_browser, console, || service.offer_entry(&access, None))?;
     let outcome = tokio::select! {
-        outcome = server.serve(service, access) => outcome,
+        outcome = server.serve(service, access.clone()) => outcome,
+        never = home::announce_when_possible(home, &access) => match never {},
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     };

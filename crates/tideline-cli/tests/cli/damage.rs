@@ -34,7 +34,7 @@ fn flip(laptop: &Laptop, nth_last: usize, bytes: usize) -> Result<()> {
 }
 
 /// Damages a block beyond repair.
-fn ruin(laptop: &Laptop, nth_last: usize) -> Result<()> {
+pub fn ruin(laptop: &Laptop, nth_last: usize) -> Result<()> {
     flip(laptop, nth_last, 16)
 }
 
@@ -43,13 +43,13 @@ fn kept(laptop: &Laptop, extension: &str) -> Result<usize> {
     Ok(files.filter(|file| file.path().extension().is_some_and(|it| it == extension)).count())
 }
 
-fn warnings(laptop: &Laptop, line: &str) -> Result<String> {
+pub fn warnings(laptop: &Laptop, line: &str) -> Result<String> {
     let output = laptop.command(line)?.output()?;
     assert!(output.status.success(), "`{line}` failed");
     Ok(String::from_utf8(output.stderr)?)
 }
 
-fn assert_damaged(laptop: &Laptop) -> Result<()> {
+pub fn assert_damaged(laptop: &Laptop) -> Result<()> {
     for line in ["cat d notes", "members d", "--json log d", "list"] {
         assert!(warnings(laptop, line)?.contains("damaged on disk"), "`{line}` says nothing");
     }
@@ -58,7 +58,7 @@ fn assert_damaged(laptop: &Laptop) -> Result<()> {
     Ok(())
 }
 
-fn assert_sound(laptop: &Laptop) -> Result<()> {
+pub fn assert_sound(laptop: &Laptop) -> Result<()> {
     assert_eq!(warnings(laptop, "verify d")?, "");
     assert_eq!(laptop.json("status d")?["damage"], Value::Null);
     assert_eq!(kept(laptop, "damaged")? + kept(laptop, "damage")?, 0);
@@ -96,13 +96,16 @@ fn a_lost_revocation_is_reported_and_its_subject_is_sent_nothing_new() -> Result
     ann.run("edit d notes --at 0 --insert 'Secret. '")?;
     ann.up()?;
     _ = mal.sync("d", &ann);
-    bob.sync("d", &ann)?;
+    assert!(refusal(&bob, &format!("sync d --with {}", ann.address()?))?.contains("damaged"));
     assert_eq!(mal.run("cat d notes")?, "The tide");
-    assert_eq!(bob.run("cat d notes")?, "Secret. The tide");
+    assert_eq!(bob.run("cat d notes")?, "The tide");
     assert_damaged(&ann)?;
 
     assert!(refusal(&ann, "accept-loss d --yes")?.contains("Mal"));
     ann.run("revoke d Mal --yes")?;
+    bob.sync("d", &ann)?;
+    assert_eq!(bob.run("cat d notes")?, "Secret. The tide");
+    assert_eq!(bob.json("members d")?["removed"][&mal.key], "final");
     ann.run("accept-loss d --yes")?;
     ann.down()?;
     assert_eq!(ann.json("members d")?["removed"][&mal.key], "final");

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
-use crate::{colleague, founder, refusal};
+use crate::{colleague, copy_folder, founder, refusal};
 
 /// A `tideline join` that is waiting, and is killed if it is dropped.
 struct Joining(Child);
@@ -152,5 +152,34 @@ fn an_admin_whose_removal_is_waiting_at_the_hub_approves_nobody() -> Result<()> 
     ann.run("revoke d Ben --yes")?;
     ann.run("sync d")?;
     assert!(refusal(&ben, &format!("approve d {} --yes", dee.key))?.contains("removed"));
+    Ok(())
+}
+
+#[test]
+fn restoring_a_backup_voids_the_links_that_were_open_in_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let [dee, mal] = [Laptop::new(&sandbox, "Dee")?, Laptop::new(&sandbox, "Mal")?];
+    let hub = HubProcess::start(&sandbox, "hub")?;
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let link = ann.field("invite d --role editor --name Dee", "link")?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    ann.up()?;
+    let waiting = Joining::start(&dee, &link)?;
+    await_requests(&ann, 1)?;
+    ann.run(&format!("approve d {} --yes", dee.key))?;
+    assert!(waiting.succeeds()?);
+    ann.down()?;
+
+    copy_folder(&backup, ann.home())?;
+    assert_eq!(ann.json("requests d")?, serde_json::json!({ "requests": [], "unanswered": [] }));
+    assert!(!Joining::start(&mal, &link)?.succeeds()?);
+    refusal(&ann, &format!("approve d {} --yes", mal.key))?;
+
+    let fresh = Joining::start(&mal, &ann.field("invite d --role reader --name Mal", "link")?)?;
+    await_requests(&ann, 1)?;
+    ann.run(&format!("approve d {} --yes", mal.key))?;
+    assert!(fresh.succeeds()?);
     Ok(())
 }

@@ -350,11 +350,12 @@ fn the_line_is_repaired_in_one_step_each() -> Result<()> {
     Ok(())
 }
 
-/// Ben's backup does not know what he backed, so he votes for a charter that omits it.
+/// Ben's backup does not know what he backed, and he overrides the wait for the other trustees to vote
+/// for a charter that omits it.
 #[test]
 fn trustees_are_alerted_to_a_motion_that_a_restored_backup_lost() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    let [mut ann, ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
     let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
     share(&[&ann, &ben, &cat])?;
     let backup = sandbox.path().join("backup");
@@ -367,8 +368,13 @@ fn trustees_are_alerted_to_a_motion_that_a_restored_backup_lost() -> Result<()> 
     cat.run(&format!("vote d {revocation} --yes"))?;
     copy_folder(&backup, ben.home())?;
     ben.receive("d", &ann)?;
-    ben.run(&format!("vote d {charter} --yes"))?;
+    assert!(refusal(&ben, &format!("vote d {charter} --yes"))?.contains("forgotten a vote"));
+    ben.run(&format!("vote d {charter} --yes --despite-restore"))?;
     share(&[&ann, &ben, &cat])?;
+    for other in [&mut ann, &mut cat] {
+        other.up()?;
+        ben.sync("d", other)?;
+    }
 
     for trustee in [&ann, &ben, &cat] {
         assert_eq!(alerts(trustee)?[0]["concern"], "dropped");

@@ -19,6 +19,8 @@ impl OpenDossier {
             self.damage_records.note_stored_afresh();
         }
         self.set_aside.check(&mut self.replica, self.peer.now())?;
+        self.notice_records.check(self.peer.now());
+        self.keep_notices();
         self.damage_records.check_inventory(&mut self.replica)?;
         self.publish();
         Ok(symptom)

@@ -68,10 +68,11 @@ impl DamageRecords {
             let symptom = self.symptom.take();
             tracing::warn!(symptom, "a dossier's file was damaged, and is now mended");
         }
-        if self.listed != Some(replica.dossier().graph().end()) {
+        if !self.is_listed(replica) {
             self.due.get_or_insert(now + limits::INVENTORY_DELAY.as_millis() as Millis);
         }
-        if has_permissions && replica.removed() != self.saved.removed() {
+        if has_permissions && !replica.has_removals_of(&self.saved) {
+            self.outdate_inventory();
             self.save_inventory(replica);
         }
     }
@@ -92,28 +93,33 @@ impl DamageRecords {
         self.save_inventory_now(replica)
     }
 
+    /// Whether the saved inventory is up to date.
+    pub fn is_listed(&self, replica: &Replica<LogDisk>) -> bool {
+        self.listed == Some(replica.dossier().graph().end())
+    }
+
     /// Saves the inventory, unless it is up to date. After a failure it falls due again.
     pub fn save_inventory(&mut self, replica: &mut Replica<LogDisk>) {
         self.due = None;
-        if self.listed != Some(replica.dossier().graph().end())
+        if !self.is_listed(replica)
             && let Err(error) = self.save_inventory_now(replica)
         {
             tracing::debug!(%error, "the inventory could not be saved");
         }
     }
 
-    /// Ends the report of damage, on the user's word.
+    /// Ends the report of damage, on the user's word, and lifts the bars too if they `readmit`.
     pub fn accept_loss(
         &mut self,
         replica: &mut Replica<LogDisk>,
+        readmit: bool,
         now: Millis,
     ) -> Result<(), Error> {
         replica.disk_mut().write(Log::accept_damage)?;
         self.symptom = None;
         replica.accept_loss(now);
-        // With every block lost there is no graph to list, and the old inventory would stand.
-        if replica.dossier().graph().end() == Op(0) {
-            INVENTORIES.iter().try_for_each(|name| self.records.remove(name))?;
+        if readmit {
+            replica.lift_bars(now);
         }
         self.save_inventory_now(replica)
     }
@@ -127,17 +133,23 @@ impl DamageRecords {
     pub fn save_inventory_now(&mut self, replica: &mut Replica<LogDisk>) -> Result<(), Error> {
         let graph_end = replica.dossier().graph().end();
         // A first copy that has not begun has no log, and must not be given one.
-        if graph_end > Op(0) {
-            let end = replica.disk_mut().next_position()?;
-            let inventory = replica.inventory(end);
-            if inventory != self.saved {
-                let bytes = inventory.encode();
-                for name in INVENTORIES {
-                    self.records.put(name, &bytes, Durability::Durable)?;
-                }
-                self.saved = inventory;
+        let end = match graph_end {
+            Op(0) => self.saved.end(),
+            _ => replica.disk_mut().next_position()?,
+        };
+        let inventory = replica.inventory(end);
+        if inventory.is_empty() {
+            // With every block lost and given up, the old inventory must not stand.
+            if !self.saved.is_empty() {
+                INVENTORIES.iter().try_for_each(|name| self.records.remove(name))?;
+            }
+        } else if inventory != self.saved {
+            let bytes = inventory.encode();
+            for name in INVENTORIES {
+                self.records.put(name, &bytes, Durability::Durable)?;
             }
         }
+        self.saved = inventory;
         self.listed = Some(graph_end);
         Ok(())
     }

@@ -7,15 +7,16 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::{Author, Dossier, Key, Notice, OpId, Refusal, Update, graph::Cut};
-use tideline_store::{Durability, Records};
-use tideline_sync::{Damage, Flaw, Loader, Progress, QuotaUse, Replica};
+use tideline_core::{Author, Dossier, Key, Log, Notice, OpId, Refusal, Update, graph::Cut};
+use tideline_store::{Durability, Provenance, Records};
+use tideline_sync::{Damage, Flaw, Loader, Millis, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
 
 use super::{
     damage::DamageRecords,
     disk::LogDisk,
     mailboxes::Mailboxes,
+    notices::NoticeRecords,
     sending::Sender,
     set_aside::{SNAPSHOT, SetAsideWork},
 };
@@ -25,7 +26,6 @@ use crate::{Error, Peer, Summary, limits, network::send_queues::SendQueues};
 const INCOMPLETE: &str = "incomplete";
 
 const QUOTAS: &str = "quotas";
-const NOTICES: &str = "notices";
 
 /// Something that happened to a dossier.
 #[derive(Clone, Debug)]
@@ -54,6 +54,12 @@ pub struct Report {
     pub set_aside: usize,
     /// What the disk has lost, until it is back or the loss is accepted.
     pub damage: Option<Damage>,
+    /// Who looks like a member, and is sent nothing new because the disk lost a removal.
+    pub barred: Vec<Key>,
+    /// Whether the copy is restored, and sends nothing until it has heard a member or a hub.
+    pub must_listen: bool,
+    /// The trustees for whom the user's votes wait, because the copy is restored.
+    pub unheard_trustees: Vec<Key>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
     /// The accounts that have used more than half of their daily quota here.
@@ -84,8 +90,12 @@ pub struct OpenDossier {
     was_damaged: bool,
     /// Whether permissions have changed since it was last asked if a second endorsement is due.
     may_owe_endorsement: bool,
-    /// Whether the notices that are held have changed since they were last saved.
-    has_unsaved_notices: bool,
+    pub(super) notice_records: NoticeRecords,
+    /// Whether something has happened since the records were anchored that a backup must not undo
+    /// unnoticed.
+    is_anchor_due: bool,
+    /// While the disk is full: when it is next to be tried.
+    pub(super) room_review: Option<Millis>,
 }
 
 impl OpenDossier {
@@ -112,15 +122,20 @@ impl OpenDossier {
         let is_complete = !records.contains(INCOMPLETE)?;
         let mut replica =
             Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
+        let notice_records =
+            NoticeRecords::read(records.clone(), &peer.0.seed, &mut replica, peer.now())?;
         // What looks like damage may be blocks that build on work which is set aside.
         if !set_aside.is_manifest_current()
             || replica.is_damaged()
             || replica.needs_set_aside_work()
         {
             set_aside.bring_back(&mut replica, peer.now())?;
+            notice_records.recall(&mut replica, peer.now());
         }
-        replica
-            .recall_notices(&records.get(NOTICES).ok().flatten().unwrap_or_default(), peer.now());
+        let provenance = records.provenance();
+        if provenance == Provenance::Copied {
+            replica.note_restored(peer.now());
+        }
         replica.recall_quotas(&records.get(QUOTAS).ok().flatten().unwrap_or_default());
         replica.set_wall_clock(crate::peer::unix_seconds());
         if is_complete && !replica.is_complete() {
@@ -140,13 +155,19 @@ impl OpenDossier {
             snapshot_covers,
             last_snapshot: Instant::now(),
             snapshot_writer: None,
-            has_unsaved_notices: false,
+            notice_records,
+            room_review: None,
+            is_anchor_due: provenance != Provenance::Original,
             damage_records,
             set_aside,
             mailboxes: Mailboxes::default(),
             may_owe_endorsement: true,
         };
         open.damage_records.follow(&mut open.replica, true, open.peer.now());
+        if open.replica.sendable().is_some() {
+            // What may be sent is settled before anything more is signed.
+            open.damage_records.save_inventory(&mut open.replica);
+        }
         tracing::debug!(%id, snapshot_covers, took = ?start.elapsed(), "a dossier was loaded");
         Ok(open)
     }
@@ -161,8 +182,16 @@ impl OpenDossier {
         &mut self,
         write: impl FnOnce(&mut Author) -> Result<T, Refusal>,
     ) -> Result<T, Error> {
+        self.keep_notices();
+        if self.notice_records.is_at_risk() {
+            return Err(Error::UnsavedRemoval);
+        }
+        let permissions_before = self.dossier().graph().ledger().len();
         let signed = self.replica.sign(crate::peer::unix_seconds(), self.peer.now(), write);
         self.publish();
+        if self.dossier().graph().ledger().len() > permissions_before {
+            self.renew_anchor();
+        }
         self.peer.note_signed(self.dossier().id());
         self.peer.post_soon(self.dossier().id());
         Ok(signed?)
@@ -216,9 +245,17 @@ impl OpenDossier {
         self.replica.given_up()
     }
 
-    /// Stops waiting for what the disk has lost. Whoever was barred is then served as a member.
-    pub fn accept_loss(&mut self) -> Result<(), Error> {
-        let accepted = self.damage_records.accept_loss(&mut self.replica, self.peer.now());
+    /// All that colleagues may be given, while a removal is missing that they could not be told of.
+    pub fn shareable(&self) -> Option<Cut> {
+        self.replica.lacks_removal().then(|| self.replica.sendable().cloned())?
+    }
+
+    /// Stops waiting for what the disk has lost. Whoever is barred stays so, unless told to `readmit`.
+    pub fn accept_loss(&mut self, readmit: bool) -> Result<(), Error> {
+        let accepted = self.damage_records.accept_loss(&mut self.replica, readmit, self.peer.now());
+        self.notice_records.outdate(self.peer.now());
+        self.keep_notices();
+        self.peer.post_soon(self.dossier().id());
         self.set_aside.handle_update(true, self.peer.now());
         self.peer.set_summary(self.summary());
         _ = self.events.send(Event::Sync);
@@ -254,6 +291,9 @@ impl OpenDossier {
             held: replica.held(),
             set_aside: replica.operations_set_aside(),
             damage: replica.damage(),
+            barred: replica.barred(),
+            must_listen: replica.must_listen(),
+            unheard_trustees: replica.unheard_trustees(),
             disk_full: replica.disk().is_full,
             heavy_quota_uses: replica.heavy_quota_uses().collect(),
             is_own_work_waiting: replica.is_own_work_waiting(),
@@ -295,7 +335,7 @@ impl OpenDossier {
     /// Passes on what the replica has to tell.
     pub(crate) fn publish(&mut self) {
         let (mut is_outdated, mut has_permissions) = (false, false);
-        let mut has_news = false;
+        let (mut has_news, mut is_inventory_due) = (false, false);
         while let Some(event) = self.next_event() {
             has_news |= matches!(
                 event,
@@ -310,7 +350,13 @@ impl OpenDossier {
                 }
                 tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
                 tideline_sync::Event::NoticesChanged => {
-                    (is_outdated, self.has_unsaved_notices) = (true, true);
+                    self.notice_records.outdate(self.peer.now());
+                    is_outdated = true;
+                    Event::Sync
+                }
+                tideline_sync::Event::InventoryChanged => {
+                    self.damage_records.outdate_inventory();
+                    (is_outdated, has_news, is_inventory_due) = (true, true, true);
                     Event::Sync
                 }
                 tideline_sync::Event::QuotasSpent => {
@@ -327,6 +373,10 @@ impl OpenDossier {
                 }
                 tideline_sync::Event::Completed => {
                     is_outdated = true;
+                    // A key that has been used before has lost a disk, and perhaps votes with it.
+                    if self.has_signed_before() || self.peer.home().is_recovered() {
+                        self.replica.note_forgotten_votes();
+                    }
                     if let Err(error) = self.forget_incompleteness() {
                         tracing::warn!(%error, "the next sync will have to confirm the first copy");
                     }
@@ -337,6 +387,14 @@ impl OpenDossier {
             _ = self.events.send(event);
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
+        if has_permissions || is_inventory_due {
+            // The inventory must not list a notice that a crash could still lose.
+            self.keep_notices();
+        }
+        if is_inventory_due {
+            self.damage_records.save_inventory(&mut self.replica);
+        }
+        self.is_anchor_due |= has_permissions;
         self.damage_records.follow(&mut self.replica, has_permissions, self.peer.now());
         let is_damaged = self.replica.is_damaged();
         if std::mem::replace(&mut self.was_damaged, is_damaged) != is_damaged {
@@ -384,21 +442,41 @@ impl OpenDossier {
         }
     }
 
-    /// Makes sure that the access roster is the same after a crash. The record need
-    /// never be removed: once its notices have been applied, it says nothing.
+    /// Makes sure that the access roster is the same after a crash.
     pub(crate) fn keep_notices(&mut self) {
-        if !std::mem::take(&mut self.has_unsaved_notices) {
+        let now = self.peer.now();
+        if self.notices_due().is_none_or(|due| now < due) {
             return;
         }
-        let (records, Some(notices)) = (self.records(), self.replica.notices_to_keep()) else {
-            return;
-        };
-        if records.get(NOTICES).ok().flatten().is_none_or(|kept| kept != notices)
-            && let Err(error) = Summary::forget(&records)
-                .and_then(|()| records.put(NOTICES, &notices, Durability::Durable))
-        {
-            tracing::warn!(%error, "the notice of a removal could not be saved");
+        self.notice_records.save(&mut self.replica, &mut self.damage_records, now);
+        self.damage_records.follow(&mut self.replica, true, now);
+    }
+
+    /// When [`OpenDossier::keep_notices`] should next be called. A first copy that has not begun must
+    /// leave nothing behind.
+    pub(super) fn notices_due(&self) -> Option<Millis> {
+        self.notice_records.due().filter(|_| !self.dossier().permissions().ledger.is_empty())
+    }
+
+    /// Makes sure that any backup taken until now is known for one if it is restored.
+    fn renew_anchor(&mut self) {
+        // The old anchor may be all that says that this copy is itself restored.
+        self.damage_records.save_inventory(&mut self.replica);
+        if self.damage_records.is_listed(&self.replica) {
+            self.is_anchor_due = self.records().anchor().is_err();
         }
+    }
+
+    /// Anchors the records if they never were, are a copy, or have outlived a change of permissions.
+    pub(super) fn anchor_if_due(&mut self) {
+        if self.is_anchor_due && self.is_complete() {
+            self.renew_anchor();
+        }
+    }
+
+    fn has_signed_before(&self) -> bool {
+        let (graph, me) = (self.dossier().graph(), self.peer.key());
+        [Log::Edits, Log::Permissions].iter().any(|&log| !graph.branches_of(me, log).is_empty())
     }
 
     /// Saves the quotas. If that fails, a restart refills them sooner than it should.
@@ -412,11 +490,11 @@ impl OpenDossier {
     /// Saves what makes the next load and the next sync quicker. A failure costs only that.
     pub(crate) fn save_caches(&mut self) {
         self.set_aside.complete(&mut self.replica, &mut self.damage_records, self.peer.now());
-        self.damage_records.save_inventory(&mut self.replica);
-        self.save_quotas();
-        // The disk may have been full when they came.
-        self.has_unsaved_notices = true;
+        self.notice_records.check(self.peer.now());
         self.keep_notices();
+        self.damage_records.save_inventory(&mut self.replica);
+        self.anchor_if_due();
+        self.save_quotas();
         self.await_snapshot();
         if self.snapshot_due(Instant::now()).is_some() {
             self.start_snapshot();

@@ -8,7 +8,7 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 use tideline_net::Hub;
-use tideline_store::{Durability, Home, Records};
+use tideline_store::{Durability, Home, Provenance, Records};
 use tideline_sync::{Access, Disk, Hello, Message, Replica};
 
 use crate::{
@@ -135,7 +135,9 @@ impl Summary {
     /// sync while saved edits went unsent.
     pub(crate) fn load(home: &Home, id: OpId) -> Option<Self> {
         let (saved_stamp, summary) = Self::read(home, id)?;
-        (saved_stamp == stamp(&home.log_path(&id.0))).then_some(summary)
+        // A restored dossier must be opened, and listen, before it says that it is in sync.
+        let is_restored = home.dossier_records(&id.0).provenance() == Provenance::Copied;
+        (saved_stamp == stamp(&home.log_path(&id.0)) && !is_restored).then_some(summary)
     }
 
     /// The name that a dossier had when it was last closed.

@@ -266,6 +266,8 @@ impl OpenDossier {
             .poll_timeout(now)
             .into_iter()
             .chain(self.damage_records.due())
+            .chain(self.notices_due())
+            .chain(self.room_review)
             .chain(self.set_aside.due(now))
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
         let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
@@ -282,8 +284,11 @@ impl OpenDossier {
     fn keep_time(&mut self) {
         self.replica.set_wall_clock(crate::peer::unix_seconds());
         self.replica.handle_timeout(self.peer.now());
+        self.review_room();
         if self.damage_records.due().is_some_and(|due| due <= self.peer.now()) {
+            self.keep_notices();
             self.damage_records.save_inventory(&mut self.replica);
+            self.anchor_if_due();
         }
         self.set_aside.advance(&mut self.replica, &mut self.damage_records, self.peer.now());
         // Under traffic that never pauses, tidying cannot wait for a pause.

@@ -9,7 +9,7 @@ use tideline_core::{
 };
 use tideline_mailbox::limits::SLOT_NOTES;
 use tideline_net::{Endpoint, Hub};
-use tideline_store::Durability;
+use tideline_store::{Durability, Provenance};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
@@ -32,7 +32,7 @@ pub struct Invitation {
     pub name: String,
     /// Who has asked to join with it. If there are several, the link has been passed on or stolen.
     pub requests: Vec<Key>,
-    /// The one of them for whom it was used.
+    /// The one of them for whom it was used. It is the user if restoring a backup has voided it.
     pub approved: Option<Key>,
     expires_at_s: u32,
     secret: Secret,
@@ -177,11 +177,19 @@ impl Peer {
             let before = decoded.unwrap_or_default();
             let mut invitations = before.clone();
             invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
+            let provenance = records.provenance();
+            if provenance == Provenance::Copied {
+                // Any of them may have been used since the backup was taken, and a link works once.
+                invitations.iter_mut().for_each(|it| _ = it.approved.get_or_insert(peer.key()));
+            }
             let outcome = change(&mut invitations);
             if invitations != before {
                 let mut bytes = Vec::new();
                 bytes.put_list(&invitations, Invitation::encode);
                 records.put(RECORD, &bytes, Durability::Durable)?;
+            }
+            if invitations != before || !before.is_empty() && provenance != Provenance::Original {
+                records.anchor()?;
             }
             Ok(outcome)
         };

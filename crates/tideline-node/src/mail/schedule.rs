@@ -10,7 +10,7 @@ use std::{
 
 use rand::Rng;
 use tideline_core::OpId;
-use tideline_mailbox::Outcome;
+use tideline_mailbox::{Outcome, VisitError};
 use tideline_net::{Endpoint, HubState};
 use tokio::{
     task::JoinSet,
@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::route::Route;
-use crate::{Peer, limits};
+use crate::{MailError, Peer, limits};
 
 /// Keeps a task for each listed mailbox, until the peer shuts down.
 pub(crate) async fn keep_routes(peer: Peer, endpoint: Endpoint) {
@@ -66,7 +66,10 @@ async fn keep_visiting(peer: Peer, endpoint: Endpoint, route: Arc<Route>) {
             Err(why) => {
                 tracing::debug!(%why, hub = route.hub.place(), "a mailbox could not be visited");
                 _ = timeout(pause, reconnection(&endpoint, &route)).await;
-                pause = limits::MAIL_POLL.min(2 * pause);
+                // Room may be made at any moment, and the hub is not what needs a rest.
+                let is_ours = why == MailError::Visit(VisitError::Disk);
+                pause = if is_ours { limits::MAIL_ROOM_PAUSE } else { limits::MAIL_POLL }
+                    .min(2 * pause);
                 continue;
             }
         }

@@ -78,11 +78,16 @@ impl Offer<'_> {
                 return Err(Decline::Allowance(sponsor));
             }
             // Likewise it has had the share of a small disk that is due to someone who may not edit.
+            // More is taken only if members need it, and there is room to set that aside too.
             let has_had_share = self.set_aside.has_work_of(sponsor, Log::Edits)
                 && !self.may_write(&roster, account, Log::Edits);
-            if self.free_bytes < limits::SPARE_DISK_BYTES
-                && (has_had_share || totals.bytes(account) > self.free_bytes)
-            {
+            let lacks_room = || match has_had_share {
+                true => {
+                    !is_wanted || limits::room_to_set_aside(totals.bytes(account)) > self.free_bytes
+                }
+                false => totals.bytes(account) > self.free_bytes,
+            };
+            if self.free_bytes < limits::SPARE_DISK_BYTES && lacks_room() {
                 return Err(Decline::Space(author));
             }
             // An allowance bounds only what is excluded, and a notice excludes nothing.

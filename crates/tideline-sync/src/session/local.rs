@@ -18,6 +18,8 @@ pub(crate) struct Local<'a> {
     pub essentials: &'a Essentials,
     pub permissions: Permissions<'a>,
     pub copy: CopyState,
+    /// All that members may be sent, unless they may be sent everything.
+    pub sendable: Option<&'a Cut>,
     /// The sponsors whose allowance is used up here.
     pub no_room_for: &'a [Key],
     /// How many sessions there are.

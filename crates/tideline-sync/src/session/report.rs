@@ -3,7 +3,7 @@
 use tideline_core::graph::{Cut, Name};
 
 use super::{Local, Opening, Phase, Request, Session, Treatment};
-use crate::{Access, LeftBehind, Millis, Obstacle, Outcome, Place, Progress, Tie};
+use crate::{Access, Decline, LeftBehind, Millis, Obstacle, Outcome, Place, Progress, Tie};
 
 /// Figures for people to read. The protocol never looks at them.
 #[derive(Debug, Default)]
@@ -26,6 +26,11 @@ impl Session {
     /// Whether the peer's hello has been accepted.
     pub fn is_heard(&self) -> bool {
         !matches!(self.conversation.phase(), Phase::Listening | Phase::Calling)
+    }
+
+    /// Whether we have declined a pack in this epoch because our disk is nearly full.
+    pub fn lacks_space(&self) -> bool {
+        matches!(self.conversation.declined(), Some(Decline::Space(_)))
     }
 
     pub fn is_clogged(&self) -> bool {

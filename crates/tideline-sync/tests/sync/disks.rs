@@ -120,6 +120,115 @@ fn an_admin_whose_removal_was_lost_cannot_read_through_a_puppet() -> Result<()> 
         office.start("ann", office.peer("ann").home());
         office.sync(newcomer, "ann")?;
     }
+    assert_eq!(["mal", "puppet", "bob", "dee"].map(|name| office.text(name)), [""; 4]);
+
+    // Accepting the loss lets her work out, and lifts no bar.
+    let now = office.fleet.now;
+    office.fleet.laptop(key("ann"))?.replica.accept_loss(now);
+    for name in ["mal", "puppet", "dee"] {
+        office.start("ann", office.peer("ann").home());
+        office.sync(name, "ann")?;
+    }
     assert_eq!(["mal", "puppet", "dee"].map(|name| office.text(name)), ["", "", "secret"]);
+    Ok(())
+}
+
+/// Restarts someone without their `nth_last` block, counting from 0.
+fn lose_block(office: &mut Office, name: &str, nth_last: usize) {
+    let home = office.peer(name).home();
+    home.disk.damage(home.disk.blocks() - 1 - nth_last);
+    office.start(name, home);
+}
+
+#[test]
+fn two_copies_that_each_lack_a_removal_mend_each_other() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "mal"])?;
+    office.write("mal", "old")?;
+    office.sync("mal", "ann")?;
+    office.sync("bob", "ann")?;
+    office.remove("ann", "mal")?;
+    office.sync("bob", "ann")?;
+    // Ann loses the removal itself, and Bob the edit that it keeps.
+    lose_block(&mut office, "ann", 0);
+    lose_block(&mut office, "bob", 1);
+    assert!(["ann", "bob"].iter().all(|name| office.peer(name).replica.lacks_removal()));
+    office.write("ann", " secret")?;
+
+    office.connect("ann", "bob")?;
+    assert!(office.converge(&["ann", "bob"], 10_000)?.is_some());
+    assert!(["ann", "bob"].iter().all(|name| office.peer(name).replica.flaw().is_none()));
+    office.sync("mal", "bob")?;
+    assert_eq!(["bob", "mal"].map(|name| office.text(name)), ["old secret", "old"]);
+    Ok(())
+}
+
+#[test]
+fn a_bar_is_not_lifted_by_an_earlier_removal_that_its_subject_brings_back() -> Result<()> {
+    let mut office = Office::of_editors(&["mal"])?;
+    let before = office.peer("ann").home();
+    office.remove("ann", "mal")?;
+    office.grant("ann", "mal", Role::Editor)?;
+    office.sync("mal", "ann")?;
+    office.fleet.isolate(key("mal"));
+    office.remove("ann", "mal")?;
+    office.start("ann", Home { inventory: office.peer("ann").home().inventory, ..before });
+    let now = office.fleet.now;
+    office.fleet.laptop(key("ann"))?.replica.accept_loss(now);
+    office.write("ann", "secret")?;
+    for _ in 0..2 {
+        office.sync("mal", "ann")?;
+        office.start("ann", office.peer("ann").home());
+    }
+    assert_eq!(office.text("mal"), "");
+    Ok(())
+}
+
+#[test]
+fn a_restored_copy_sends_nothing_until_it_has_heard_a_member_out() -> Result<()> {
+    for knows_it in [true, false] {
+        let mut office = Office::of_editors(&["bob", "mal"])?;
+        office.remove("ann", "mal")?;
+        if knows_it {
+            office.fleet.laptop(key("bob"))?.replica.note_restored(0);
+        }
+        office.write("bob", "secret")?;
+        office.start("bob", office.peer("bob").home());
+
+        // Mal's call comes a moment before Ann's, and would be answered before she is heard.
+        office.connect("mal", "bob")?;
+        office.fleet.run(1)?;
+        office.connect("ann", "bob")?;
+        office.fleet.run(5000)?;
+        assert_eq!(office.text("ann"), "secret");
+        assert_eq!(office.text("mal").is_empty(), knows_it);
+    }
+    Ok(())
+}
+
+#[test]
+fn two_restored_copies_do_not_wait_for_each_other() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    for name in ["ann", "bob"] {
+        office.fleet.laptop(key(name))?.replica.note_restored(0);
+        office.write(name, name)?;
+    }
+    office.sync("ann", "bob")?;
+    assert!(office.agree(&["ann", "bob"]) && office.text("ann").len() == 6);
+    Ok(())
+}
+
+#[test]
+fn work_that_was_declined_for_want_of_space_comes_as_soon_as_room_is_made() -> Result<()> {
+    let mut office = Office::of_editors(&["bob"])?;
+    let disk = office.peer("bob").replica.disk();
+    disk.set_capacity(disk.size_bytes() as u64);
+    office.write("ann", "news")?;
+    office.connect("ann", "bob")?;
+    office.fleet.run(2000)?;
+    let blocked = Outcome::Blocked(Obstacle::DeclinedByThem(Decline::Space(key("ann"))));
+    assert_eq!(office.progress("ann", "bob").outcome, blocked);
+
+    office.peer("bob").replica.disk().set_capacity(1 << 20);
+    assert!(office.converge(&["ann", "bob"], 2000)?.is_some());
     Ok(())
 }

@@ -275,3 +275,21 @@ fn honest_work_that_builds_on_junk_arrives_after_the_junk_is_no_longer_loaded() 
     }
     Ok(())
 }
+
+#[test]
+fn a_small_disk_takes_a_second_removal_that_keeps_a_little_more_than_was_set_aside() -> Result<()> {
+    let (mut office, first) = littered(Junk::ALL[0], HEAVY_BYTES, &["ann", "bob", "mal"])?;
+    office.write("mal", "One more line. ")?;
+    office.sync("bob", "mal")?;
+    office.fleet.isolate(key("bob"));
+    office.remove("bob", "mal")?;
+    office.write("bob", "Next story. ")?;
+    office.remove_mal_since("ann", first)?;
+    assert!(office.restart_after("ann", STEPS)?);
+    office.peer("ann").replica.disk().set_capacity(400 << 20);
+
+    office.connect("bob", "ann")?;
+    assert!(office.converge(&["ann", "bob"], 10_000)?.is_some());
+    assert!(office.text("ann").contains("Next story. "));
+    Ok(())
+}

@@ -72,6 +72,7 @@ impl Story {
             self.steps.push(format!("{now:6} everyone accepts their losses"));
             for name in HONEST {
                 self.laptop(name)?.replica.accept_loss(now);
+                self.laptop(name)?.replica.lift_bars(now);
             }
         }
         Ok(has_bars)

@@ -9,6 +9,7 @@ mod delays;
 mod floods;
 mod former_admins;
 mod intruder;
+mod kept_notices;
 mod lost_notices;
 mod lost_work;
 mod secrets;

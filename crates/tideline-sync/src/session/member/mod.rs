@@ -427,6 +427,7 @@ impl Member {
         self.spread(conversation, local);
         let Epoch { holdings, backlog, .. } = &mut self.epoch;
         if may_serve
+            && local.sendable.is_none()
             && conversation.may_send()
             && let Some(pack) = backlog.overtaking_pack(local.graph, holdings, conversation)
         {

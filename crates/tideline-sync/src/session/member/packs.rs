@@ -135,7 +135,8 @@ impl Backlog {
     pub fn early_pack(&mut self, local: Local, preview: &Preview) -> Option<Message> {
         let (graph, needed) = (local.graph, &local.essentials.cut);
         let Guessed { held: base, signed, mut removals } = preview.guess(graph);
-        if !(1..=limits::EARLY_OPERATIONS).contains(&needed.count_beyond(graph, &base)) {
+        let count = needed.count_beyond(graph, &base);
+        if !(1..=limits::EARLY_OPERATIONS).contains(&count) || local.sendable.is_some() {
             return None;
         }
         let (mut want, mut result) = (base.clone(), base.clone());
@@ -205,6 +206,10 @@ impl Backlog {
             }
             self.trial = Trial::Over;
         }
+        if let Some(sendable) = local.sendable {
+            self.requested.intersect(sendable);
+            self.live.clear();
+        }
         let (graph, is_in_part) = (local.graph, conversation.may_send_in_part());
         let estimate = if self.is_careful { holdings.certain() } else { holdings.presumed(graph) };
         let held = &estimate.held;
@@ -245,6 +250,11 @@ impl Backlog {
                 ends_beyond(graph, &self.window.clip(graph, graph.cut_of(tips.clone())), held);
             let want =
                 self.closure.of(graph, held, if soonest.is_empty() { tips } else { soonest });
+            // An operation may be provable only by a later one, which must not go.
+            let is_withheld = |&end: &Op| local.sendable.is_some_and(|it| !it.contains(graph, end));
+            if local.sendable.is_some() && ends_beyond(graph, &want, held).iter().any(is_withheld) {
+                return None;
+            }
             doubts = holdings.doubts(graph, held, &want);
             if doubts.is_empty() {
                 let mark = bulk_mark(graph, held, &want);

@@ -1,0 +1,36 @@
+//! What a copy holds back, or waits for, because of what has happened to its disk.
+
+use tideline_core::View;
+use tideline_node::Report;
+
+use crate::Person;
+
+/// Each thing that the user should know, as a sentence or two.
+pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> Vec<String> {
+    let mut caveats = Vec::new();
+    if report.damage.is_none() {
+        caveats.extend(report.barred.iter().map(|&who| {
+            format!(
+                "A removal that kept {} out was lost, so this computer sends them nothing new, but \
+                 colleagues may. An admin should remove them again; `tideline accept-loss {:.8} \
+                 --readmit` lets them back.",
+                Person::of(view, who),
+                view.ledger().dossier(),
+            )
+        }));
+    }
+    if report.must_listen {
+        let caveat = "This copy may be an old one, so it sends nothing until it has heard from a \
+                      colleague or a hub.";
+        caveats.push(caveat.into());
+    }
+    if !report.unheard_trustees.is_empty() && view.roster().trustees().contains(&me) {
+        let people = report.unheard_trustees.iter().map(|&who| Person::of(view, who).to_string());
+        let people = Vec::from_iter(people).join(", ");
+        caveats.push(format!(
+            "This copy may have forgotten votes of yours, so you cannot vote until it has synced \
+             with {people}."
+        ));
+    }
+    caveats
+}

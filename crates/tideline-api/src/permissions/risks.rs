@@ -1,0 +1,87 @@
+//! Refusing an act that may be wrong for want of what this copy has lost or forgotten.
+//!
+//! A damaged copy may sign a grant if it has every permission operation, and a revocation if it has
+//! all of its subject's work too. It casts no vote. A restored copy signs anything but a vote, which
+//! waits until it has synced with the other trustees. So that neither is a trap, each has an override.
+
+use serde::{Deserialize, Serialize};
+use tideline_core::rule::Entry;
+use tideline_node::Report;
+use utoipa::IntoParams;
+
+use super::plan::Plan;
+use crate::{Damage, Kind, Person, Problem};
+
+/// The risks that the person has chosen to run. A plain yes runs none.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default)]
+pub struct Risks {
+    /// Sign a removal on a damaged copy, though it may exclude work that the disk has lost.
+    #[param(required = false)]
+    pub despite_damage: bool,
+    /// Vote on a restored copy, though it may have forgotten a vote that only a silent trustee holds.
+    #[param(required = false)]
+    pub despite_restore: bool,
+}
+
+impl Risks {
+    /// Fails if `plan` runs any other risk, on the copy of which this is the `report`.
+    pub(crate) fn check(self, plan: &Plan, report: &Report) -> Result<(), Problem> {
+        let ledger = plan.after.graph().ledger();
+        let votes = plan.entries().any(|it| !ledger.is_grant(it) && !ledger.is_revocation(it));
+        if let Some(damage) = &report.damage {
+            self.check_damage(plan, damage, votes)?;
+        }
+        let is_trustee = |charter| ledger.trustees_of(charter).contains(&plan.me());
+        let was_trustee = plan.before.roster().trustees().contains(&plan.me())
+            || plan.before.roster().line().iter().copied().any(is_trustee);
+        if !votes || !was_trustee || report.unheard_trustees.is_empty() || self.despite_restore {
+            return Ok(());
+        }
+        let view = plan.before.now();
+        let unheard = report.unheard_trustees.iter().map(|&who| Person::of(&view, who).to_string());
+        let cause = format!(
+            "this copy may be an old one that has forgotten a vote of yours, and a vote that \
+             contradicts it can undo a final removal. It has yet to sync with {}",
+            Vec::from_iter(unheard).join(", "),
+        );
+        let hint = "sync with each of them; if one stays silent, --despite-restore runs that risk";
+        Err(Kind::Conflict.because(cause, hint))
+    }
+
+    fn check_damage(
+        self,
+        plan: &Plan,
+        damage: &tideline_node::Damage,
+        votes: bool,
+    ) -> Result<(), Problem> {
+        let ledger = plan.after.graph().ledger();
+        let is_unknown = damage.has_unlisted_blocks;
+        let lacks_permissions = is_unknown || damage.has_permissions || damage.lacks_removal;
+        let risk_of = |entry: Entry| {
+            let who = ledger.get(entry).who().filter(|_| ledger.is_revocation(entry))?;
+            let person = Person::of(&plan.before.now(), who);
+            if is_unknown || damage.authors.contains(&who) {
+                Some(format!("exclude, for everyone, any work of {person} that this disk has lost"))
+            } else {
+                // Removing a barred person again is the remedy, whatever else is missing.
+                (lacks_permissions && !damage.barred.contains(&who))
+                    .then(|| format!("leave {person} a role whose grant this disk has lost"))
+            }
+        };
+        let Damage { message, hint, .. } = Damage::describe(plan.before, damage);
+        if votes || lacks_permissions && plan.entries().any(|it| ledger.is_grant(it)) {
+            let cause =
+                format!("nothing was signed, since it depends on what is missing. {message}");
+            return Err(Kind::Conflict.because(cause, hint));
+        }
+        match plan.entries().find_map(risk_of).filter(|_| !self.despite_damage) {
+            None => Ok(()),
+            Some(risk) => Err(Kind::Conflict.because(
+                format!("nothing was signed, since that could {risk}. {message}"),
+                "sync with colleagues first; if it cannot wait, --despite-damage runs that risk",
+            )),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! A removal that is known only as a notice outlasts a bad disk, and a full one.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Result;
+use tideline_disk_faults::Disk;
+use tideline_harness::{Laptop, Sandbox};
+
+use super::intruder::{Intruder, revocation_of};
+use crate::{colleague, founder, reads_news_at, standing};
+
+/// Ann, her colleague Bob, and Eve, whom she is about to remove.
+fn office(sandbox: &Sandbox) -> Result<[Laptop<'_>; 3]> {
+    let ann = founder(sandbox)?;
+    let eve = colleague(sandbox, &ann, "Eve", "editor")?;
+    let bob = colleague(sandbox, &ann, "Bob", "editor")?;
+    Ok([ann, bob, eve])
+}
+
+/// The records whose names hold this.
+fn records(laptop: &Laptop, part: &str) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(laptop.home().join("records"))?.flatten().map(|file| file.path());
+    Ok(files.filter(|path| path.to_string_lossy().contains(part)).collect())
+}
+
+fn flip(path: &PathBuf) -> Result<()> {
+    let mut bytes = fs::read(path)?;
+    bytes[0] ^= 1;
+    Ok(fs::write(path, bytes)?)
+}
+
+#[test]
+fn damage_to_one_record_of_notices_costs_nothing() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut bob, eve] = office(&sandbox)?;
+    bob.up()?;
+    Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+    bob.down()?;
+    for record in records(&bob, ".notices")? {
+        flip(&record)?;
+        bob.up()?;
+        assert!(bob.json("status d")?["damage"].is_null() && !reads_news_at(&eve, &bob)?);
+        bob.down()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn losing_every_record_of_notices_is_damage_that_ends_when_the_removal_comes() -> Result<()> {
+    for spoil in [flip, |path: &PathBuf| Ok(fs::remove_file(path)?)] {
+        let sandbox = Sandbox::new()?;
+        let [ann, mut bob, eve] = office(&sandbox)?;
+        bob.up()?;
+        Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+        bob.down()?;
+        records(&bob, ".notices")?.iter().try_for_each(spoil)?;
+
+        bob.up()?;
+        assert_eq!(bob.json("status d")?["damage"]["barred"][0]["key"], eve.key);
+        assert!(!reads_news_at(&eve, &bob)? && !reads_news_at(&ann, &bob)?);
+        ann.run("revoke d Eve --yes")?;
+        ann.sync("d", &bob)?;
+        assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn with_the_inventory_lost_too_nobody_is_served_until_the_loss_is_accepted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut bob, eve] = office(&sandbox)?;
+    bob.up()?;
+    Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+    bob.down()?;
+    [records(&bob, ".notices")?, records(&bob, ".inventory")?]
+        .iter()
+        .flatten()
+        .try_for_each(flip)?;
+    for _ in 0..2 {
+        bob.up()?;
+        assert!(!reads_news_at(&eve, &bob)? && !reads_news_at(&ann, &bob)?);
+        bob.down()?;
+    }
+    bob.run("accept-loss d --yes")?;
+    bob.up()?;
+    assert!(reads_news_at(&ann, &bob)?);
+    Ok(())
+}
+
+#[test]
+fn a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut() -> Result<()> {
+    for has_reserve in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let [ann, mut bob, eve] = office(&sandbox)?;
+        if !has_reserve {
+            records(&bob, ".notices")?.iter().try_for_each(fs::remove_file)?;
+        }
+        let disk = Disk::new(bob.home(), &sandbox.path().join("control"))?;
+        disk.set_full(true)?;
+        bob.up_with(|command| disk.attach(command.arg("--manual")))?;
+        Intruder::on(&sandbox, &ann)?.send_word([revocation_of(&eve)?], &bob)?;
+        assert_ne!(standing(&bob, &eve)?, "editor");
+        drop(bob.take_process());
+        disk.cut_power()?;
+
+        for _ in 0..2 {
+            bob.up()?;
+            assert_eq!(bob.json("status d")?["damage"].is_null(), has_reserve);
+            assert!(!reads_news_at(&eve, &bob)?);
+            bob.down()?;
+        }
+        bob.up()?;
+        ann.run("revoke d Eve --yes")?;
+        ann.sync("d", &bob)?;
+        assert!(bob.json("status d")?["damage"].is_null() && reads_news_at(&ann, &bob)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! A copy that is damaged or half received does nothing that depends on what it lacks, and is no trap.
+
+use anyhow::Result;
+use tideline_api::bundle::{Bundle, Extent};
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{
+    colleague,
+    damage::{assert_sound, ruin, warnings},
+    founder, reads_news_at, refusal, standing,
+    trustees::trustees,
+};
+
+#[test]
+fn a_removal_waits_for_its_subjects_lost_work_unless_the_admin_runs_that_risk() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let [bob, cy, dee] = ["Bob", "Cy", "Dee"].map(|it| colleague(&sandbox, &ann, it, "editor"));
+    let (bob, cy, dee) = (bob?, cy?, dee?);
+    for author in [&bob, &cy] {
+        author.run(&format!("edit d notes --at 0 --insert {}.", author.name))?;
+        ann.receive("d", author)?;
+    }
+    ruin(&ann, 1)?;
+    ruin(&ann, 0)?;
+
+    for line in ["revoke d Bob --yes", "grant d Bob --role reader --yes"] {
+        let said = refusal(&ann, line)?;
+        assert!(said.contains("any work of Bob") && said.contains("--despite-damage"), "{said}");
+    }
+    assert!(ann.json("revoke d Bob --yes").is_err());
+    assert_eq!(standing(&ann, &bob)?, "editor");
+    // Nothing of Dee's is missing.
+    ann.run("revoke d Dee --yes")?;
+    ann.run("revoke d Cy --yes --despite-damage")?;
+    assert_eq!([standing(&ann, &cy)?, standing(&ann, &dee)?], ["final"; 2]);
+
+    ann.receive("d", &bob)?;
+    ann.run("revoke d Bob --yes")?;
+    assert_eq!(ann.run("cat d notes")?, "Bob.The tide");
+    Ok(())
+}
+
+#[test]
+fn a_damaged_copy_casts_no_vote_until_it_is_mended() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    ben.run("edit d notes --at 0 --insert Ben.")?;
+    ann.receive("d", &ben)?;
+    ruin(&ann, 0)?;
+    let vote = format!("vote-out d {} --yes --despite-damage", cat.key);
+    assert!(refusal(&ann, &vote)?.contains("damaged on disk"));
+    ann.receive("d", &ben)?;
+    ann.run(&vote).map(drop)
+}
+
+#[test]
+fn removing_someone_everywhere_fails_where_the_copy_cannot_tell_who_is_a_member() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+    ruin(&ann, 0)?;
+    ann.run("new other")?;
+    ann.run(&format!("grant other {} --role editor", dee.key))?;
+    let said = refusal(&ann, &format!("revoke --everywhere {} --yes", dee.key))?;
+    assert!(said.contains("damaged on disk"), "{said}");
+    assert_eq!(ann.json("members other")?["removed"][&dee.key], "final");
+    Ok(())
+}
+
+#[test]
+fn a_bar_outlasts_an_accepted_loss_until_its_subject_is_readmitted() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 1)?;
+    ruin(&ann, 0)?;
+    assert!(ann.run("accept-loss d --yes")?.contains("stays barred"));
+    assert_sound(&ann)?;
+
+    // She brings back the grant that was lost with her removal.
+    ann.receive("d", &eve)?;
+    ann.up()?;
+    assert!(!reads_news_at(&eve, &ann)?);
+    assert!(ann.run("status d")?.contains("--readmit"));
+    ann.run("accept-loss d --readmit --yes")?;
+    assert!(reads_news_at(&eve, &ann)?);
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Eve", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ann.run("edit d notes --at 0 --insert 'Old. '")?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 0)?;
+    ann.run("edit d notes --at 0 --insert 'New. '")?;
+    bob.receive("d", &ann)?;
+    assert_eq!(bob.run("cat d notes")?, "Old. The tide");
+
+    ann.run("revoke d Eve --yes")?;
+    bob.receive("d", &ann)?;
+    assert_eq!(bob.run("cat d notes")?, "New. Old. The tide");
+    Ok(())
+}
+
+#[test]
+fn text_from_half_a_first_copy_is_said_to_be_a_part() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, bob) = (founder(&sandbox)?, Laptop::new(&sandbox, "Bob")?);
+    ann.run(&format!("grant d {} --role editor", bob.key))?;
+    ann.run("bundle write d whole")?;
+    let whole = std::fs::read(sandbox.path().join("whole"))?;
+    let part = Bundle { extent: Extent::Part, ..Bundle::decode(&whole)? };
+    std::fs::write(sandbox.path().join("part"), part.encode())?;
+    bob.run("bundle read part")?;
+
+    let lines = ["cat d notes", "export d out", "--json export d out", "list d", "excluded d"];
+    for line in lines {
+        assert!(warnings(&bob, line)?.contains("Only part of this dossier"), "`{line}` is silent");
+    }
+    bob.run("bundle read whole")?;
+    lines.into_iter().try_for_each(|line| warnings(&bob, line).map(|said| assert_eq!(said, "")))
+}

@@ -1,0 +1,51 @@
+//! Telling whether some records are the originals, or were put back from a backup.
+//!
+//! No tool can give a copy of a file the *change time* of its original. So the record `anchor` holds
+//! the change time of an empty file, its witness, and the two disagree in any copy. A tool that
+//! restores only the files which differ leaves an old witness alone, so it is replaced whenever
+//! something happens that must not be forgotten.
+
+use crate::{Durability, Error, Records};
+
+const ANCHOR: &str = "anchor";
+/// They take turns, so that a crash always leaves the one that the anchor names.
+const WITNESSES: [&str; 2] = ["witness-0", "witness-1"];
+
+/// Whether some records are where they were written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// They have never been anchored, so nothing can be told.
+    Unknown,
+    /// They are.
+    Original,
+    /// They are a copy, perhaps an old one, or else their anchor is damaged.
+    Copied,
+}
+
+impl Records {
+    /// Whether these records are the ones that were last [anchored](Records::anchor).
+    pub fn provenance(&self) -> Provenance {
+        match self.contains(ANCHOR) {
+            Ok(false) => Provenance::Unknown,
+            _ if self.witness().is_some() => Provenance::Original,
+            _ => Provenance::Copied,
+        }
+    }
+
+    /// Makes these records the originals, and every copy that has been taken so far an old one.
+    pub fn anchor(&self) -> Result<(), Error> {
+        let old = self.witness().unwrap_or(1);
+        let new = WITNESSES[1 - old];
+        self.put(new, &[], Durability::Durable)?;
+        self.put(ANCHOR, &self.change_time(new)?.unwrap_or_default(), Durability::Durable)?;
+        if self.contains(WITNESSES[old])? { self.remove(WITNESSES[old]) } else { Ok(()) }
+    }
+
+    /// Which of the witnesses agrees with the anchor.
+    fn witness(&self) -> Option<usize> {
+        let anchor = self.get(ANCHOR).ok()??;
+        WITNESSES
+            .iter()
+            .position(|it| self.change_time(it).is_ok_and(|it| it.as_ref() == Some(&anchor)))
+    }
+}

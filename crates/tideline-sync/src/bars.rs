@@ -1,0 +1,122 @@
+//! Keeping out the people whose removal a disk has lost.
+//!
+//! The [inventory](crate::Inventory) lists everyone who is removed, with the revocations that did it.
+//! If the disk then loses one of those, as an operation or as a notice, its subject is *barred*: sent
+//! nothing new, whatever the roster says. So is anyone whom only a barred admin has let in. A bar
+//! lasts until the removal is back or is signed afresh. Accepting the loss does not lift it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_core::{Key, OpId, Permissions, rule::Standing};
+
+/// Some people, each with the revocations of them that stood.
+pub(crate) type Removals = BTreeMap<Key, BTreeSet<OpId>>;
+
+/// Stands for a revocation of which only the subject is known. No operation has this id.
+const UNKNOWN_REVOCATION: OpId = OpId([0; 32]);
+
+/// Who is barred. In a saved inventory, it is who would be if their removal were lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Bars {
+    /// The removals that may be missing, and are waited for.
+    pub awaited: Removals,
+    /// The removals that were still missing when the user accepted the loss.
+    pub given_up: Removals,
+    /// The members from before the loss, and whoever one of them has let in since.
+    pub members: BTreeSet<Key>,
+}
+
+impl Bars {
+    /// Whether `who` is to be sent nothing new.
+    pub fn bars(&self, who: Key) -> bool {
+        self.lists(who) || !(self.is_empty() || self.members.contains(&who))
+    }
+
+    /// The people whose removal is waited for, and has yet to come back.
+    pub fn missing(&self, permissions: Permissions) -> impl Iterator<Item = Key> {
+        let missing = move |(&who, ids)| (!self.is_back(permissions, who, ids)).then_some(who);
+        self.awaited.iter().filter_map(missing)
+    }
+
+    /// Lifts the bars that are needed no longer. While the copy `lacks_permissions`, it may lack the
+    /// very votes that made a removal hold, so the revocation alone lifts none.
+    pub fn review(&mut self, permissions: Permissions, lacks_permissions: bool) {
+        let mut bars = self.clone();
+        bars.given_up.retain(|&who, ids| !self.is_back(permissions, who, ids));
+        bars.awaited.retain(|&who, ids| {
+            let is_whole = !lacks_permissions && holds_all(permissions, ids);
+            !is_whole && !self.is_repeated(permissions, who, ids)
+        });
+        *self = bars;
+        if self.is_empty() {
+            return self.members.clear();
+        }
+        let Permissions { ledger, roster, .. } = permissions;
+        for grant in ledger.entries().filter(|&it| ledger.is_grant(it) && roster.stands(it)) {
+            if !self.bars(ledger.get(grant).author) {
+                self.members.extend(ledger.get(grant).who());
+            }
+        }
+    }
+
+    /// Bars someone of whose removal nothing is left but that there was one.
+    pub fn add(&mut self, permissions: Permissions, who: Key) {
+        let Bars { members, .. } = self.to_keep(permissions);
+        self.members = members;
+        let ids = self.awaited.entry(who).or_default();
+        ids.extend(standing_revocations(permissions, who).chain([UNKNOWN_REVOCATION]));
+    }
+
+    /// Stops waiting for the missing removals. Their subjects stay barred.
+    pub fn give_up(&mut self) {
+        self.given_up.append(&mut self.awaited);
+    }
+
+    /// These bars, and one for everyone who is removed now, in case that removal is lost.
+    pub fn to_keep(&self, permissions: Permissions) -> Self {
+        let mut kept = self.clone();
+        for (who, standing) in permissions.roster.people() {
+            if let Standing::Removed(_) = standing {
+                kept.awaited.entry(who).or_default().extend(standing_revocations(permissions, who));
+            } else if !self.bars(who) {
+                kept.members.insert(who);
+            }
+        }
+        kept
+    }
+
+    /// Whether nobody is barred.
+    pub fn is_empty(&self) -> bool {
+        self.awaited.is_empty() && self.given_up.is_empty()
+    }
+
+    fn lists(&self, who: Key) -> bool {
+        self.awaited.contains_key(&who) || self.given_up.contains_key(&who)
+    }
+
+    fn is_back(&self, permissions: Permissions, who: Key, ids: &BTreeSet<OpId>) -> bool {
+        let is_removed = matches!(permissions.roster.standing(who), Some(Standing::Removed(_)));
+        is_removed && holds_all(permissions, ids) || self.is_repeated(permissions, who, ids)
+    }
+
+    /// Whether someone who is not barred has revoked `who` afresh. An inventory of format 3 names no
+    /// revocations, so it cannot tell a fresh one from an old one.
+    fn is_repeated(&self, permissions: Permissions, who: Key, ids: &BTreeSet<OpId>) -> bool {
+        let Permissions { ledger, roster, .. } = permissions;
+        !ids.is_empty()
+            && ledger.revocations_of(who).iter().any(|&it| {
+                roster.stands(it)
+                    && !ids.contains(&ledger.id(it))
+                    && !self.bars(ledger.get(it).author)
+            })
+    }
+}
+
+fn holds_all(permissions: Permissions, ids: &BTreeSet<OpId>) -> bool {
+    ids.iter().all(|&id| permissions.ledger.find(id).is_some())
+}
+
+fn standing_revocations(permissions: Permissions, who: Key) -> impl Iterator<Item = OpId> {
+    let Permissions { ledger, roster, .. } = permissions;
+    ledger.revocations_of(who).iter().filter(|&&it| roster.stands(it)).map(|&it| ledger.id(it))
+}

@@ -1,0 +1,115 @@
+//! What a disk should hold, and what its replica must remember of past losses. A host keeps this
+//! apart from the blocks, since it is needed just when some of those are gone.
+
+use std::collections::BTreeSet;
+
+use tideline_core::{
+    Digest, Key, Malformed, OpId,
+    codec::{Put, Reader},
+    graph::Name,
+};
+
+use crate::{
+    Position,
+    bars::{Bars, Removals},
+    rollback::Rollback,
+};
+
+const WHAT: &str = "an inventory";
+
+/// What a disk should hold. The default says nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    /// It covers every block before this position.
+    pub(crate) end: Position,
+    pub(crate) tips: BTreeSet<Name>,
+    pub(crate) bars: Bars,
+    /// The digest of each unapplied block that the user has given up waiting for.
+    pub(crate) given_up: Vec<Digest>,
+    /// Whether `bars` covers the removals that are only notices, as that of format 3 did not.
+    pub(crate) covers_notices: bool,
+    /// Whether notices were lost, and nothing says whom they removed.
+    pub(crate) has_lost_notices: bool,
+    /// While a removal may be missing: the tips of what cannot have been written after it.
+    pub(crate) survivors: Option<Vec<Name>>,
+    pub(crate) rollback: Rollback,
+}
+
+impl Inventory {
+    /// The position before which it covers every block.
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    /// Whether it lists no operation and no removal, so that there is nothing to keep.
+    pub fn is_empty(&self) -> bool {
+        self.tips.is_empty() && self.bars.is_empty()
+    }
+
+    /// Its bytes. They begin with all that an inventory of format 3 held.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::from(self.end.to_le_bytes());
+        out.put_list(&Vec::from_iter(&self.tips), |tip, out| tip.encode(out));
+        put_keys(self.bars.awaited.keys(), &mut out);
+        put_keys(&self.bars.members, &mut out);
+        out.put_list(&self.given_up, |digest, out| out.put(&digest.0));
+
+        put_revocations(&self.bars.awaited, &mut out);
+        put_keys(self.bars.given_up.keys(), &mut out);
+        put_revocations(&self.bars.given_up, &mut out);
+        out.put_byte(self.has_lost_notices.into());
+        out.put_option(self.survivors.as_ref(), |tips, out| out.put_list(tips, Name::encode));
+        out.put_byte(self.rollback.must_listen.into());
+        out.put_option(self.rollback.heard_trustees.as_ref(), put_keys);
+        out
+    }
+
+    /// Reads what [`Inventory::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let from = &mut Reader::new(bytes);
+        let nothing_known = |who| (who, BTreeSet::new());
+        let mut inventory = Self {
+            end: Position::from_le_bytes(from.array()?),
+            tips: BTreeSet::from_iter(from.list(usize::MAX, WHAT, Name::decode)?),
+            bars: Bars {
+                awaited: keys(from)?.into_iter().map(nothing_known).collect(),
+                members: keys(from)?,
+                given_up: Removals::new(),
+            },
+            given_up: from.list(usize::MAX, WHAT, Digest::decode)?,
+            covers_notices: !from.rest().is_empty(),
+            ..Self::default()
+        };
+        if inventory.covers_notices {
+            read_revocations(&mut inventory.bars.awaited, from)?;
+            inventory.bars.given_up = keys(from)?.into_iter().map(nothing_known).collect();
+            read_revocations(&mut inventory.bars.given_up, from)?;
+            inventory.has_lost_notices = from.flag()?;
+            inventory.survivors = from.option(|from| from.list(usize::MAX, WHAT, Name::decode))?;
+            inventory.rollback =
+                Rollback { must_listen: from.flag()?, heard_trustees: from.option(keys)? };
+        }
+        Ok(inventory)
+    }
+}
+
+fn put_keys<'a>(keys: impl IntoIterator<Item = &'a Key>, out: &mut Vec<u8>) {
+    out.put_list(&Vec::from_iter(keys), |key, out| out.put(&key.0));
+}
+
+fn keys(from: &mut Reader) -> Result<BTreeSet<Key>, Malformed> {
+    from.list(usize::MAX, WHAT, Key::decode).map(BTreeSet::from_iter)
+}
+
+fn put_revocations(removals: &Removals, out: &mut Vec<u8>) {
+    for ids in removals.values() {
+        out.put_list(&Vec::from_iter(ids), |id, out| out.put(&id.0));
+    }
+}
+
+fn read_revocations(removals: &mut Removals, from: &mut Reader) -> Result<(), Malformed> {
+    for ids in removals.values_mut() {
+        ids.extend(from.list(usize::MAX, WHAT, OpId::decode)?);
+    }
+    Ok(())
+}

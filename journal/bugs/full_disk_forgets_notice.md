@@ -1,0 +1,11 @@
+# A full disk forgot a notice
+
+**How it showed.** `access/full_disk_forgets_notice`: a removal that was heard on a full disk was gone after a restart.
+
+**Cause.** Saving a record needed room for a new file, and a failure was only logged.
+
+**Fix.** Both records of notices are made 32 KiB long beforehand and overwritten in place. Where even that fails, as on a disk that copies on writing, one is renamed to a mark that hints at who was removed, and the next load bars them. The save is tried again each second. If not even the mark can be left, nothing more is signed, since text must not outlast the notice on which it was written.
+
+**Cost.** 64 KiB for each dossier. After a mark the copy is damaged, and sends nothing new, until the removal comes again.
+
+**Test.** `hostile::kept_notices::a_notice_that_comes_to_a_full_disk_outlasts_a_power_cut`, with and without the reserve. Only the story was seen to fail without the fix.

@@ -1,0 +1,11 @@
+# Half a first copy was exported as whole
+
+**How it showed.** `wrong/half_a_copy_exported_as_whole`: `export` and `cat` gave old text with no warning.
+
+**Cause.** Reading never asked whether the copy was complete.
+
+**Fix.** Every view of the API carries the header `tideline-partial-copy` while the copy has a flaw. `cat`, `export`, `list` and `excluded` say on standard error that only a part has arrived. They do not refuse, since the owner must be able to read.
+
+**Cost.** Those commands ask for the status first.
+
+**Test.** `soundness::text_from_half_a_first_copy_is_said_to_be_a_part`. Only the story was seen to fail without the fix.

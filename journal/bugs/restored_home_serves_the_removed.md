@@ -1,0 +1,11 @@
+# A restored home served the removed
+
+**How it showed.** The threat model admitted it: a peer from a backup, or with both its log and its inventory damaged, answered a removed person at once, even with a colleague connected who knew better.
+
+**Cause.** A backup restores the inventory too, so nothing seemed to be missing.
+
+**Fix.** Each dossier's records hold the change time of a witness file, which no copy shares. The witness is replaced after each change of permissions, so a tool that restores only what differs is noticed too. Such a copy, and one that has lost blocks which no inventory covers, sends nothing until one member has sent all that they have or one hub has been read.
+
+**Cost.** One more round trip at the first sync, and five syncs of the disk when the user changes permissions. A home that is moved to another disk, or whose files' owner or mode is changed, is taken for restored. A rollback of a whole disk, a backup from before format 4, and hearing the removed person out first are not caught.
+
+**Test.** `disks::a_restored_copy_sends_nothing_until_it_has_heard_a_member_out`, `two_restored_copies_do_not_wait_for_each_other`, and `restored::a_restoration_of_only_the_files_that_differ_is_noticed`. The first also shows the leak from a copy that does not know.
