@@ -4,7 +4,7 @@
 
 **Cause.** A deleted document's changes were hidden and then marked as read, and a rewording belonged to no document.
 
-**Fix.** A deleted document shows its changes. One that is listed again counts as new. A rewording counts as its remark.
+**Fix.** A deleted document shows its changes. One that is listed again counts as new. A rewording counts as its remark. Remarks beyond the fifty that are listed are now counted.
 
 **Cost.** None.
 

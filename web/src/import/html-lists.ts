@@ -12,17 +12,22 @@ const TYPES: Record<string, string> = {
   i: "lower-roman",
   I: "upper-roman",
 };
+/** The classes of the lists that this editor copies, which count on from (z) as it does. */
+const OWN_CLASS = /^(letters|roman)$/;
 const KEYWORD = /\b(none|disc|circle|square|decimal[\w-]*|(?:lower|upper)-\w+)/;
 
 export class List {
   private readonly depth: number;
   /** As CSS names it. A numbered list that does not say has none. */
   private readonly marker?: string;
+  private readonly isOwn: boolean;
   private next: number;
 
   constructor(tag: string, attributes: Attributes, outer: List | undefined, builder: Builder) {
     this.depth = outer ? outer.depth + 1 : 0;
     this.marker = markerOf(attributes) ?? (tag === "ul" ? "disc" : undefined);
+    this.isOwn =
+      OWN_CLASS.test(attributes.class ?? "") && attributes.type === "1ai"[this.depth % 3];
     this.next = count(attributes.start) ?? 1;
     if ("reversed" in attributes) builder.omit("the backward numbering of a list");
     if (!this.marker && this.depth % 3)
@@ -37,6 +42,7 @@ export class List {
     if (marker === "none") return;
     if (/^(disc|circle|square)$/.test(marker ?? "")) return { depth };
     const own = itemLabel(depth, number);
+    if (this.isOwn) return { depth, text: own };
     const numeral = marker && spell(number, marker);
     if (marker && !numeral) builder.omit(`the “${marker}” numerals of a list`);
     return { depth, text: !numeral || own === `(${numeral})` ? own : `${numeral}.` };

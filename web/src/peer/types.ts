@@ -3243,6 +3243,8 @@ export interface components {
             name: string;
             /** @description The new or reworded comments and replies, with those that mention this person first. */
             remarks: components["schemas"]["UnreadRemark"][];
+            /** @description How many more there are than can be listed. */
+            unlisted_remarks: number;
         };
         UnreadRemark: {
             /**

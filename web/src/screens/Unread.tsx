@@ -124,6 +124,11 @@ function Remarks({ dossier, document }: Within & { document: UnreadDocument }) {
           : <bdi>{dotted(text)}</bdi>
         </p>
       ))}
+      {document.unlisted_remarks > 0 && (
+        <p class="note">
+          Open the document to read {count(document.unlisted_remarks, "more comment")}.
+        </p>
+      )}
     </>
   );
 }

@@ -50,6 +50,8 @@ struct UnreadDocument {
     excluded: Vec<Person>,
     /// The new or reworded comments and replies, with those that mention this person first.
     remarks: Vec<UnreadRemark>,
+    /// How many more there are than can be listed.
+    unlisted_remarks: usize,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -236,6 +238,7 @@ fn describe(
         former_name: (was_listed && former_name != name).then(|| former_name.into()),
         authors: people(activity.authors),
         excluded: people(activity.excluded),
+        unlisted_remarks: remarks.len().saturating_sub(LISTED_REMARKS),
         remarks: remarks.into_iter().take(LISTED_REMARKS).map(listed).collect(),
     })
 }
