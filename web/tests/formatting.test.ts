@@ -198,7 +198,7 @@ test("people who format and type at random, at once, end with what their peers h
           dispatchEvent(new Event("beforeprint")),
           document
             .getElementById("printed")!
-            .innerHTML.replace(/^<div class="[^"]*unsettled.*?<\/div>/, "")
+            .innerHTML.replace(/^<div class="[^"]*unsettled.*?<\/div>/s, "")
         ),
       );
     await page.waitForTimeout(300);
