@@ -60,5 +60,5 @@ and [what `accept-loss` forgets](bugs/accept_loss_readmits_removed.md).
 - A barred person's new edits count until the revocation is back or is signed again, here as on every other laptop.
 - If the inventory is lost too, nobody is barred. The report says to check the members, and does not end by itself.
 - Edits that follow a lost edit of one's own cannot be applied, because their ids depend on it. They stay in the log and are
-  applied if it ever comes back, but there is no command that prints their text.
+  applied if it ever comes back, and [their text can be read and restored](bugs/one_bad_block_strands_later_work.md).
 - Restoring a whole home from a backup restores its inventory too, so that is [noticed in another way](bugs/restored_home_serves_the_removed.md).

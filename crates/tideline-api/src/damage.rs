@@ -59,6 +59,12 @@ impl Damage {
             let missing = count(damage.missing, "saved operation");
             sentences.push(format!("It lacks at least {missing}{whose}."));
         }
+        if damage.stranded > 0 {
+            let stranded = count(damage.stranded, "operation");
+            sentences.push(format!(
+                "Of those, {stranded} cannot be applied but can still be read: see `tideline excluded`."
+            ));
+        }
         if damage.has_lost_notices {
             sentences.push("It has lost word of a removal, so check who is a member.".into());
         } else if damage.has_unlisted_blocks {

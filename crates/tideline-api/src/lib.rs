@@ -48,8 +48,9 @@ pub use content::{
     collisions::{Choose, Collision, Collisions, Unchoose, Wording},
     decoding::Decoded,
     documents::{Character, Document, DocumentText, Edit, Import, Imported},
-    excluded::{Excluded, Passage, PassageCount, PassageFilter},
+    excluded::{Excluded, Passage, PassageCount, PassageFilter, Restored},
     misplaced::Misplacement,
+    stranded::{StrandedKind, StrandedPassage},
     unfinished::{AcceptUnfinished, Unfinished},
 };
 pub use damage::{AcceptLoss, Damage};

@@ -102,5 +102,7 @@ pub use operation::{
     verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
-pub use pack::{Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, Signed, VerifiedPack};
+pub use pack::{
+    Block, Fate, OrphanBuffer, OrphanLimits, Pack, PackOptions, Signed, StrandedText, VerifiedPack,
+};
 pub use text::TextChange;

@@ -78,3 +78,12 @@ pub(crate) const IDLE_NOTICES: usize = 256;
 pub(crate) const ANSWERED_SINGLY: usize = 16;
 /// The most copies of a charter that are written, one on another, to be later than a lost one.
 pub(crate) const CHARTER_COPIES: usize = 16;
+
+/// The work of all the guesses at reading one stranded pack. Each lost paste that it links takes a few.
+pub const SKIM_WORK: u64 = 64 * PACK_WORK;
+/// What each guess counts for, however small the pack.
+pub const SKIM_LEAST_WORK: u64 = 1 << 16;
+/// A shorter run of text among the records of a pack that no guess fits is taken for chance.
+pub const SKIM_SHORTEST_TEXT_BYTES: usize = 4;
+/// How many of its latest guesses may be to blame when such a reading fails.
+pub const SKIM_DOUBTS: usize = 16;

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Digest, Key, Log,
+    Digest, Key, Log, Pack,
     graph::{Graph, Name},
     rule::Standing,
 };
@@ -222,6 +222,11 @@ impl<D: Disk> Replica<D> {
     /// How many are in such blocks that the user has given up.
     pub fn given_up(&self) -> usize {
         self.index.stranded.iter().map(|block| block.operations).sum::<usize>() - self.stranded()
+    }
+
+    /// The packs of all the blocks that cannot be applied, given up or not, in order.
+    pub fn stranded_packs(&self) -> impl Iterator<Item = &Pack> {
+        self.index.stranded.iter().filter_map(|block| block.pack.as_deref())
     }
 
     /// Applies the stranded blocks that now can be, and removes those that are no longer needed.

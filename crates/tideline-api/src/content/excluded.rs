@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Key, Op, View, graph::Effect};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{dismissed::Dismissed, surroundings::surroundings};
+use super::{
+    dismissed::Dismissed,
+    stranded::{Recovery, Stranded, StrandedPassage},
+    surroundings::surroundings,
+};
 use crate::{
     Answer, Kind, Person, Problem, Service,
     history::why::{self, Explanation, Ground},
@@ -46,6 +50,9 @@ pub struct Excluded {
     pub left_out: Vec<Person>,
     /// A thousand at most of those that are not text: grants, revocations, comments and names.
     pub others: Vec<Explanation>,
+    /// What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stranded: Vec<StrandedPassage>,
 }
 
 /// What one author's excluded edits would add, take away or replace at one place.
@@ -100,6 +107,16 @@ pub struct PassageCount {
     pub passages: usize,
 }
 
+/// What a restoration brought back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Restored {
+    /// How many passages.
+    pub passages: usize,
+    /// The documents that were made for those of them that were stranded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub documents: Vec<String>,
+}
+
 /// The excluded work, in its context and with the reasons.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/excluded",
     params(("dossier" = String, Path), Listing), responses((status = OK, body = Excluded)))]
@@ -109,9 +126,12 @@ pub(crate) async fn excluded(
     Query(listing): Query<Listing>,
 ) -> Result<Response, Problem> {
     let records = service.records(&dossier).await?;
-    service
-        .view_whole(&dossier, move |it| listing.survey(it, &Dismissed::load(&records)).map(Json))
-        .await
+    let stranded = Stranded::read(&service, &dossier).await?;
+    let list = move |dossier: &Dossier| {
+        let stranded = stranded.passages(dossier, listing.by.as_deref())?;
+        Ok(Json(Excluded { stranded, ..listing.survey(dossier, &Dismissed::load(&records))? }))
+    };
+    service.view_whole(&dossier, list).await
 }
 
 /// How many excluded passages are neither restored nor dismissed, leaving out what is set aside.
@@ -128,21 +148,32 @@ pub(crate) async fn count_waiting(
     service.view(&dossier, count).await
 }
 
-/// Signs excluded passages as one's own work.
+/// Signs excluded passages as one's own work. Unless `ops` are named, stranded ones are signed too.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/restore",
-    request_body = PassageFilter, responses((status = OK, body = PassageCount)))]
+    request_body = PassageFilter, responses((status = OK, body = Restored)))]
 pub(crate) async fn restore(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Json(filter): Json<PassageFilter>,
-) -> Answer<PassageCount> {
+) -> Answer<Restored> {
+    let stranded = Stranded::read(&service, &dossier).await?;
     let plan = move |dossier: &Dossier| {
-        let passages = filter.select(dossier)?;
-        Ok((dossier.plan_restoration(&passages), passages.len()))
+        let recovery = match filter.ops.is_empty() {
+            true => Recovery::plan(dossier, &stranded.passages(dossier, filter.by.as_deref())?),
+            false => Recovery::default(),
+        };
+        let passages = match filter.select(dossier) {
+            Err(problem) if problem.kind == Kind::NotFound && recovery.passages > 0 => Vec::new(),
+            selected => selected?,
+        };
+        Ok((dossier.plan_restoration(&passages), passages.len(), recovery))
     };
-    let sign = |desk: &mut Desk, (restoration, passages)| {
-        desk.sign(|author| author.restore(&restoration))?;
-        Ok(Json(PassageCount { passages }))
+    let sign = |desk: &mut Desk, (restoration, passages, recovery): (_, usize, Recovery)| {
+        desk.sign(|author| {
+            author.restore(&restoration)?;
+            author.revise(&recovery.revisions)
+        })?;
+        Ok(Json(Restored { passages: passages + recovery.passages, documents: recovery.documents }))
     };
     service.with(&dossier, |desk| Ok(desk.open.bring_back()?)).await?;
     service.plan_and_sign(&dossier, plan, sign).await
@@ -242,6 +273,7 @@ impl Listing {
                 .into_iter()
                 .map(|op| why::explain(dossier, &view, op))
                 .collect(),
+            stranded: Vec::new(),
         })
     }
 }

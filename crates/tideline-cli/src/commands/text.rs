@@ -2,7 +2,7 @@
 
 use tideline_api::{
     self as api, AcceptUnfinished, Document, Excluded, Passage, PassageCount, PassageFilter,
-    Unfinished, count,
+    Restored, StrandedKind, StrandedPassage, Unfinished, count,
 };
 
 use super::{Context, Outcome};
@@ -55,7 +55,8 @@ impl Context {
         let whose = by.map(|by| format!("&by={}", segment(&by))).unwrap_or_default();
         let path = within(dossier, &format!("excluded?skip={skip}{whose}"));
         self.console.report(&self.client.get(&path).await?, |excluded| {
-            let Excluded { operations, passages, more, waiting, left_out, others } = excluded;
+            let Excluded { operations, passages, more, waiting, left_out, others, stranded } =
+                excluded;
             let mut lines = Vec::from_iter(passages.iter().flat_map(in_context));
             lines.extend(
                 others.iter().map(|it| format!("{:.12}  {} {}", it.op, it.author, it.summary)),
@@ -78,6 +79,13 @@ impl Context {
                         .into(),
                 );
             }
+            if !stranded.is_empty() {
+                lines.push(
+                    "\nThis followed work that the disk has lost, and cannot be applied:\n".into(),
+                );
+                lines.extend(stranded.iter().flat_map(stranded_lines));
+                lines.push("`tideline restore --all` copies it into new documents.".into());
+            }
             lines
         })
     }
@@ -85,8 +93,10 @@ impl Context {
     pub async fn restore(&self, Passages { dossier, ops, by, .. }: Passages) -> Outcome {
         let filter = PassageFilter { ops, by };
         let restored = self.client.post(&within(&dossier, "restore"), &filter).await?;
-        self.console.report(&restored, |PassageCount { passages }| {
-            vec![format!("Restored {}, signed as your own work.", count(*passages, "passage"))]
+        self.console.report(&restored, |Restored { passages, documents }| {
+            let all = format!("Restored {}, signed as your own work.", count(*passages, "passage"));
+            let made = documents.iter().map(|name| format!("Stranded work is now in {name:?}."));
+            std::iter::once(all).chain(made).collect()
         })
     }
 
@@ -113,4 +123,15 @@ fn in_context(passage: &Passage) -> Vec<String> {
     lines.extend(passage.grounds.iter().map(|ground| format!("  {}", ground.sentence)));
     lines.push(String::new());
     lines
+}
+
+fn stranded_lines(StrandedPassage { document, kind, text }: &StrandedPassage) -> Vec<String> {
+    let verb = match kind {
+        StrandedKind::Wrote => "Written",
+        StrandedKind::Deleted => "Deleted",
+        StrandedKind::Commented => "Said in a comment",
+    };
+    let place = document.as_ref().map(|name| format!(" in {name:?}")).unwrap_or_default();
+    let quoted = text.lines().map(|line| format!("  │ {line}"));
+    std::iter::once(format!("{verb}{place}:")).chain(quoted).chain([String::new()]).collect()
 }

@@ -204,3 +204,46 @@ fn a_loss_that_no_inventory_covers_is_never_taken_to_be_mended() -> Result<()> {
     ann.run("accept-loss d --yes")?;
     assert_sound(&ann)
 }
+
+#[test]
+fn work_that_follows_a_lost_block_can_be_read_and_restored() -> Result<()> {
+    // A link into a lost insertion is written in one way if that was a keystroke, and in another if not.
+    for lost in [",", " is out"] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        ann.run(&format!("edit d notes --at 8 --insert '{lost}'"))?;
+        let later = [
+            format!("notes --at {} --insert ' and the wind'", 8 + lost.len()),
+            "notes --at 0 --delete 3 --insert A".into(),
+            "interviews --at 0 --insert 'He paid 400 on the pier.'".into(),
+            "interviews --at 8 --delete 3 --insert 900".into(),
+            "interviews --at 0 --insert 'First: '".into(),
+        ];
+        later.iter().try_for_each(|edit| ann.run(&format!("edit d {edit}")).map(drop))?;
+        ruin(&ann, later.len())?;
+
+        let shows_it_all = || -> Result<bool> {
+            let listed = ann.run("excluded d")?;
+            Ok(["│  and the wind\n", "│ First: He paid 900 on the pier.\n"]
+                .iter()
+                .all(|it| listed.contains(it)))
+        };
+        assert!(shows_it_all()?);
+        assert!(ann.run("accept-loss d --yes")?.contains("can still be read"));
+        // These take the places of the lost edits in Ann's log.
+        ann.run("edit d notes --at 8 --insert ' turns'")?;
+        ann.run("edit d notes --at 14 --insert .")?;
+        assert!(shows_it_all()?);
+
+        ann.run("restore d --all")?;
+        assert_eq!(ann.run("cat d interviews")?, "First: He paid 900 on the pier.");
+        assert_eq!(ann.run("cat d notes")?, "The tide turns.");
+        assert!(ann.run("cat d 'notes (recovered)'")?.contains("[Deleted: The]"));
+        let all: Vec<Value> = serde_json::from_value(ann.json("list d")?)?;
+        let text_of = |it: &Value| ann.run(&format!("cat d {}", it["name"]));
+        assert!(all.iter().map(text_of).collect::<Result<String>>()?.contains(" and the wind"));
+        refusal(&ann, "restore d --all")?;
+        assert_sound(&ann)?;
+    }
+    Ok(())
+}

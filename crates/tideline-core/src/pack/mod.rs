@@ -23,6 +23,8 @@ mod orphans;
 mod read;
 mod scout;
 mod select;
+mod skim;
+mod stranded;
 mod witness;
 mod work;
 mod write;
@@ -34,6 +36,7 @@ use std::{
 
 pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
 pub use select::PackOptions;
+pub use stranded::StrandedText;
 use witness::ShortWitness;
 pub use witness::Signed;
 pub(crate) use witness::Witness;

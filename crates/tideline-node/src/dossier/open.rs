@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use tideline_core::{Author, Dossier, Key, Log, Notice, OpId, Refusal, Update, graph::Cut};
+use tideline_core::{Author, Dossier, Key, Log, Notice, OpId, Pack, Refusal, Update, graph::Cut};
 use tideline_store::{Durability, Provenance, Records};
 use tideline_sync::{Damage, Flaw, Loader, Millis, Progress, QuotaUse, Replica};
 use tokio::sync::broadcast;
@@ -243,6 +243,11 @@ impl OpenDossier {
     /// How many operations are still on the disk but were given up with an accepted loss.
     pub fn given_up(&self) -> usize {
         self.replica.given_up()
+    }
+
+    /// The packs of the intact blocks that follow a lost one, and so cannot be applied.
+    pub fn stranded_packs(&self) -> Vec<Pack> {
+        self.replica.stranded_packs().cloned().collect()
     }
 
     /// All that colleagues may be given, while a removal is missing that they could not be told of.
