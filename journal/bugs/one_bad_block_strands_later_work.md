@@ -15,5 +15,4 @@ applied there after all.
 **Cost.** Formatting and settings in those blocks are not recovered, and the user moves passages into older documents by hand.
 Only the command line and the API show them.
 
-**Test.** `damage::work_that_follows_a_lost_block_can_be_read_and_restored`, and `stranded::` in the core's checks. Only the story
-was seen to fail without the fix.
+**Test.** `damage::work_that_follows_a_lost_block_can_be_read_and_restored`, and `stranded::` in the core's checks. What runs the program was seen to fail on 27b17ac.

@@ -9,4 +9,4 @@ name, and asking for it gives that error.
 
 **Cost.** Each look-up by name tries to load it again.
 
-**Test.** `lost_files::a_log_that_cannot_be_read_stops_only_its_own_dossier`. Only the story was seen to fail without the fix.
+**Test.** `lost_files::a_log_that_cannot_be_read_stops_only_its_own_dossier`. What runs the program was seen to fail on 27b17ac.

@@ -11,5 +11,4 @@ it.
 **Cost.** To be rid of a dossier one must delete its records as well as its log.
 
 **Test.** `lost_files::a_dossier_whose_log_has_vanished_is_listed_as_damaged_and_a_colleague_mends_it`, and
-`acknowledged::a_log_that_has_vanished_is_still_listed_and_its_loss_is_reported` in the store. Only the story was seen to fail
-without the fix.
+`acknowledged::a_log_that_has_vanished_is_still_listed_and_its_loss_is_reported` in the store. What runs the program was seen to fail on 27b17ac.

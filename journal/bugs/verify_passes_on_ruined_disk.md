@@ -13,4 +13,4 @@ is told. The same check runs before any write and at closing if a file's inode, 
 is refused. The system's cache is dropped only on Linux.
 
 **Test.** `lost_files::verify_finds_a_file_that_was_ruined_under_a_running_peer_and_writes_it_again` and
-`a_peer_that_stops_writes_again_the_log_and_key_that_were_deleted_under_it`. Only the story was seen to fail without the fix.
+`a_peer_that_stops_writes_again_the_log_and_key_that_were_deleted_under_it`. What runs the program was seen to fail on 27b17ac.

@@ -62,6 +62,16 @@ impl Loss {
         self.lacking.tips.extend(tips);
     }
 
+    /// The tips that are missing.
+    pub fn tips(&self) -> &BTreeSet<Name> {
+        &self.lacking.tips
+    }
+
+    /// Whether any of them is this author's. Even excluded work of theirs is then needed.
+    pub fn has_work_of(&self, author: Key) -> bool {
+        self.lacking.tips.iter().any(|tip| author.0.starts_with(&tip.author))
+    }
+
     /// Strikes off what `graph` holds.
     pub fn review(&mut self, graph: &Graph) {
         self.lacking.tips.retain(|tip| graph.locate(tip).is_none());
@@ -103,7 +113,7 @@ impl<D: Disk> Replica<D> {
         Some(Damage {
             missing: lacking.tips.iter().map(gap).sum::<usize>().max(self.stranded()),
             stranded: self.stranded(),
-            has_own_work: lacking.tips.iter().any(|tip| self.owner().0.starts_with(&tip.author)),
+            has_own_work: self.loss.has_work_of(self.owner()),
             has_permissions: logs.iter().any(|&(_, log)| log == Log::Permissions),
             has_unlisted_blocks: self.loss.has_unlisted_blocks
                 || self.awaited_blocks().any(|block| block.signed.is_empty()),

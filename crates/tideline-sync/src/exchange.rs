@@ -131,6 +131,7 @@ impl<D: Disk> Replica<D> {
             copy: self.copy_state(),
             sendable: self.sendable(),
             no_room_for: &self.no_room_for,
+            lost: self.loss.tips(),
             partners: self.sessions.len(),
             is_receiving_bulk: self.is_receiving_bulk(now),
             lateness: self.load.lateness(),
@@ -230,6 +231,7 @@ impl<D: Disk> Replica<D> {
             Message::Tips(tips) => {
                 let request = self.request_for(peer);
                 self.with_session(peer, now, |it, local| it.on_tips(local, &tips, request));
+                self.handle_lost_tips(peer, &tips.lost);
             }
             Message::Flushed(_) if self.finish_listening_to(peer, now) => {}
             Message::Flushed(end) => {
@@ -302,7 +304,8 @@ impl<D: Disk> Replica<D> {
         now: Millis,
     ) -> Result<Handled, Violation> {
         let Arrival { peer, epoch, spare, ref pack } = arrival;
-        let origin = Origin::Peer { sender: peer, needed: spare.is_none() };
+        let origin =
+            Origin::Peer { sender: peer, needed: spare.is_none_or(|it| self.loss.has_work_of(it)) };
         let view = self.with_session(peer, now, Session::view).flatten();
         let repairs_since = self.sessions.get(&peer).and_then(|it| it.fetch.repairs_since());
         let delivery = Delivery {

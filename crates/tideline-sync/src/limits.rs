@@ -30,6 +30,8 @@ pub(crate) const TIPS_A_DIGEST: usize = 256;
 pub(crate) const SUMMARY_DIGESTS: usize = 32;
 /// The most sponsors whose excluded work a peer's tips can turn down beforehand.
 pub(crate) const DECLINED_SPONSORS: usize = 1024;
+/// The most lost tips that a damaged peer asks for at once.
+pub(crate) const LOST_TIPS: usize = 64;
 /// The longest message of presence.
 pub const PRESENCE_BYTES: usize = 1024;
 

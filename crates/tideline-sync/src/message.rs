@@ -65,6 +65,8 @@ pub struct Tips {
     pub summary: TipSummary,
     /// The sponsors whose allowance is used up, so that their excluded work would be declined.
     pub no_room_for: Vec<Key>,
+    /// Some tips that the sender's disk has lost. They are wanted even if they are set aside.
+    pub lost: Vec<Name>,
 }
 
 /// The tips of logs that are crowded, or have nothing essential. Each list deals its tips out by the
@@ -248,6 +250,7 @@ impl Message {
                     out.put_list(digests, |digest, out| out.put(&digest.0));
                 }
                 out.put_list(&tips.no_room_for, |key, out| out.put(&key.0));
+                out.put_list(&tips.lost, Name::encode);
             }
             Self::Probe(query) => query.encode(tagged(tag::PROBE, out)),
             Self::Holds(number, bits) => {
@@ -339,6 +342,7 @@ impl Message {
                     "a list of sponsors",
                     Key::decode,
                 )?,
+                lost: from.list(limits::LOST_TIPS, "a list of lost tips", Name::decode)?,
             }),
             tag::PROBE => Self::Probe(Query::decode(from)?),
             tag::HOLDS => Self::Holds(from.number()?, bits(from)?),

@@ -42,6 +42,9 @@ pub enum Event {
     Dismissed(Key),
     /// The [quotas to keep](Replica::quotas_to_keep) have changed enough to be saved.
     QuotasSpent,
+    /// This member has lost work that may be set aside here. The host should
+    /// [bring that back](Replica::bring_back), and then [resync](Replica::resync) with them.
+    SetAsideWanted(Key),
     /// A member says where their cursor is.
     Presence(Key, Vec<u8>),
 }
@@ -218,7 +221,8 @@ impl<D: Disk> Replica<D> {
         let notices =
             permissions.needed_notices().into_iter().map(|it| permissions.ledger.id(it).0);
         let notices = Vec::from_iter(BTreeSet::from_iter(notices).into_iter().flatten());
-        let digest = (self.copy_state() == CopyState::Complete).then(|| digest.and(&notices));
+        let is_whole = self.copy_state() == CopyState::Complete && self.loss.tips().is_empty();
+        let digest = is_whole.then(|| digest.and(&notices));
         let credentials = credentials(&self.dossier, self.signer.key());
         Hello { dossier: self.dossier.id(), digest, dormant: false, credentials }
     }

@@ -368,6 +368,7 @@ impl Fleet {
                 | Event::NoticesChanged
                 | Event::InventoryChanged
                 | Event::QuotasSpent
+                | Event::SetAsideWanted(_)
                 | Event::CutOff(_) => {}
                 Event::Dismissed(peer) => self.disconnect(who, peer),
                 event => self.events.push((who, event)),

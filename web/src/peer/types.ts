@@ -965,7 +965,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Signs excluded passages as one's own work. */
+        /** Signs excluded passages as one's own work. Unless `ops` are named, stranded ones are signed too. */
         post: operations["restore"];
         delete?: never;
         options?: never;
@@ -2048,6 +2048,8 @@ export interface components {
              *     come first; then they are by author, from whoever has least, and in reading order.
              */
             passages: components["schemas"]["Passage"][];
+            /** @description What a damaged disk still holds of this person's work, or of that of `by`, and cannot apply. */
+            stranded?: components["schemas"]["StrandedPassage"][];
             /** @description How many of all the passages are neither restored nor dismissed. */
             waiting: number;
         };
@@ -2976,6 +2978,13 @@ export interface components {
             /** @enum {string} */
             type: "look";
         };
+        /** @description What a restoration brought back. */
+        Restored: {
+            /** @description The documents that were made for those of them that were stranded. */
+            documents?: string[];
+            /** @description How many passages. */
+            passages: number;
+        };
         /** @description What in the text is waiting for a person. */
         Review: {
             /**
@@ -3107,6 +3116,20 @@ export interface components {
             /** @description The id of the first. */
             op: string;
             /** @description The start of what they insert. */
+            text: string;
+        };
+        /**
+         * @description What was done with some stranded text.
+         * @enum {string}
+         */
+        StrandedKind: "wrote" | "deleted" | "commented";
+        /** @description Something that one person did after an edit which the disk has lost. */
+        StrandedPassage: {
+            /** @description The name of its document, if that is known. */
+            document?: string | null;
+            /** @description What they did with the text. */
+            kind: components["schemas"]["StrandedKind"];
+            /** @description The text. */
             text: string;
         };
         /** @description Someone whose removal is to be confirmed. */
@@ -3495,6 +3518,7 @@ export type Repair = components['schemas']['Repair'];
 export type ReplaceKey = components['schemas']['ReplaceKey'];
 export type Reply = components['schemas']['Reply'];
 export type Request = components['schemas']['Request'];
+export type Restored = components['schemas']['Restored'];
 export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
@@ -3508,6 +3532,8 @@ export type Steering = components['schemas']['Steering'];
 export type Step = components['schemas']['Step'];
 export type StepKind = components['schemas']['StepKind'];
 export type Stint = components['schemas']['Stint'];
+export type StrandedKind = components['schemas']['StrandedKind'];
+export type StrandedPassage = components['schemas']['StrandedPassage'];
 export type Subject = components['schemas']['Subject'];
 export type Summary = components['schemas']['Summary'];
 export type SyncState = components['schemas']['SyncState'];
@@ -5585,7 +5611,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["PassageCount"];
+                    "application/json": components["schemas"]["Restored"];
                 };
             };
             /** @description Why it failed, and what to try */

@@ -223,6 +223,27 @@ fn the_loss_of_what_is_set_aside_is_reported_until_it_is_accepted() -> Result<()
 }
 
 #[test]
+fn what_is_set_aside_and_lost_comes_back_from_a_colleague_who_has_set_it_aside_too() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let first = litter(&sandbox, &mal, &ann, Junk::Pastes)?;
+    ann.run(&format!("revoke d Mal --since {first} --yes"))?;
+    bob.receive("d", &ann)?;
+    ensure!(count(&ann, "set_aside")? > 0 && count(&bob, "set_aside")? > 0);
+    lose_what_is_set_aside(&bob)?;
+    refusal(&bob, "verify d")?;
+
+    ann.up()?;
+    bob.sync("d", &ann)?;
+    ann.down()?;
+    assert_eq!(bob.json("verify d")?["operations"], ann.json("verify d")?["operations"]);
+    assert!(log_bytes(&ann)? < 200_000 && log_bytes(&bob)? < 200_000);
+    Ok(())
+}
+
+#[test]
 fn part_of_a_history_that_builds_on_what_is_set_aside_is_applied() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

@@ -364,6 +364,10 @@ impl OpenDossier {
                     (is_outdated, has_news, is_inventory_due) = (true, true, true);
                     Event::Sync
                 }
+                tideline_sync::Event::SetAsideWanted(peer) => {
+                    self.offer_set_aside(peer);
+                    continue;
+                }
                 tideline_sync::Event::QuotasSpent => {
                     self.save_quotas();
                     continue;
@@ -482,6 +486,17 @@ impl OpenDossier {
     fn has_signed_before(&self) -> bool {
         let (graph, me) = (self.dossier().graph(), self.peer.key());
         [Log::Edits, Log::Permissions].iter().any(|&log| !graph.branches_of(me, log).is_empty())
+    }
+
+    /// Loads the work that is set aside, and begins the sync afresh with a member who has lost it.
+    fn offer_set_aside(&mut self, peer: Key) {
+        let now = self.peer.now();
+        match self.set_aside.bring_back(&mut self.replica, now) {
+            Ok(()) => self.replica.resync(peer, now),
+            Err(error) => {
+                tracing::warn!(%error, "work that a colleague has lost could not be read")
+            }
+        }
     }
 
     /// Saves the quotas. If that fails, a restart refills them sooner than it should.

@@ -5,7 +5,7 @@ use std::{cell::OnceCell, collections::BTreeSet};
 use tideline_core::{
     Digest, Key, Permissions,
     codec::Put,
-    graph::{Cut, Graph},
+    graph::{Cut, Graph, Name},
 };
 
 use crate::{CopyState, Millis, admission::accounts_of};
@@ -22,6 +22,8 @@ pub(crate) struct Local<'a> {
     pub sendable: Option<&'a Cut>,
     /// The sponsors whose allowance is used up here.
     pub no_room_for: &'a [Key],
+    /// The tips that the disk has lost.
+    pub lost: &'a BTreeSet<Name>,
     /// How many sessions there are.
     pub partners: usize,
     /// Whether some partner seems to be bringing a bulk.

@@ -5,8 +5,8 @@
 //! replica in memory is left alone, so no session or editor notices. From the next load on, the work
 //! is as if it had never come, except that admission does not take it in again.
 //!
-//! It is brought back as soon as a change of permissions could make any of it count, or the log turns
-//! out to need it. The log is then rewritten again.
+//! It is brought back as soon as a change of permissions could make any of it count, the log turns out
+//! to need it, or a member's disk has lost it. The log is then rewritten again.
 //!
 //! A host takes these steps in this order. After a crash between any two, every operation is in the
 //! log or among the packs, and perhaps in both.
@@ -28,9 +28,12 @@ use burden::{Burden, heavy_burdens};
 pub use division::{Divided, Division, add_to_copy};
 use division::{take_all, verified};
 pub use manifest::Manifest;
-use tideline_core::{Block, Key, Op, VerifiedPack, graph::Cut};
+use tideline_core::{
+    Block, Key, Op, VerifiedPack,
+    graph::{Cut, Name},
+};
 
-use crate::{Disk, Millis, Position, Replica, SaveError, limits, session::Source};
+use crate::{Access, Disk, Event, Millis, Position, Replica, SaveError, limits, session::Source};
 
 /// What a replica knows of the work that is set aside.
 #[derive(Debug, Default)]
@@ -84,9 +87,22 @@ impl<D: Disk> Replica<D> {
         let graph = self.dossier.graph();
         self.loss.add(self.set_aside.manifest.absent(graph).map(|part| part.tip));
         self.set_aside.manifest.parts.retain(|part| graph.locate(&part.tip).is_some());
+        self.no_room_for = self.set_aside.manifest.sponsors();
         self.set_aside.is_graph_ahead = true;
         self.set_aside.is_rewrite_due = true;
         self.release_held(now);
+    }
+
+    /// Takes a partner's word of the tips that its disk has lost. Nobody else can send what all have
+    /// set aside, so a member who may have lost some of that is worth the cost of loading it.
+    pub(crate) fn handle_lost_tips(&mut self, peer: Key, lost: &[Name]) {
+        let is_set_aside = |lost: &Name| {
+            let mut parts = self.manifest().absent(self.dossier.graph());
+            parts.any(|part| (part.tip.author, part.tip.log) == (lost.author, lost.log))
+        };
+        if self.access(peer) == Access::Member && lost.iter().any(is_set_aside) {
+            self.events.push_back(Event::SetAsideWanted(peer));
+        }
     }
 
     /// Applies those of the packs being brought back that have their ancestors, and says whether

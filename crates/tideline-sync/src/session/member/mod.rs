@@ -160,6 +160,7 @@ impl Member {
         tips.names = Some(self.epoch.holdings.query(local.graph, number, &all.listed));
         tips.summary = all.summary(local.graph);
         tips.no_room_for = local.no_room_for.into();
+        tips.lost = local.lost.iter().copied().take(limits::LOST_TIPS).collect();
         self.epoch.announced = local.graph.whole();
         (self.epoch.named_tips, self.epoch.tips_query) = (all.listed, Some(number));
     }
