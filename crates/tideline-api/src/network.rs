@@ -217,6 +217,11 @@ impl Service {
                 return Err(pending("neither the admin nor a hub answers yet"));
             }
             Decision::Used => return Err(refused("this link has been used for someone else")),
+            Decision::Withdrawn => {
+                let cause =
+                    "whoever sent you this link is no longer an admin, so cannot approve you";
+                return Err(Kind::Forbidden.because(cause, "ask another admin for a new one"));
+            }
             // A grant that was signed in time outlasts the link.
             Decision::Expired => match self.peer.join(&link.ticket, self.activity.observer()).await
             {

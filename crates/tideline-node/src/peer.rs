@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
@@ -13,7 +14,7 @@ use tideline_sync::Millis;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::{
-    Error, OpenDossier, Summary, Ticket, Unreadable,
+    Error, OpenDossier, Summary, Ticket, Unreadable, Whereabouts,
     dossier::{
         damage,
         lease::{Lease, Leases},
@@ -101,6 +102,24 @@ impl Slot {
 impl State {
     pub fn summary(&self, id: OpId) -> Option<Arc<Summary>> {
         self.dossiers.get(&id)?.summary.clone()
+    }
+
+    /// Where to try a peer: at what the tickets in use say, and then where it is known to have been.
+    pub fn addresses_of(&self, key: Key) -> Vec<SocketAddr> {
+        let offered = self.on_tickets(key).flat_map(|it| it.addresses.iter().copied());
+        let (mut addresses, mut seen) = (Vec::from_iter(offered), BTreeSet::new());
+        addresses.extend(self.book.of(key));
+        addresses.retain(|&address| seen.insert(address));
+        addresses
+    }
+
+    /// Whether a dossier here, the address book or a ticket in use has `key`.
+    pub fn has_heard_of(&self, key: Key) -> bool {
+        self.names(key) || self.book.knows(key) || self.on_tickets(key).next().is_some()
+    }
+
+    fn on_tickets(&self, key: Key) -> impl Iterator<Item = &Whereabouts> {
+        self.tickets.iter().flat_map(|ticket| &ticket.peers).filter(move |it| it.key == key)
     }
 
     /// Whether a chain of grants in any dossier here leads to `key`.

@@ -183,3 +183,33 @@ fn restoring_a_backup_voids_the_links_that_were_open_in_it() -> Result<()> {
     assert!(fresh.succeeds()?);
     Ok(())
 }
+
+#[test]
+fn an_invitee_is_told_when_the_inviter_can_no_longer_let_them_in() -> Result<()> {
+    for (has_hub, was_approved) in [(false, false), (false, true), (true, false)] {
+        let sandbox = Sandbox::new()?;
+        let hub = HubProcess::start(&sandbox, "hub")?;
+        let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+        if has_hub {
+            ann.run(&format!("hubs d --add {}", hub.address()))?;
+        }
+        let mut ben = colleague(&sandbox, &ann, "Ben", "admin")?;
+        if !has_hub {
+            ben.up()?;
+        }
+        let link = ben.field("invite d --role editor --name Dee", "link")?;
+        let waiting = Joining::start(&dee, &link)?;
+        await_requests(&ben, 1)?;
+        drop(waiting);
+        if was_approved {
+            ben.run(&format!("approve d {} --yes", dee.key))?;
+        }
+        ann.run("revoke d Ben --yes")?;
+        ben.receive("d", &ann)?;
+        ben.run("requests d")?;
+
+        assert!(!Joining::start(&dee, &link)?.succeeds()?);
+        assert!(refusal(&dee, &format!("join {link}"))?.contains("no longer an admin"));
+    }
+    Ok(())
+}

@@ -5,7 +5,7 @@ use tokio::time::timeout;
 
 use super::{
     Link,
-    note::{NOTE_FRAME, Note, slot_of},
+    note::{Answer, NOTE_FRAME, Note, slot_of},
 };
 use crate::{Peer, limits, network::request::TicketInUse, peer::unix_seconds};
 
@@ -20,6 +20,8 @@ pub enum Decision {
     Approved,
     /// The admin has used the invitation for another key.
     Used,
+    /// Whoever made it is no longer an admin.
+    Withdrawn,
     /// Its time is over. The admin has forgotten it, even if it was approved.
     Expired,
 }
@@ -38,8 +40,11 @@ impl Peer {
             let Ok(Some(notes)) = answer else { continue };
             let mut answers = notes.iter().filter(|note| Some(note.author) == admin);
             match answers.find_map(|note| note.answer) {
-                Some(answer) if answer.member == self.key() => return Decision::Approved,
-                Some(answer) if answer.is_used => return Decision::Used,
+                Some(Answer::Admitted { member, .. }) if member == self.key() => {
+                    return Decision::Approved;
+                }
+                Some(Answer::Admitted { is_used: true, .. }) => return Decision::Used,
+                Some(Answer::Withdrawn) => return Decision::Withdrawn,
                 // An admin who is away must not hold up each request for a whole dial.
                 _ => (decision, patience) = (Decision::Pending, limits::INVITATION_GRACE),
             }

@@ -147,8 +147,14 @@ impl Peer {
     fn answer(&self, invitation: &Invitation, askers: &[Key]) -> Option<Answer> {
         let summary = self.state().summary(invitation.dossier);
         let is_member = |key: &&Key| summary.as_ref().is_some_and(|it| it.members.contains(key));
-        let member = invitation.approved.or_else(|| askers.iter().rfind(is_member).copied())?;
-        Some(Answer { member, is_used: invitation.approved.is_some() })
+        let is_powerless =
+            summary.as_ref().is_some_and(|it| it.complete && it.role < Some(Role::Admin));
+        // An approval can fall with the admin who gave it.
+        let approved = invitation.approved.filter(|key| !is_powerless || is_member(&key));
+        match approved.or_else(|| askers.iter().rfind(is_member).copied()) {
+            Some(member) => Some(Answer::Admitted { member, is_used: approved.is_some() }),
+            None => is_powerless.then_some(Answer::Withdrawn),
+        }
     }
 
     /// Leaves an answer at the hubs, if there is one. It gives the notes at each hub that was reached.

@@ -26,12 +26,17 @@ pub(super) struct Note {
     pub answer: Option<Answer>,
 }
 
-/// An admin's word that someone may fetch a copy.
+/// What an inviter has to say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Answer {
-    pub member: Key,
-    /// Whether the invitation was used for them. It is still good if they were a member without it.
-    pub is_used: bool,
+pub(super) enum Answer {
+    /// Someone may fetch a copy.
+    Admitted {
+        member: Key,
+        /// Whether the invitation was used for them. It is still good if they were a member without it.
+        is_used: bool,
+    },
+    /// The inviter is no longer an admin, so can approve nobody.
+    Withdrawn,
 }
 
 /// Where the notes about an invitation are left.
@@ -42,10 +47,15 @@ pub(super) fn slot_of(secret: &Secret) -> SlotId {
 impl Note {
     pub fn sign(signer: &Signer, secret: &Secret, answer: Option<Answer>) -> Vec<u8> {
         let mut bytes = signer.key().0.to_vec();
-        bytes.put_option(answer, |answer, out| {
-            out.put(&answer.member.0);
-            out.put_byte(answer.is_used.into());
-        });
+        match answer {
+            None => bytes.put_byte(0),
+            Some(Answer::Admitted { member, is_used }) => {
+                bytes.put_byte(1);
+                bytes.put(&member.0);
+                bytes.put_byte(is_used.into());
+            }
+            Some(Answer::Withdrawn) => bytes.put_byte(2),
+        }
         let signature = signer.sign(&message(secret, &bytes));
         [&bytes[..], &signature].concat()
     }
@@ -58,10 +68,14 @@ impl Note {
     }
 
     fn decode(mut from: Reader) -> Result<Self, Malformed> {
-        let answer =
-            |from: &mut Reader| Ok(Answer { member: Key::decode(from)?, is_used: from.flag()? });
-        let note = Self { author: Key::decode(&mut from)?, answer: from.option(answer)? };
-        from.finish().map(|()| note)
+        let author = Key::decode(&mut from)?;
+        let answer = match from.byte()? {
+            0 => None,
+            1 => Some(Answer::Admitted { member: Key::decode(&mut from)?, is_used: from.flag()? }),
+            2 => Some(Answer::Withdrawn),
+            _ => return Err(Malformed::Unknown("answer")),
+        };
+        from.finish().map(|()| Self { author, answer })
     }
 }
 

@@ -66,11 +66,11 @@ pub(crate) struct AddressBook {
     records: BTreeMap<Key, (Record, u64)>,
     /// How many records have been learned since the peer started.
     edition: watch::Sender<u64>,
-    /// From the user, a ticket, or a connection that worked.
+    /// From the user, or a connection that worked.
     hints: BTreeMap<Key, Vec<SocketAddr>>,
     /// From colleagues who answered on the local network. Never saved.
     neighbours: BTreeMap<Key, Vec<SocketAddr>>,
-    /// The hubs that the user has accepted: their own, and those of the peers on their tickets.
+    /// The hubs that the user has accepted: their own, and those of the peers whom they joined through.
     relays: BTreeMap<Key, Hub>,
     /// Those who last answered a dial without a hub's help, the latest first.
     answered: VecDeque<Key>,
@@ -160,7 +160,7 @@ impl AddressBook {
     pub fn accept(&mut self, record: Record) {
         if self.is_news(&record) {
             // The user accepted a peer's choice of hub, so that follows the peer's later choices.
-            if self.relays.contains_key(&record.key) && self.records.contains_key(&record.key) {
+            if self.relays.contains_key(&record.key) {
                 self.set_relay(record.key, record.relay.clone());
             }
             self.edition.send_modify(|edition| *edition += 1);
@@ -186,7 +186,7 @@ impl AddressBook {
         fresh(me).into_iter().chain(others).map(|(record, _)| record.clone()).collect()
     }
 
-    fn record(&self, key: Key) -> Option<&Record> {
+    pub fn record(&self, key: Key) -> Option<&Record> {
         self.records.get(&key).map(|(record, _)| record)
     }
 

@@ -228,7 +228,7 @@ impl Peer {
             if let Some(link) = self.link_to(key) {
                 return Ok(link);
             }
-            let addresses = self.state().book.of(key);
+            let addresses = self.state().addresses_of(key);
             let dial = async {
                 match &request {
                     Some(it) => endpoint.dial_asking(key.0, &addresses, &it.encode()).await,
@@ -274,7 +274,7 @@ impl Peer {
     async fn hears_of_another_address(&self, key: Key, tried: &[SocketAddr]) {
         loop {
             sleep(limits::ADDRESS_REVIEW).await;
-            let known = self.state().book.of(key);
+            let known = self.state().addresses_of(key);
             if known.iter().any(|address| !tried.contains(address)) && self.link_to(key).is_none() {
                 return;
             }
@@ -286,7 +286,7 @@ impl Peer {
         let key = Key(link.connection.remote_key());
         self.note_contact();
         let mut state = self.state();
-        if state.names(key) || state.book.knows(key) {
+        if state.has_heard_of(key) {
             state.book.hint(key, link.connection.remote_address().as_slice());
         }
         let contact = state.contacts.entry(key).or_default();
@@ -331,7 +331,7 @@ impl Peer {
     fn part_with(&self, link: &Link) {
         let key = Key(link.connection.remote_key());
         let mut state = self.state();
-        let is_known = state.names(key) || state.book.knows(key);
+        let is_known = state.has_heard_of(key);
         let Some(contact) = state.contacts.get_mut(&key) else { return };
         contact.close("ended", |known| known.since == link.since);
         if !is_known && contact.connections.is_empty() {

@@ -113,6 +113,9 @@ fn wanted_hubs(state: &State, me: Key) -> BTreeMap<Hub, BTreeSet<tideline_net::K
             state.book.accepted_relay(key).into_iter().for_each(|hub| seek(hub, &[key]));
         }
     }
+    for peer in state.tickets.iter().flat_map(|ticket| &ticket.peers).filter(|it| it.key != me) {
+        peer.relay.iter().for_each(|hub| seek(hub, &[peer.key]));
+    }
     // A hub's mailboxes are reached through it like any peer, where UDP does not pass.
     wanted.iter_mut().for_each(|(hub, keys)| keys.extend(hub.key()));
     wanted

@@ -38,21 +38,14 @@ impl Drop for Forced {
     }
 }
 
-/// Keeps a peer connected to a ticket's hubs. Once the copy is here, that says which hubs to use.
+/// Anyone can make a ticket, so the hubs and addresses on one are used only until this is dropped.
+/// Once the copy is here, that says which hubs to use.
 pub(crate) struct TicketInUse(Peer, Arc<Ticket>);
 
 impl TicketInUse {
     pub fn new(peer: &Peer, ticket: &Ticket) -> Self {
         let ticket = Arc::new(ticket.clone());
-        {
-            let mut state = peer.state();
-            for Whereabouts { key, relay, .. } in ticket.peers.iter().cloned() {
-                if key != peer.key() && relay.is_some() {
-                    state.book.set_relay(key, relay);
-                }
-            }
-            state.tickets.push(ticket.clone());
-        }
+        peer.state().tickets.push(ticket.clone());
         peer.update_hubs();
         Self(peer.clone(), ticket)
     }
@@ -143,19 +136,18 @@ impl Peer {
     ) -> Result<(), Error> {
         let mut dials = JoinSet::new();
         let observe = Arc::new(observe);
-        for Whereabouts { key, addresses, .. } in ticket.peers.iter().cloned() {
-            if key == self.key() {
-                continue;
-            }
-            self.redirect(key, &addresses);
+        for source in ticket.peers.iter().filter(|it| it.key != self.key()).cloned() {
+            self.hang_up_elsewhere(source.key, &source.addresses);
             let peer = self.clone();
-            dials.spawn(async move { peer.connect(key, None).await.map(|_| key) });
+            dials.spawn(async move { peer.connect(source.key, None).await.map(|_| source) });
         }
         let mut failure = None;
         while let Some(Ok(dialled)) = dials.join_next().await {
             let observe = observe.clone();
             let copied = async {
-                self.sync(ticket.dossier, dialled?, &[], move |progress| observe(progress)).await?;
+                let source = dialled?;
+                self.sync(ticket.dossier, source.key, &[], move |it| observe(it)).await?;
+                self.state().book.remember_source(source);
                 let is_complete = self.with(ticket.dossier, |open| open.is_complete()).await?;
                 if is_complete { Ok(()) } else { Err(Error::NotShared) }
             };
@@ -245,8 +237,13 @@ impl Peer {
 
     /// Believes the user about where a peer is, over a connection that leads elsewhere.
     fn redirect(&self, key: Key, addresses: &[SocketAddr]) {
+        self.state().book.hint(key, addresses);
+        self.hang_up_elsewhere(key, addresses);
+    }
+
+    /// Closes the connections to a peer that lead to none of these addresses.
+    fn hang_up_elsewhere(&self, key: Key, addresses: &[SocketAddr]) {
         let mut state = self.state();
-        state.book.hint(key, addresses);
         let mut has_moved = false;
         state.contacts.entry(key).or_default().close("redialling", |link| {
             let is_stale = link.leads_elsewhere(addresses);

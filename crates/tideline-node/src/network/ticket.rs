@@ -38,6 +38,15 @@ pub struct Whereabouts {
 }
 
 impl AddressBook {
+    /// Keeps what a ticket said of the peer who has just proved its key, and synced the dossier.
+    /// Whoever made the ticket may be someone else, so the peer's own word on its hub comes first.
+    pub(crate) fn remember_source(&mut self, Whereabouts { key, relay, .. }: Whereabouts) {
+        if relay.is_some() {
+            let own_choice = self.record(key).map(|_| self.recorded_relay(key).cloned());
+            self.set_relay(key, own_choice.unwrap_or(relay));
+        }
+    }
+
     pub(crate) fn whereabouts(&self, key: Key) -> Whereabouts {
         Whereabouts { key, addresses: self.of(key), relay: self.accepted_relay(key).cloned() }
     }

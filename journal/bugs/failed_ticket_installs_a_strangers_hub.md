@@ -1,0 +1,11 @@
+# A stranger's failed ticket installed his hub
+
+**How it showed.** `access/failed_ticket_installs_a_strangers_hub`: after a failed `join` and a restart, the laptop still called at the stranger's hub to look for a colleague.
+
+**Cause.** The hub and the addresses that a ticket gave for each key went into the address book before anything was checked.
+
+**Fix.** They are used only while the ticket is. Afterwards the book keeps the address at which a peer proved its key, and the hub of the one peer that synced the dossier. That peer's own signed choice of hub replaces the ticket's, whenever it comes.
+
+**Cost.** A newcomer no longer remembers where the ticket's other members were, and learns that from the first one.
+
+**Test.** `strange_tickets::a_ticket_that_fails_leaves_nothing_behind`, `strange_tickets::a_ticket_that_works_chooses_no_hub_for_somebody_else`. Only the story was seen to fail without the fix.
